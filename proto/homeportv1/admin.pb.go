@@ -2393,11 +2393,13 @@ func (x *DigestRequest) GetShard() uint32 {
 }
 
 type DigestResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        string                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Tenants       uint64                 `protobuf:"varint,2,opt,name=tenants,proto3" json:"tenants,omitempty"`
-	Records       uint64                 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
-	ByTenant      []*TenantDigest        `protobuf:"bytes,4,rep,name=by_tenant,json=byTenant,proto3" json:"by_tenant,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Digest   string                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Tenants  uint64                 `protobuf:"varint,2,opt,name=tenants,proto3" json:"tenants,omitempty"`
+	Records  uint64                 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
+	ByTenant []*TenantDigest        `protobuf:"bytes,4,rep,name=by_tenant,json=byTenant,proto3" json:"by_tenant,omitempty"`
+	// The parts of the digest: one for each table that the regions share. Their names may change between releases.
+	Tables        []*TableDigest `protobuf:"bytes,600,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2460,6 +2462,65 @@ func (x *DigestResponse) GetByTenant() []*TenantDigest {
 	return nil
 }
 
+func (x *DigestResponse) GetTables() []*TableDigest {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+type TableDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableDigest) Reset() {
+	*x = TableDigest{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableDigest) ProtoMessage() {}
+
+func (x *TableDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableDigest.ProtoReflect.Descriptor instead.
+func (*TableDigest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *TableDigest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *TableDigest) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
 type TenantDigest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        *Tenant                `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -2472,7 +2533,7 @@ type TenantDigest struct {
 
 func (x *TenantDigest) Reset() {
 	*x = TenantDigest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2545,7 @@ func (x *TenantDigest) String() string {
 func (*TenantDigest) ProtoMessage() {}
 
 func (x *TenantDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2558,7 @@ func (x *TenantDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDigest.ProtoReflect.Descriptor instead.
 func (*TenantDigest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{25}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TenantDigest) GetTenant() *Tenant {
@@ -2538,7 +2599,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2611,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2624,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{26}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MoveRequest) GetTo() Region {
@@ -2597,7 +2658,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2670,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2683,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{27}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FailoverRequest) GetFrom() Region {
@@ -2685,7 +2746,7 @@ type FailoverPlan struct {
 
 func (x *FailoverPlan) Reset() {
 	*x = FailoverPlan{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2758,7 @@ func (x *FailoverPlan) String() string {
 func (*FailoverPlan) ProtoMessage() {}
 
 func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2771,7 @@ func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverPlan.ProtoReflect.Descriptor instead.
 func (*FailoverPlan) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{28}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FailoverPlan) GetFrom() Region {
@@ -2799,7 +2860,7 @@ type FailbackRequest struct {
 
 func (x *FailbackRequest) Reset() {
 	*x = FailbackRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2872,7 @@ func (x *FailbackRequest) String() string {
 func (*FailbackRequest) ProtoMessage() {}
 
 func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2885,7 @@ func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailbackRequest.ProtoReflect.Descriptor instead.
 func (*FailbackRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{29}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FailbackRequest) GetTo() Region {
@@ -2843,7 +2904,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2916,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2929,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type InitResponse struct {
@@ -2881,7 +2942,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2954,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +2967,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InitResponse) GetFounded() bool {
@@ -2936,7 +2997,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3009,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3022,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VouchRequest) GetFor() string {
@@ -3017,7 +3078,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3090,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3103,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Wait) GetCode() string {
@@ -3082,7 +3143,7 @@ type GetOperationRequest struct {
 
 func (x *GetOperationRequest) Reset() {
 	*x = GetOperationRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3155,7 @@ func (x *GetOperationRequest) String() string {
 func (*GetOperationRequest) ProtoMessage() {}
 
 func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3168,7 @@ func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperationRequest.ProtoReflect.Descriptor instead.
 func (*GetOperationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetOperationRequest) GetId() string {
@@ -3125,7 +3186,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3198,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3211,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type ListOperationsResponse struct {
@@ -3162,7 +3223,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3235,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3248,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListOperationsResponse) GetItems() []*Operation {
@@ -3215,7 +3276,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3288,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3301,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Operation) GetId() string {
@@ -3300,7 +3361,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3373,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3386,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type ListNodesResponse struct {
@@ -3337,7 +3398,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3410,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3423,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListNodesResponse) GetItems() []*Node {
@@ -3398,7 +3459,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3471,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3484,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Node) GetName() string {
@@ -3537,7 +3598,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3610,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3623,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ChangeNodeRequest) GetName() string {
@@ -3607,7 +3668,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3680,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3693,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Credential) GetName() string {
@@ -3700,7 +3761,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +3773,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +3786,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type PutCredentialRequest struct {
@@ -3737,7 +3798,7 @@ type PutCredentialRequest struct {
 
 func (x *PutCredentialRequest) Reset() {
 	*x = PutCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3810,7 @@ func (x *PutCredentialRequest) String() string {
 func (*PutCredentialRequest) ProtoMessage() {}
 
 func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3823,7 @@ func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCredentialRequest.ProtoReflect.Descriptor instead.
 func (*PutCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PutCredentialRequest) GetCredential() *Credential {
@@ -3781,7 +3842,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3793,7 +3854,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3806,7 +3867,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevokeCredentialRequest) GetName() string {
@@ -3824,7 +3885,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +3897,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +3910,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type ListCredentialsResponse struct {
@@ -3861,7 +3922,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3873,7 +3934,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +3947,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListCredentialsResponse) GetItems() []*Credential {
@@ -3906,7 +3967,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +3979,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +3992,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{48}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListAuditRequest) GetCursor() string {
@@ -3958,7 +4019,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4031,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4044,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{49}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListAuditResponse) GetItems() []*AuditRecord {
@@ -4013,7 +4074,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4086,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4099,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{50}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AuditRecord) GetUnixMs() int64 {
@@ -4283,12 +4344,16 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\"4\n" +
 	"\rDigestRequest\x12\x19\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
-	"\x06_shard\"\x94\x01\n" +
+	"\x06_shard\"\xc7\x01\n" +
 	"\x0eDigestResponse\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\x04R\arecords\x126\n" +
-	"\tby_tenant\x18\x04 \x03(\v2\x19.homeport.v1.TenantDigestR\bbyTenant\"\xa1\x01\n" +
+	"\tby_tenant\x18\x04 \x03(\v2\x19.homeport.v1.TenantDigestR\bbyTenant\x121\n" +
+	"\x06tables\x18\xd8\x04 \x03(\v2\x18.homeport.v1.TableDigestR\x06tables\";\n" +
+	"\vTableDigest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\"\xa1\x01\n" +
 	"\fTenantDigest\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12%\n" +
@@ -4430,7 +4495,7 @@ func file_proto_homeportv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(StrandedState)(0),              // 0: homeport.v1.StrandedState
 	(StrandedConflict)(0),           // 1: homeport.v1.StrandedConflict
@@ -4459,77 +4524,79 @@ var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(*NodeTraffic)(nil),             // 24: homeport.v1.NodeTraffic
 	(*DigestRequest)(nil),           // 25: homeport.v1.DigestRequest
 	(*DigestResponse)(nil),          // 26: homeport.v1.DigestResponse
-	(*TenantDigest)(nil),            // 27: homeport.v1.TenantDigest
-	(*MoveRequest)(nil),             // 28: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),         // 29: homeport.v1.FailoverRequest
-	(*FailoverPlan)(nil),            // 30: homeport.v1.FailoverPlan
-	(*FailbackRequest)(nil),         // 31: homeport.v1.FailbackRequest
-	(*InitRequest)(nil),             // 32: homeport.v1.InitRequest
-	(*InitResponse)(nil),            // 33: homeport.v1.InitResponse
-	(*VouchRequest)(nil),            // 34: homeport.v1.VouchRequest
-	(*Wait)(nil),                    // 35: homeport.v1.Wait
-	(*GetOperationRequest)(nil),     // 36: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 37: homeport.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil),  // 38: homeport.v1.ListOperationsResponse
-	(*Operation)(nil),               // 39: homeport.v1.Operation
-	(*ListNodesRequest)(nil),        // 40: homeport.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 41: homeport.v1.ListNodesResponse
-	(*Node)(nil),                    // 42: homeport.v1.Node
-	(*ChangeNodeRequest)(nil),       // 43: homeport.v1.ChangeNodeRequest
-	(*Credential)(nil),              // 44: homeport.v1.Credential
-	(*WhoAmIRequest)(nil),           // 45: homeport.v1.WhoAmIRequest
-	(*PutCredentialRequest)(nil),    // 46: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 47: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 48: homeport.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil), // 49: homeport.v1.ListCredentialsResponse
-	(*ListAuditRequest)(nil),        // 50: homeport.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),       // 51: homeport.v1.ListAuditResponse
-	(*AuditRecord)(nil),             // 52: homeport.v1.AuditRecord
-	(Region)(0),                     // 53: homeport.v1.Region
-	(*Tenant)(nil),                  // 54: homeport.v1.Tenant
-	(*CommitResponse)(nil),          // 55: homeport.v1.CommitResponse
+	(*TableDigest)(nil),             // 27: homeport.v1.TableDigest
+	(*TenantDigest)(nil),            // 28: homeport.v1.TenantDigest
+	(*MoveRequest)(nil),             // 29: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),         // 30: homeport.v1.FailoverRequest
+	(*FailoverPlan)(nil),            // 31: homeport.v1.FailoverPlan
+	(*FailbackRequest)(nil),         // 32: homeport.v1.FailbackRequest
+	(*InitRequest)(nil),             // 33: homeport.v1.InitRequest
+	(*InitResponse)(nil),            // 34: homeport.v1.InitResponse
+	(*VouchRequest)(nil),            // 35: homeport.v1.VouchRequest
+	(*Wait)(nil),                    // 36: homeport.v1.Wait
+	(*GetOperationRequest)(nil),     // 37: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),   // 38: homeport.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),  // 39: homeport.v1.ListOperationsResponse
+	(*Operation)(nil),               // 40: homeport.v1.Operation
+	(*ListNodesRequest)(nil),        // 41: homeport.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 42: homeport.v1.ListNodesResponse
+	(*Node)(nil),                    // 43: homeport.v1.Node
+	(*ChangeNodeRequest)(nil),       // 44: homeport.v1.ChangeNodeRequest
+	(*Credential)(nil),              // 45: homeport.v1.Credential
+	(*WhoAmIRequest)(nil),           // 46: homeport.v1.WhoAmIRequest
+	(*PutCredentialRequest)(nil),    // 47: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 48: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 49: homeport.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil), // 50: homeport.v1.ListCredentialsResponse
+	(*ListAuditRequest)(nil),        // 51: homeport.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),       // 52: homeport.v1.ListAuditResponse
+	(*AuditRecord)(nil),             // 53: homeport.v1.AuditRecord
+	(Region)(0),                     // 54: homeport.v1.Region
+	(*Tenant)(nil),                  // 55: homeport.v1.Tenant
+	(*CommitResponse)(nil),          // 56: homeport.v1.CommitResponse
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
-	53, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
-	54, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
+	54, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
+	55, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
 	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
 	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
 	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
-	53, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
-	55, // 6: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
+	54, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
+	56, // 6: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
 	0,  // 7: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
 	5,  // 8: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
 	12, // 9: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	53, // 10: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	54, // 10: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
 	13, // 11: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	53, // 12: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	54, // 12: homeport.v1.Loss.region:type_name -> homeport.v1.Region
 	13, // 13: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
 	14, // 14: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	53, // 15: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	54, // 15: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
 	22, // 16: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	53, // 17: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	54, // 17: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
 	23, // 18: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
 	24, // 19: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
 	20, // 20: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
-	35, // 21: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
-	53, // 22: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
-	27, // 23: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	54, // 24: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	53, // 25: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	53, // 26: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	53, // 27: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	53, // 28: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	39, // 29: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	42, // 30: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	53, // 31: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
-	44, // 32: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	44, // 33: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	52, // 34: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	36, // 21: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
+	54, // 22: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	28, // 23: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	27, // 24: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
+	55, // 25: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	54, // 26: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	54, // 27: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	54, // 28: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	54, // 29: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	40, // 30: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	43, // 31: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	54, // 32: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
+	45, // 33: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	45, // 34: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	53, // 35: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }
@@ -4539,14 +4606,14 @@ func file_proto_homeportv1_admin_proto_init() {
 	}
 	file_proto_homeportv1_data_proto_init()
 	file_proto_homeportv1_admin_proto_msgTypes[23].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
