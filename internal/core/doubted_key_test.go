@@ -6,7 +6,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 func hourlyJob() *pb.Request { return put("acme", "a", "1", "hourly-job") }
@@ -159,12 +158,12 @@ func TestARepeatIsAnsweredAfterAShortBlackout(t *testing.T) {
 	c.restartWith(west, c.disks(west))
 	c.restartWith(east, c.disks(east))
 	c.converge()
+	c.vouchForBothRegions()
 	equal(c, "the answer to a repeat", c.must(east, hourlyJob()).GetCommit().Token, first.Token)
 }
 
 // No process has run through the lost stretch, and every boot has a wrong calendar, so both regions are just as after a blackout of a minute. A possible loss is listed.
 func TestTheRetryOfAWriteThatIsLostInABlackoutIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
-	knownissue.Expect(t, 8, "the retry was answered with seq 1, and a=2")
 	c := loseTheSecondUseOfAKey(t, func(c *cluster) { c.restartWith(west, c.disks(west)) })
 	if retry := c.do(east, hourlyJob()).GetCommit(); retry != nil && c.document("acme", "a") != "1" {
 		t.Fatalf("the retry was answered with seq %d, and a=%s", retry.Seq, c.document("acme", "a"))

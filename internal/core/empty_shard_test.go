@@ -12,7 +12,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // shardApart is a cluster with a written tenant, whose shard shares no machine with either directory.
@@ -29,8 +28,13 @@ func newShardApart(t *testing.T, configure ...func(*core.Config)) shardApart {
 }
 
 func newShardApartAmong(t *testing.T, nodes int, configure ...func(*core.Config)) shardApart {
-	c := shardApart{cluster: newClusterOf(t, nodes, configure...), machines: map[pb.Region][]*node{}}
+	c := newClusterOf(t, nodes, configure...)
 	c.attend()
+	return withAShardApart(c)
+}
+
+func withAShardApart(whole *cluster) shardApart {
+	c := shardApart{cluster: whole, machines: map[pb.Region][]*node{}}
 	c.name = tenantApartFrom(c.cluster, east, nodesHolding(c.cluster, east, replica.DirectoryGroup))
 	c.shard = pb.ShardOf(c.name, c.config.Shards)
 	for _, region := range []pb.Region{east, west} {
@@ -482,7 +486,6 @@ func TestATakeoverPassesTheMovesThatFollowedAnOpenTakeoverOnOldDisks(t *testing.
 
 // The shards return in turn on disks from while West's takeover was open. East's writes under an epoch bump in between, and no region dies.
 func TestShardsThatReturnInTurnToAnOpenTakeoverPassTheEpochsOfTheTimeBetween(t *testing.T) {
-	knownissue.Expect(t, 185, `the tenant had epoch \d+, and now has`)
 	returnInTurnOnOldDisks(t, true)
 }
 

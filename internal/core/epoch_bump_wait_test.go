@@ -94,6 +94,7 @@ func TestAnOrderEndsASurvivorsShardsWaitForAnEpochBump(t *testing.T) {
 			dropped := c.Blocked
 			c.Blocked = func(from, to machine.Peer) bool { return to.Site == machine.East && dropped(from, to) }
 			c.start(west)
+			c.attend() // West has lost power too.
 			c.awaitConfirmationWithoutABump(machines)
 			c.Run(5 * time.Second)
 			c.kill(west)

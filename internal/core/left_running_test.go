@@ -49,6 +49,7 @@ func (c *cluster) returnBesideAWitness(theyReachTheWitness bool) {
 	c.start(east)
 	c.Run(30 * time.Second)
 	c.takeOverWithoutTheWitness()
+	c.chooseFork(east)
 	c.wantTheLaterWriteInForce()
 	c.wantTheWriteOfEastInForce()
 	equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 2)
@@ -85,6 +86,7 @@ func TestAWitnessThatHeardNoSuccessorDoesNotLetTheDisksOfARehearsalWin(t *testin
 	c.Run(30 * time.Second)
 	equal(c, "that West is disowned", c.hasAlarm(west, "knows another directory"), true)
 	c.takeOverWithoutTheWitness()
+	c.chooseFork(west)
 	c.wantTheLaterWriteInForce()
 	c.wantTheWriteOfEastInForce()
 }

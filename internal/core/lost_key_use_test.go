@@ -98,6 +98,8 @@ func TestAnOldKeyIsRefusedAndAYoungOneAnsweredAfterAShortLoss(t *testing.T) {
 	c.restartWith(west, c.disks(west))
 	c.correctCalendars()
 	c.reunite()
+	c.expect(pb.Code_CODE_UNAVAILABLE, east, young)
+	c.vouchForBothRegions() // which is false, and leaves only the keys' ages to go by
 	c.wantTheRetryRefused(east)
 	c.Run(48 * time.Minute)
 	equal(c, "the repeat of a write that is 59 minutes old", c.must(east, young).GetCommit().Token, token)

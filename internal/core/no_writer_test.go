@@ -37,6 +37,7 @@ func TestASurvivorsDeadShardDoesNotFenceTheSoundCopyForEver(t *testing.T) {
 // Every machine is up again, so the shards must take writes, as they do if both regions are emptied at once.
 func TestShardsThatAreEmptyInBothRegionsDoNotWaitForEachOtherForEver(t *testing.T) {
 	c := newCluster(t)
+	c.attend()
 	c.create("acme", east)
 	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicSeed })
 	c.restartWith(east, nil)

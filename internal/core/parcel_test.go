@@ -333,6 +333,7 @@ func TestAHeldParcelMakesNoSecondWriterWhateverBefallsTheReceiver(t *testing.T) 
 // It then lacks West's first entry, and for that reason alone West draws another inbox key.
 func TestAParcelIsRefusedByDisksFromWhenTheShardFormed(t *testing.T) {
 	c := newClusterOf(t, 6, manualFailover, func(config *core.Config) { config.Shards = 4 })
+	c.attend()
 	const id = 2 // it has no machine in common with the directory, and East creates its tenants
 	tenant := "a"
 	for pb.ShardOf(tenant, c.config.Shards) != id {

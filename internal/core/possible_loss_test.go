@@ -319,7 +319,7 @@ func TestAnOperatorIsToldThatAProvisionalStrandedMayBeInForceAgain(t *testing.T)
 			c.bringBack(east)
 			for _, region := range []pb.Region{east, west} {
 				c.must(region, get("acme", "a", token))
-				equal(c, "the answer to a repeat", c.must(region, write.CloneVT()).GetCommit().Token, token)
+				c.expect(pb.Code_CODE_UNAVAILABLE, region, write.CloneVT()) // Both regions had forgotten.
 				equal(c, "the alarm", c.hasAlarm(region, "provisionally called stranded"), true)
 				equal(c, "the tenants", fmt.Sprint(c.named(region, pb.LogName(west, pb.ShardOf("acme", 2)))), "[acme]")
 			}

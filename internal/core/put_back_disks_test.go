@@ -17,7 +17,6 @@ import (
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // goOnFromOldDisks has both regions lose ten writes and whatever else happens, and then share a new write. It returns a region's disks from before the loss.
@@ -47,6 +46,7 @@ func (c *cluster) wantTheLaterWriteInForce() {
 	c.Run(30 * time.Second)
 	c.converge()
 	equal(c, "that the write which both regions had is in force", c.do(west, get("zenith", "x", "")).GetError() == nil, true)
+	c.eventually("every tenant is writable", func() bool { return c.statuses().Writable() })
 }
 
 // Both regions go on from old disks, and both have a new write. One region alone then gets its former disks back, which have more of West's log than West.
@@ -78,6 +78,7 @@ func TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince(t *testing.T) {
 				c.restartWith(returning, c.goOnFromOldDisks(returning, story.alsoLost))
 				if other := returning.Other(); story.otherRestarts {
 					c.restartWith(other, c.disks(other))
+					c.chooseFork(other)
 				}
 				c.wantTheLaterWriteInForce()
 				equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 10)
@@ -171,6 +172,7 @@ func TestDisksThatArePutBackUndoNoLaterWriteThoughAnEpochBumpWasLostWithThem(t *
 				}))
 				if story.otherRestarts {
 					c.restartWith(other, c.disks(other))
+					c.chooseFork(other)
 				}
 				c.wantTheLaterWriteInForce()
 				equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 10)
@@ -197,6 +199,7 @@ func putBackDisksWithMoreEpochBumps(t *testing.T, jump time.Duration) *cluster {
 	c.kill(west)
 	c.restartWith(east, former)
 	c.start(west)
+	c.chooseFork(west)
 	return c
 }
 
@@ -207,7 +210,6 @@ func TestDisksThatArePutBackUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem
 }
 
 func TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBack(t *testing.T) {
-	knownissue.Expect(t, 126, "that the write which both regions had is in force is false")
 	putBackDisksWithMoreEpochBumps(t, -time.Hour).wantTheLaterWriteInForce()
 }
 
@@ -230,6 +232,7 @@ func TestCalendarsThatWentBackDoNotFavourDisksThatHadNoEpochBumpOfTheirOwn(t *te
 	c.kill(west)
 	c.restartWith(east, former)
 	c.start(west)
+	c.chooseFork(west)
 	c.wantTheLaterWriteInForce()
 }
 
@@ -521,6 +524,7 @@ func returnToMachinesThatNeverRebooted(t *testing.T, prepare func(*cluster), los
 				// The directories wait for an operator, since the later machines may still be running.
 				c.must(returning.Other(), vouch("disks"))
 				c.must(returning.Other(), confirmDown(returning))
+				c.chooseFork(returning.Other())
 				c.wantTheLaterWriteInForce()
 				equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 10)
 			})
@@ -576,6 +580,7 @@ func (c *cluster) returnToMachinesThatWereLeftRunning(later func()) {
 	c.Run(30 * time.Second)
 	c.must(east, vouch("disks"))
 	c.must(east, confirmDown(west))
+	c.chooseFork(east)
 	c.wantTheLaterWriteInForce()
 }
 
@@ -643,6 +648,7 @@ func (c *cluster) returnToTheNetworkOfMachinesThatWereLeftRunning(alsoLost, mean
 	c.Run(30 * time.Second)
 	c.must(east, vouch("disks"))
 	c.must(east, confirmDown(west))
+	c.chooseFork(east)
 	c.wantTheLaterWriteInForce()
 	c.wantTheWriteOfEastInForce()
 }
@@ -659,7 +665,6 @@ func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteByTheirDates(t *testin
 }
 
 func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteWhateverElseTheyDid(t *testing.T) {
-	knownissue.Expect(t, 126, "is in force is false")
 	nothing := func(*cluster) {}
 	takeOver := func(c *cluster) {
 		c.Run(10 * time.Second)
@@ -682,6 +687,7 @@ func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteWhateverElseTheyDid(t 
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, twoSites, longRetention)
 			c.calendar = rightCalendar
+			c.attend()
 			c.returnToTheNetworkOfMachinesThatWereLeftRunning(story.alsoLost, story.meanwhile)
 			equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 2)
 		})
@@ -689,7 +695,6 @@ func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteWhateverElseTheyDid(t 
 }
 
 func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem(t *testing.T) {
-	knownissue.Expect(t, 126, "is in force is false")
 	c := newCluster(t, twoSites)
 	c.calendar = rightCalendar
 	c.attend()
@@ -709,6 +714,7 @@ func TestCalendarsThatWentBackDoNotMakeFormerMachinesOfARegionWhoseWitnessRememb
 		bumpEpochs(c)
 		c.calendar = c.calendar.Add(-time.Hour)
 	}))
+	c.chooseFork(west)
 	c.wantTheLaterWriteInForce()
 }
 
@@ -725,7 +731,6 @@ func TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisksByTheirDates(
 }
 
 func TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayThoughTheCalendarsWentBack(t *testing.T) {
-	knownissue.Expect(t, 126, "is in force is false")
 	c := newCluster(t, twoSites)
 	c.attend()
 	c.useRightCalendar()
@@ -748,6 +753,7 @@ func (c *cluster) putBackDisksBesideAVouchedSurvivor(jump time.Duration) {
 	c.must(east, confirmDown(west))
 	c.awaitOwner("zenith", east)
 	c.restartWith(west, former)
+	c.chooseFork(east)
 	c.wantTheLaterWriteInForce()
 	c.wantTheWriteOfEastInForce()
 }
@@ -789,6 +795,7 @@ func TestFormerMachinesThatBothRegionsWentOnWithDoNotGiveWay(t *testing.T) {
 	c.Run(30 * time.Second)
 	c.must(east, vouch("disks"))
 	c.must(east, confirmDown(west))
+	c.chooseFork(west)
 	c.wantTheLaterWriteInForce()
 	c.wantTheWriteOfEastInForce()
 }
@@ -811,6 +818,7 @@ func TestFalselyVouchedFormerDisksGiveWayThoughOnlyTheyHaveAnEpochBump(t *testin
 			c.must(west, confirmDown(east))
 			c.awaitOwner("acme", west)
 			c.start(east)
+			c.chooseFork(east)
 			c.wantTheLaterWriteInForce()
 			c.wantTheWriteOfEastInForce()
 		})
@@ -873,7 +881,6 @@ func TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped(t *testing.T) 
 }
 
 func TestTheDisksOfARehearsalUndoNoWriteThoughBothRegionsRestart(t *testing.T) {
-	knownissue.Expect(t, 126, "is in force is false")
 	c := newCluster(t, twoSites)
 	rehearsed := c.rehearse((*cluster).shareAWriteOfEast)
 	shareAWriteOfWest(c)
@@ -887,12 +894,12 @@ func (c *cluster) putEastOn(rehearsed []*memfs.FS) {
 	c.Run(30 * time.Second)
 	c.do(east, vouch("disks"))
 	c.do(east, confirmDown(west))
+	c.chooseFork(west)
 	c.wantTheLaterWriteInForce()
 }
 
 // West never restarts as a whole. But only its leaders knew that they had met East since the rehearsal, and they stop before a command has recorded that.
 func TestTheDisksOfARehearsalUndoNoWriteThoughLeadersChangeBeforeAMeetingIsRecorded(t *testing.T) {
-	knownissue.Expect(t, 126, "is in force is false")
 	c := newCluster(t, twoSites)
 	rehearsed := c.rehearse(func(c *cluster) {
 		shareAWriteOfWest(c)
@@ -911,7 +918,6 @@ func TestTheDisksOfARehearsalUndoNoWriteThoughLeadersChangeBeforeAMeetingIsRecor
 
 // The later history has more epoch bumps, since the witness remembered the lost one. But the dates are asked first.
 func TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBackBesideAWitness(t *testing.T) {
-	knownissue.Expect(t, 126, "is in force is false")
 	c := newCluster(t)
 	c.attend()
 	c.calendar = rightCalendar
@@ -922,6 +928,7 @@ func TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBackBesideAWit
 	c.kill(west)
 	c.restartWith(east, former)
 	c.start(west)
+	c.chooseFork(west)
 	c.wantTheLaterWriteInForce()
 }
 
@@ -936,6 +943,7 @@ func TestDisksThatArePutBackUndoNoWriteOfARegionThatStayedUpThoughTheCalendarsWe
 		c.kill(west)
 		c.calendar = c.calendar.Add(-time.Hour)
 	}))
+	c.chooseFork(west)
 	c.wantTheLaterWriteInForce()
 }
 
@@ -952,6 +960,7 @@ func (c *cluster) rehearseAfterEastDied(before func(*cluster)) {
 	equal(c, "that West's write is in force", c.do(west, get("zenith", "x", "")).GetError() == nil, true)
 	c.do(east, vouch("disks"))
 	c.do(east, confirmDown(west))
+	c.chooseFork(west)
 	c.wantTheLaterWriteInForce()
 	equal(c, "the rehearsal's writes in the ledger", len(c.itemsFor("rehearsed")), 1)
 }
@@ -964,6 +973,5 @@ func TestTheDisksOfARehearsalAfterARegionDiedUndoNoWriteOfTheOther(t *testing.T)
 
 // East has written nothing in West's shard since the copy.
 func TestTheDisksOfARehearsalAfterASilentRegionDiedUndoNoWriteOfTheOther(t *testing.T) {
-	knownissue.Expect(t, 126, "is in force is false")
 	newCluster(t, twoSites).rehearseAfterEastDied(func(*cluster) {})
 }

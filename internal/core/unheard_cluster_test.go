@@ -165,6 +165,7 @@ func TestAWestThatHasForgottenTheSecondEastDoesNotReviveTheFirst(t *testing.T) {
 				c.heal()
 				c.restartWith(west, c.disks(west))
 				c.attend()
+				c.chooseFork(east)
 				c.converge()
 			})
 		})

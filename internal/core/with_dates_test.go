@@ -15,6 +15,7 @@ func TestWithDates(t *testing.T) {
 	for _, story := range []func(*testing.T){
 		TestNoEpochFallsThoughATakeoverIsForgotten,
 		TestATenantThatArrivesAfterTheRaiseIsRaisedToo,
+		TestFormerMachinesThatNeverRebootedUndoNoLaterWrite,
 		TestAForgottenTakeoverThatComesBackGivesWay,
 		TestAForgottenTakeoverGivesWayThoughItsTermWasUsedAgain,
 		TestATakeoverIncludesAnEpochBumpThatItsRegionHadOnlyReserved,

@@ -1,6 +1,6 @@
 # 08. An older use of its idempotency key superseded a stranded write
 
-Still open, if the key's second use is lost with its disks, no process ran through that time, and the calendars are wrong too. A possible loss is then listed.
+Fixed, by the seventh fix below.
 
 **How it showed.** A job used one idempotency key every 80 minutes. East had let the key expire, and accepted the write as new. West had received the first use late, and still had the key.
 When the second was stranded, West closed it as `superseded` by the first, and even a forced replay wrote nothing. If both uses were stranded, the replay of the first closed the second.
@@ -61,9 +61,11 @@ The shard's age does not count the time that was lost with the disks, so a key i
 
 It was suspected that a loss of only two replicas made no key doubtful. It does: such a restart counts as one of the whole shard (`TestAnOldKeyIsRefusedAfterTwoReplicasLoseItsSecondUse` passed before this fix).
 
-**What is open.** The second use is lost with its disks, no process can say that an hour had passed, and the calendars have gone back by about that time, or disagree. A retry then gets the answer of the first use, and writes nothing.
-`TestTheRetryOfAWriteThatIsLostInABlackoutIsNotAnsweredFromAnOlderUseOfItsKey` shows it, and is expected to fail. Disks, messages and clocks are then the same as after a short blackout with those calendars, when the repeat must get its first answer.
-So no design that lets keys expire is right in both. The same goes for a `vouch` after a short power loss. Once the loss is cleared the old key is answered from again, so the runbook says to use a new one.
+**The seventh fix.** The second use was lost with its disks, no process could say that an hour had passed, and the calendars were wrong. Disks, messages and clocks are then the same as after a short blackout,
+so only a refusal is right in both. [A recovery](../decisions/forks-wait-for-a-choice.md) now records where both logs end, and both regions refuse the keys up to there until they expire, or until each region is vouched for.
+A peer shard that remembers, but whose processes have restarted and cannot say when it last had the whole log, now marks the loss as in the fifth fix. The tests are in `internal/core/forks_test.go`.
+
+A false `vouch region` or `vouch-after`, with wrong calendars, still gives the older answer. So does a marked loss of one region that an operator has cleared. So can a takeover on `vouch disks`, once the other region has rejoined without the second use.
 
 | Way out | Why it was not taken |
 |---|---|

@@ -1,6 +1,7 @@
 # 126. Disks that were put back undid later writes that both regions had
 
-Still open in part.
+Fixed: [an operator chooses between two histories](../decisions/forks-wait-for-a-choice.md). That replaced `supersedes`, `onFormerMachines` and every date below. The twelve tests that this page
+calls expected to fail now pass, with that choice. The rest of the page is what was tried before.
 
 **How it showed.** On real processes. Both regions went on from old copies of their disks, and acknowledged `both` writes. East alone was then put back on its former, newer disks, while West stayed up.
 98 of those writes were undone in West too, and went to the ledger. The older writes, of lower epochs, were in force again.
@@ -64,7 +65,7 @@ The directories still wait for an operator. The tests are in `internal/core/left
 
 A first attempt had the other region ignore such machines' shards. That only put the surrender off until the operator had brought the directories together.
 
-**What is still open.** If the lost history had a bump that nobody remembered, and the calendars are wrong, the former disks can still win. The later writes then go to the ledger, trimmed or not, under a listed loss.
+**What those left open.** If the lost history had a bump that nobody remembered, and the calendars are wrong, the former disks can still win. The later writes then go to the ledger, trimmed or not, under a listed loss.
 `TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBack` is expected to fail. No design closes this where both regions have restarted: the two histories begin from the same disks and neither has seen the other,
 so only calendars differ from the run in which they came in the other order. A region that has stayed up is no proof against a later term either, since it may be on machines that were replaced and left running.
 

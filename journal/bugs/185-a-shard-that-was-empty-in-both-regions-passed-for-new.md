@@ -36,14 +36,15 @@ The same tester showed that an earlier binary applies such a takeover differentl
 `TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss` is expected to fail. To note a shard before it starts would list a loss in every first start. A fix would hold back its writes until the note is durable.
 That was not built: it would make every shard's writes depend on the note, to cover one moment in a cluster's life.
 
-**Also still open: old disks in turn, with no death.** West's shard returns on a copy from while its takeover was open, and does not meet East's. West's directory reboots, so a bump is agreed, and East's shard writes under it.
+**Old disks in turn, with no death.** West's shard returns on a copy from while its takeover was open, and does not meet East's. West's directory reboots, so a bump is agreed, and East's shard writes under it.
 East's then returns on its own copy and rejoins, which erases its need for a bump. West's finds no such need in its peer shard, and counts the bump that East has already written under.
 On real processes a tenant went from epoch 10000000000005 to 10000000000002, and stayed there, in three runs of three. A possible loss was listed. The margin above does not help, since no takeover follows.
-`TestShardsThatReturnInTurnToAnOpenTakeoverPassTheEpochsOfTheTimeBetween` is expected to fail. The same story passes with copies from after the rejoin.
+`TestShardsThatReturnInTurnToAnOpenTakeoverPassTheEpochsOfTheTimeBetween` shows it. The same story passed with copies from after the rejoin.
 
 The stricter rule above was tried: a shard that rejoins or is re-seeded keeps its need for a bump if its peer shard has one too, so that both wait for a new bump. The test then passes.
 But the shards cannot tell this from a survivor that lost power while the other region was down. In a story of that, with no old disks, East returned and died again, in 16 ways.
 West went on by itself in 15 of them without the rule, and in 5 with it. A region's death must need no operator, and that story is far likelier than old disks in both regions, so the rule was left out.
+It is now fixed by [a stricter one](../decisions/forks-wait-for-a-choice.md): two shards that have both forgotten do nothing until an operator speaks, and then await a bump past that word's date.
 
 **What is no bug.** If every disk of both regions is empty, the cluster is a new one, and no node can know otherwise. After a `vouch region` the loss is listed, but no epoch bump can be agreed. That word is false for empty disks.
 

@@ -13,16 +13,6 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestOnlyOneFoundingOfARegionHoldsTheLease"},
 	},
 	{
-		"identity: take machines for current though the witness has heard their successors",
-		[]edit{{"shard/mirror/upkeep.go", "!standing.HasSuccessor ||", "true ||"}},
-		catcher{"internal/core", "TestFormerMachinesThatTheWitnessHasDisownedUndoNoLaterWrite"},
-	},
-	{
-		"identity: take the other region's word for a successor",
-		[]edit{{"region/witness/boot.go", "return believed != 0 &&", "return true || believed != 0 &&"}},
-		catcher{"internal/core", "TestAWitnessThatHeardNoSuccessorDoesNotLetTheDisksOfARehearsalWin"},
-	},
-	{
 		"identity: confirm a second founding on other machines",
 		[]edit{{"region/lease/founding.go", "!k.isStranger() || k.current()", "true || k.current()"}},
 		catcher{"internal/core", "TestBetweenTwoSitesASecondFoundingWaitsForAWord"},
@@ -299,12 +289,12 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: re-seed below an epoch bump that the lost disks had used",
-		[]edit{{"shard/takeover.go", " && !m.LacksEpochBump", ""}},
+		[]edit{{"shard/judge.go", " || m.LacksEpochBump", ""}},
 		catcher{"internal/core", "TestAReseedPassesAnEpochBumpThatOnlyTheLostDisksHadUsed"},
 	},
 	{
 		"identity: re-seed while the last founding's lease may run",
-		[]edit{{"shard/takeover.go", " || !m.OldLeaseMayRun", " || true"}},
+		[]edit{{"shard/judge.go", "m.OldLeaseMayRun || ", ""}},
 		catcher{"internal/core", "TestAReseedWaitsOutTheLeaseOfTheFoundingBefore"},
 	},
 }

@@ -565,7 +565,7 @@ var mutants = []mutant{
 	},
 	{
 		"acknowledge a write for both regions before its delivery is recorded",
-		[]edit{{"frontdoor/router/write.go", "(j.GetRequest().GetCommit() != nil || j.GetMove().GetDecidesHomes())", "j.GetMove().GetDecidesHomes()"}},
+		[]edit{{"frontdoor/router/write.go", "s.RecordDelivery(result.Term, result.Offset, answer)", "answer(true)"}},
 		catcher{"internal/core", "TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad"},
 	},
 	{
@@ -640,7 +640,7 @@ var mutants = []mutant{
 	},
 	{
 		"count an epoch bump again that only the shards remember",
-		[]edit{{"region/lease/epoch_bump.go", "share.failoverTerm != nil && epochBumps >", "false && epochBumps >"}, {"shard/takeover.go", "EpochBumpsAtLoss = c.shardState.Outbox.EpochBumps", "EpochBumpsAtLoss = 0"}},
+		[]edit{{"region/lease/epoch_bump.go", "share.failoverTerm != nil && epochBumps >", "false && epochBumps >"}, {"shard/takeover.go", "EpochBumpsAtLoss, c.shardState.Outbox.EpochBumps)", "EpochBumpsAtLoss, 0)"}},
 		catcher{"internal/core", "TestAWrongDateDoesNoHarmWhileTheShardsRemember"},
 	},
 	{
@@ -939,64 +939,9 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAForgottenTakeoverThatComesBackGivesWay"},
 	},
 	{
-		"let former disks win over the history that both regions went on with",
-		[]edit{{"shard/ownership/reconcile.go", "if !forked || takingOver", "if true || !forked || takingOver"}},
-		catcher{"internal/core", "TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince"},
-	},
-	{
-		"put back: take a proved restart of former machines for the later history",
-		[]edit{{"shard/ownership/reconcile.go", " && !a.onFormerMachines(b)", ""}, {"shard/ownership/reconcile.go", " && !b.onFormerMachines(a)", ""}},
-		catcher{"internal/core", "TestFormerMachinesThatNeverRebootedUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem"},
-	},
-	{
-		"put back: let the takeover of former machines stand",
-		[]edit{{"shard/ownership/reconcile.go", " || a.onFormerMachines(b)", ""}},
-		catcher{"internal/core", "TestFormerMachinesThatNeverRebootedUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem"},
-	},
-	{
-		"put back: let a shard that never stopped give way to a later epoch bump",
-		[]edit{{"shard/ownership/reconcile.go", "if current == (b.knownCurrent()", "if true || current == (b.knownCurrent()"}},
-		catcher{"internal/core", "TestTheDisksOfARehearsalAfterARegionDiedUndoNoWriteOfTheOther"},
-	},
-	{
-		"put back: take former disks for proof that a vouch was false",
-		[]edit{{"shard/ownership/reconcile.go", "(!peerPutBack || b.metSinceBumpOf(a))", "true"}},
-		catcher{"internal/core", "TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks"},
-	},
-	{
-		"put back: record no meeting in a shard that only sends",
-		[]edit{{"shard/apply.go", "max(c.shardState.MetUnixMs, command.MetUnixMs)", "max(c.shardState.MetUnixMs, 0)"}},
-		catcher{"internal/core", "TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped"},
-	},
-	{
-		"put back: record no meeting in an idle shard",
-		[]edit{{"shard/mirror/upkeep.go", "if s.shard.MeetingUnrecorded()", "if false"}},
-		catcher{"internal/core", "TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped"},
-	},
-	{
-		"put back: see no fork where only one region has written",
-		[]edit{{"shard/ownership/reconcile.go", "forked := outboxForked ||", "forked := false && outboxForked ||"}},
-		catcher{"internal/core", "TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped"},
-	},
-	{
-		"put back: let an epoch bump of former disks excuse a false vouch",
-		[]edit{{"shard/ownership/reconcile.go", " || b.metSinceBumpOf(a))", ")"}},
-		catcher{"internal/core", "TestFalselyVouchedFormerDisksGiveWayThoughOnlyTheyHaveAnEpochBump"},
-	},
-	{
 		"put back: give way to former disks that have trimmed",
 		[]edit{{"shard/ownership/reconcile.go", "(b) && !peerPutBack", "(b)"}},
 		catcher{"internal/core", "TestTrimmedDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince"},
-	},
-	{
-		"put back: give way to disks that rejoined a lost takeover of the same term",
-		[]edit{{"shard/ownership/reconcile.go", "rejoinedLost := ", "rejoinedLost := false && "}},
-		catcher{"internal/core", "TestDisksThatHadRejoinedALostTakeoverGiveWayToAnotherOfTheSameTerm"},
-	},
-	{
-		"put back: go by counts of epoch bumps that were forgotten",
-		[]edit{{"shard/ownership/reconcile.go", "return a.Inbox.bumpedApartFrom(b.Outbox) &&", "return false &&"}},
-		catcher{"internal/core", "TestDisksThatArePutBackUndoNoLaterWriteThoughAnEpochBumpWasLostWithThem"},
 	},
 	{
 		"put back: switch banks though the leader has set nothing aside",

@@ -179,7 +179,6 @@ func (ap *applier) command(c *change, data []byte) {
 	if t := command.TimePassed; t != nil {
 		c.state.ClockMs, c.state.ClockRaftTerm, c.restated = c.state.ClockMs+t.AtMostMs, t.RaftTerm, true
 	}
-	c.shardState.MetUnixMs = max(c.shardState.MetUnixMs, command.MetUnixMs)
 	if d := command.Delivery; d != nil {
 		ap.undos.deliver(c, d.Term, d.Offset)
 	}
@@ -251,11 +250,13 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		ap.handovers.raiseForEpochBumps(c, body.EpochBumps)
 	case *shardpb.Command_BumpedIncarnation:
 		ap.recovery.noteBumped(c, body.BumpedIncarnation)
-	case *shardpb.Command_NoteSuccessor:
-		c.shardState.ProvedBefore, c.restated = c.shardState.Inbox.End+1, true
+	case *shardpb.Command_KeepFork:
+		c.keepFork(body.KeepFork)
+	case *shardpb.Command_DisksCurrentAt:
+		c.noteDisksCurrent(body.DisksCurrentAt)
 	case *shardpb.Command_ForgottenTerm:
 		c.shardState.ForgottenTerm, c.restated = max(c.shardState.ForgottenTerm, body.ForgottenTerm), true
-	case *shardpb.Command_NoteDelivery:
+	case *shardpb.Command_NoteDelivery, *shardpb.Command_NoteSuccessor:
 	case *shardpb.Command_UndoStep:
 		ap.recovery.undoStep(c, body.UndoStep)
 	case *shardpb.Command_EmptyStep:

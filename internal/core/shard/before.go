@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -115,23 +113,13 @@ func (ul *undoLog) storeOldestUndo(c *change) {
 
 // Delivered tells the leader how far the other region has the outbox. Its next proposal tells the replicas.
 func (s *Shard) Delivered(offset uint64) {
-	s.metUnixMs = s.m.Wall().UnixMilli()
 	if offset > s.KnownDelivered() {
 		s.delivery = &shardpb.Delivery{Term: s.ShardState().Term, Offset: offset}
 	}
 }
 
-// recordMeetingEvery is for a shard so idle that it has no ticks.
-const recordMeetingEvery = 10 * time.Minute
-
-// MeetingUnrecorded reports whether the replicas have not been told for long that the leader still hears the peer shard. The shard
-// could not show that it was in use after another history's epoch bump (metSinceBumpOf in package ownership).
-func (s *Shard) MeetingUnrecorded() bool {
-	return s.metUnixMs != 0 && s.metUnixMs-s.ShardState().MetUnixMs >= recordMeetingEvery.Milliseconds()
-}
-
 // RecordDelivery tells the replicas at once that the other region has an entry of that term. If that region should forget
-// the entry, and be vouched for, only this record shows that it must give way (yieldsTo in package ownership). Nor does anything else show
+// the entry, only this record shows that it had it (fork.go in package ownership). Nor does anything else show
 // that a move on a returning disk was done (lost_decisions.go).
 func (s *Shard) RecordDelivery(term ownership.Term, offset uint64, done func(recorded bool)) {
 	recorded := func() bool { return s.ShardState().Term == uint64(term) && s.KnownDelivered() >= offset }

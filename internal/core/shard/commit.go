@@ -37,6 +37,9 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 		if loss := c.lossThatMayHaveUsed(first); loss != nil {
 			return refused(errKeyBeforeLoss(loss))
 		}
+		if c.isFromBeforeRecovery(first) {
+			return refused(errKeyBeforeRecovery())
+		}
 		if c.mayLackWrites() && c.overAnHourOld(first) {
 			return refused(errOldKeyAfterLoss())
 		}

@@ -175,14 +175,17 @@ func (s *Shard) RefusesKeys() bool {
 //  1. East is cut off from West, and makes a write. Over an hour later it lets the key be used again.
 //  2. It comes back on disks from between the two. To East that is like any power loss, and the key is young.
 //
-// But West knows when it last had all of East's log. If that was LongBehind ago, the keys on those disks are refused for
-// as long as the possible loss is open, or until they expire.
+// But West knows when it last had all of East's log. If that was LongBehind ago, or its processes have restarted and
+// cannot say, the keys on those disks are refused for as long as the possible loss is open, or until they expire.
 
 // LongBehind is less than any key is kept, with a margin for clocks that drift.
 const LongBehind = 58 * time.Minute
 
 // doubtKeysBeforeLoss is for a shard that is being confirmed. The mark is in the list of losses, so the peer shard gets it too.
 func (c *change) doubtKeysBeforeLoss() {
+	if a := c.shardState; a.Recovery.MayHaveLostWritesAfter(a.Position(c.here, a.Outbox.End)) {
+		return // They are refused already.
+	}
 	for _, record := range c.state.Losses {
 		if loss := record.Loss; loss.Region == c.here && !loss.Cleared && loss.Window.AfterOffset == c.shardState.Outbox.End {
 			record.KeysDoubtedIn = c.shardState.Term
@@ -211,7 +214,7 @@ func errKeyBeforeLoss(loss *pb.Loss) *pb.Error {
 // lack writes answers from no such key.
 //
 // The shard's age does not count the time that was lost with the disks. Only a calendar can show that, so one is believed here
-// if two machines have it. It can only cause a refusal. Where the calendars are wrong too, nobody knows (bug 8).
+// if two machines have it. It can only cause a refusal.
 
 // mayLackWrites reports whether a possible loss is open, or may yet be listed. The peer shard tells of its losses before it
 // sends the entry that ends a re-seed, or the one that raises its epochs.
@@ -229,4 +232,18 @@ func (c *change) overAnHourOld(r *idempotencyRecord) bool {
 func errOldKeyAfterLoss() *pb.Error {
 	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key is in force, but is over an hour old, and another may have been made with it and lost. "+
 		"Read the records, and use a new key if you still want the write; or try again once an operator has cleared the possible losses in /v1/losses")
+}
+
+// If both shards had forgotten, no process can say how much time was lost, and the calendars may be wrong too. Every key
+// from before then is refused until it expires, or until an operator has said of both regions that their disks were current.
+
+func (c *change) isFromBeforeRecovery(r *idempotencyRecord) bool {
+	return c.shardState.Recovery.MayHaveLostWritesAfter(c.shardState.Position(r.origin, r.offset))
+}
+
+func errKeyBeforeRecovery() *pb.Error {
+	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key is in force, but both regions "+
+		"have since restarted on disks that may be old, and another may have been made with it and lost. "+
+		"Read the records, and use a new key if you still want the write. "+
+		"The key expires within about an hour, and a repeat is then a new write")
 }

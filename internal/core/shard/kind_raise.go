@@ -13,7 +13,7 @@ type raiseKind struct{}
 func (raiseKind) enact(c *change, _ *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
 	log := c.shardState.Log(origin)
 	if e.EpochBumps > log.EpochBumps {
-		log.BumpedOffset, log.BumpedUnixMs = offset, e.UnixMs
+		log.BumpedOffset = offset
 		c.noteFork()
 	}
 	log.EpochBumps, c.restated = max(log.EpochBumps, e.EpochBumps), true

@@ -44,9 +44,8 @@ type Shard struct {
 	work               workspace
 	applier            applier
 
-	delivery  *shardpb.Delivery // for the next proposal
-	metUnixMs int64             // likewise
-	logged    uint64            // bytes, since it last proposed a tick
+	delivery *shardpb.Delivery // for the next proposal
+	logged   uint64            // bytes, since it last proposed a tick
 
 	library      *compression.Library
 	dictionaries *dictionaries // of the bank in use
@@ -189,7 +188,6 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), wall.UnixMilli()
 	c.CalendarAgreed, c.RestartId = s.group.CalendarAgreed(wall, now), s.group.HistoryTag()
 	c.Delivery, s.delivery = s.delivery, nil
-	c.MetUnixMs, s.metUnixMs = s.metUnixMs, 0
 	c.DefaultMaxBytes = s.DefaultMaxBytes // Replicas must agree on it, even while their settings differ.
 	s.clock.attach(c, now, s.status.RaftTerm)
 	if len(s.state.TokenKey) == 0 { // Replicas must agree on the key, so it comes to them in a command.

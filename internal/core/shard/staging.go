@@ -130,6 +130,7 @@ func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
 		rc.logs.drop(c, c.log(origin), 0, a.Log(origin).Trimmed)
 	}
 	a.Entrusted, state.DeliveredBeforeAbandoning = nil, nil
+	a.Recovery = survivor.ShardState.Recovery
 	rc.confirm(c)
 	state.Takeovers, state.IdempotencyGeneration, state.HeldGenerations = survivor.Takeovers, survivor.IdempotencyGeneration, nil
 	state.GenerationBeganMs, state.Milestones, state.Alarm = state.AgeMs, nil, ""

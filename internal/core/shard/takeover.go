@@ -33,18 +33,19 @@ func (rc *recovery) restart(c *change, r replica.Restart) {
 	c.unixMs = 0 // no command says when, and the one before it may be in another batch on another replica
 	c.shardState.Incarnation = r.Nonce
 	if a := c.shardState; r.Whole {
+		intact := (!a.Waiting || a.Proved || a.PresumedIntact) && (!r.Lossy || r.Presumed)
 		a.Proved = !r.Lossy && (a.Proved || !a.Waiting)
+		a.PresumedIntact = intact && !a.Proved
 		a.Waiting = true
-		if a.Proved {
-			a.ProvedBefore = a.Inbox.End + 1
-		}
 	}
 	c.restated = true
-	if r.Lossy {
+	if r.Lossy && (!r.Presumed || r.Partial) {
 		rc.losses.noteRestartLoss(c, r.Nonce)
+	}
+	if r.Lossy {
 		c.shardState.StartedAfresh = c.shardState.StartedAfresh && (c.shardState.NeedsEpochBump || c.shardState.Inbox.End == 0)
 		c.shardState.NeedsEpochBump = c.shardState.NeedsEpochBump || !c.shardState.Hollow
-		c.shardState.EpochBumpsAtLoss = c.shardState.Outbox.EpochBumps
+		c.shardState.EpochBumpsAtLoss = max(c.shardState.EpochBumpsAtLoss, c.shardState.Outbox.EpochBumps)
 	}
 }
 
@@ -78,13 +79,14 @@ func (rc *recovery) notePeerRestart(c *change, r *shardpb.PeerRestart) {
 func (rc *recovery) vouch(c *change, v *shardpb.Vouch) {
 	switch a := c.shardState; {
 	case v.Incarnation != a.Incarnation || a.Phase > ownership.Phase_PHASE_UNDOING:
-	case a.Proved:
+	case a.Proved && !a.Forked:
 		a.Waiting, a.Proved, c.restated = false, false, true // it goes on exactly where it stopped
 	default:
 		if a.Hollow && v.HasServed {
 			rc.losses.noteEmptyStart(c, 0)
 		}
 		rc.confirm(c)
+		c.noteRecovery(v.Word)
 		a.PresumedCurrent = true
 		a.NeedsEpochBump = false // none can be agreed without the other region
 	}
@@ -93,18 +95,8 @@ func (rc *recovery) vouch(c *change, v *shardpb.Vouch) {
 func (rc *recovery) confirm(c *change) {
 	a := c.shardState
 	a.Waiting, a.Proved, a.Hollow, a.MayHaveShown, c.restated = false, false, false, 0, true
-}
-
-// Judge returns what a shard must do when it reconciles with its peer shard.
-func Judge(a *ownership.ShardState, m *shardpb.Reconcile) ownership.Verdict {
-	judge := a.Reconcile
-	if m.UndoLost {
-		judge = a.ReconcileWithoutUndo
-	}
-	if verdict := judge(m.PeerShard, m.Echo == a.Incarnation); verdict != ownership.TakeOver || !m.OldLeaseMayRun && !m.LacksEpochBump {
-		return verdict
-	}
-	return ownership.CarryOn
+	a.PresumedIntact = false
+	a.Forked = false
 }
 
 // StartsAfresh reports whether a verdict lets a shard that formed from nothing go on with a peer shard that has none of its entries.
@@ -150,13 +142,35 @@ func survivorMayBeOld(a, peerShard *ownership.ShardState, verdict ownership.Verd
 func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	a, peerShard := c.shardState, m.PeerShard
 	rc.undos.storeUndos(c) // for a rejoin or a salvage, during which there are no new ones
-	verdict := Judge(a, m)
-	if verdict != ownership.CarryOn {
-		rc.banks.dropStaged(c)
+	judgement := Judge(c.state, m)
+	verdict := judgement.Verdict
+	if verdict == ownership.AwaitChoice {
+		c.awaitChoice()
+		return
 	}
-	if verdict != ownership.CarryOn && verdict != ownership.Surrender {
-		a.PresumedCurrent, a.ProvedBefore = false, 0 // the peer shard has now been taken into account
-		a.MetUnixMs = c.unixMs
+	if !judgement.Forked {
+		c.learnRecovery(peerShard)
+	}
+	if verdict == ownership.CarryOn {
+		return
+	}
+	goesOn := verdict == ownership.Confirm || verdict == ownership.TakeOver
+	if judgement.Recovers && goesOn {
+		c.noteRecovery(m.Word)
+		a.Recovery.NoteWhatIsLeft(a, peerShard)
+	}
+	kept := judgement.Forked && a.WasKeptOver(peerShard)
+	rc.carryOut(c, m, verdict)
+	if judgement.Recovers || kept {
+		c.awaitBumpPast(m.Word) // The other side of a fork may have written until now.
+	}
+}
+
+func (rc *recovery) carryOut(c *change, m *shardpb.Reconcile, verdict ownership.Verdict) {
+	a, peerShard := c.shardState, m.PeerShard
+	rc.banks.dropStaged(c)
+	if verdict != ownership.Surrender {
+		a.PresumedCurrent = false // the peer shard has now been taken into account
 	}
 	if m.HasServed && StartsAfresh(a, peerShard, verdict) {
 		rc.losses.noteEmptyStart(c, peerShard.Incarnation)
@@ -169,10 +183,9 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 		a.MarginUntilBumps = max(m.KnownEpochBumps, a.Outbox.EpochBumps, peerShard.Outbox.EpochBumps) + 1
 	}
 	switch verdict {
-	case ownership.CarryOn:
-		return
+	case ownership.CarryOn, ownership.AwaitChoice:
 	case ownership.Confirm:
-		forgotNothing := (a.Proved || !a.Waiting) && !a.Behind()
+		forgotNothing := !a.MayHaveForgotten()
 		if rc.confirm(c); m.LongBehind {
 			c.doubtKeysBeforeLoss()
 		}
@@ -229,6 +242,8 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 		a.PresumedCurrent = false // the operator has given up whatever only the peer shard has
 	}
 	rc.takeOver(c, term, t.Reason, loss, rise{forgotten, t.EpochBumps, t.Recovers && !t.MayBeRepeated})
+	c.noteRecovery(t.Word)
+	a.GaveUpPeer = a.GaveUpPeer || t.Word != nil
 	// The new term stands in for an epoch bump, unless the shard may have written in this very term, and forgotten that.
 	a.NeedsEpochBump = a.NeedsEpochBump && t.MayBeRepeated && !t.OldRecords
 }
@@ -272,6 +287,7 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	unguarded := c.doubtKeys(wasDeposed || a.MayBeOld() || a.PresumedCurrent)
 	if !a.ForkOpen() {
 		a.ForkOffset = a.Inbox.End
+		a.GaveUpPeer = false
 	}
 	a.Term, a.Phase, a.Halted = uint64(term), ownership.Phase_PHASE_SOUND, false
 	c.state.Alarm, c.state.Loss = "", nil

@@ -293,10 +293,10 @@ func (w *writer) applied(j *job, s *shard.Shard, result shard.Result) {
 			}
 		}
 		w.mirror.AwaitDelivery(s.ID, result.Term, result.Offset, by, func(delivered bool) {
-			if delivered && (j.GetRequest().GetCommit() != nil || j.GetMove().GetDecidesHomes()) {
+			if delivered {
 				s.RecordDelivery(result.Term, result.Offset, answer)
 			} else {
-				answer(delivered)
+				answer(false)
 			}
 		})
 	default:

@@ -25,7 +25,7 @@ const (
 // The first byte of an entry's data says what it is. A new leader's first entry has no data.
 const (
 	kindProposals = 1 // each as a length and its bytes; on the disk each also has a label (salvage.go)
-	kindRestart   = 2 // flagWhole, flagLossy, flagPresumed and flagWide, and the nonce
+	kindRestart   = 2 // a byte of flags, and the nonce
 	kindBranch    = 3 // a nonce
 	kindVoid      = 4 // the index and the place of a proposal
 	kindMarker    = 9 // a nonce; see reassemble.go
@@ -97,7 +97,7 @@ func (pl *pipeline) proposeRestart() {
 	// then come back empty. The group goes on from c, and has forgotten as much as if all three were on old disks.
 	owed := pl.verifier.owed
 	flags := flagIf(owed.whole || owed.lossy, flagWhole) | flagIf(owed.lossy, flagLossy) | flagWide
-	data := []byte{kindRestart, byte(flags | flagIf(owed.presumed, flagPresumed))}
+	data := []byte{kindRestart, byte(flags | flagIf(owed.presumed, flagPresumed) | flagIf(owed.partial, flagPartialRestart))}
 	pl.lead.restarted = pl.node.Propose(binary.BigEndian.AppendUint64(data, pl.host.m.Random()|1)) == nil
 	pl.lead.branched = pl.lead.branched || pl.lead.restarted
 }
@@ -127,6 +127,7 @@ func restartIn(e *raftpb.Entry) *Restart {
 		Whole:    data[1]&flagWhole != 0,
 		Lossy:    data[1]&flagLossy != 0,
 		Presumed: data[1]&flagPresumed != 0,
+		Partial:  data[1]&flagPartialRestart != 0,
 		narrow:   data[1]&flagWide == 0,
 	}
 }

@@ -85,6 +85,8 @@ type Restart struct {
 	Lossy bool
 	// Presumed says that it is Lossy, but that nothing was lost if the standing word is true (Config.VouchAfter).
 	Presumed bool
+	// Partial says that the group went on without hearing from some voter.
+	Partial bool
 
 	narrow bool // see restartID
 }

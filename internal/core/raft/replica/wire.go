@@ -34,6 +34,10 @@ const (
 	flagWantsSnapshot
 	flagPresumed
 	flagWide // of a Restart: its whole nonce is its restart ID
+	flagPartial
+
+	// flagPartialRestart is flagPartial in a Restart, whose flags are one byte.
+	flagPartialRestart = flagReport
 )
 
 // travels reports whether messages of a type pass between nodes.
@@ -54,6 +58,7 @@ func appendEnvelope(b []byte, e envelope) []byte {
 	m := e.message
 	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.suspectedLoss.whole, flagWhole) | flagIf(e.suspectedLoss.lossy, flagLossy)
 	flags |= flagIf(e.wantsSnapshot, flagWantsSnapshot) | flagIf(e.suspectedLoss.presumed, flagPresumed)
+	flags |= flagIf(e.suspectedLoss.partial, flagPartial)
 	b = appendNumbers(b, uint64(e.group), flags, e.recoveryGeneration, e.restartID, e.suspectedLoss.term, uint64(m.GetType()),
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), uint64(len(m.Entries)))
 	b = appendBytesField(b, m.Context)
@@ -75,6 +80,7 @@ func (d *decoder) envelope() envelope {
 	e.wantsSnapshot = flags&flagWantsSnapshot != 0
 	e.suspectedLoss = suspectedLoss{term: d.number(), whole: flags&flagWhole != 0, lossy: flags&flagLossy != 0}
 	e.suspectedLoss.presumed = flags&flagPresumed != 0
+	e.suspectedLoss.partial = flags&flagPartial != 0
 
 	v := &struct {
 		raftpb.Message

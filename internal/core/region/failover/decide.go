@@ -54,7 +54,7 @@ func Decide(f Facts) Decision {
 		return Wait // The step would fail on every replica. The peer shard's next hello turns the rejoin into a re-seed.
 	case a.Phase == ownership.Phase_PHASE_UNDOING:
 		return Rejoin
-	case a.Waiting && (f.mayGoOnAlone() || f.provedCurrent()) && a.Phase == ownership.Phase_PHASE_SOUND:
+	case a.Waiting && (f.mayGoOnAlone() || f.provedCurrent() || f.presumedCurrent()) && a.Phase == ownership.Phase_PHASE_SOUND:
 		return Resume
 	case due && !f.HoldsLease:
 		return Wait // The region may have been down since it decided, and the other truly told so.
@@ -114,7 +114,15 @@ func (f Facts) mayGoOnAlone() bool {
 //
 // A shard on proved disks is no worse off than one that was frozen. It has listened for its peer shard only so as not to
 // serve records that a takeover has outdated. A lease rules that out. Between two sites nothing can, and a cut must not stop reads.
+// But one that has met a fork goes on waiting, since the other side may be serving the same tenants.
 func (f Facts) provedCurrent() bool {
 	notDeposed := f.HoldsLease || f.Standing.Witness == "none" && f.Standing.Deposed != f.Shard.Region
-	return f.Shard.Proved && f.PeerSilent && notDeposed
+	return f.Shard.Proved && !f.Shard.Forked && f.PeerSilent && notDeposed
+}
+
+// presumedCurrent reports whether `vouch-after` stands in for a vouch. It says that the disks are current, and the lease
+// shows that the region was not taken over.
+func (f Facts) presumedCurrent() bool {
+	a := f.Shard
+	return a.PresumedIntact && !a.Behind() && !a.Forked && f.peerGone() && f.HoldsLease
 }

@@ -57,8 +57,6 @@ type foundings struct {
 	disownedUntil machine.Instant
 	// witnessDisownedUntil is the same for the witness. Only the status goes by it.
 	witnessDisownedUntil machine.Instant
-	// successorUntil is the same, if the witness has also heard that other founding.
-	successorUntil machine.Instant
 	// namesakeUntil is when the lease of another founding of this region is over, as of the witness's latest word of one.
 	namesakeUntil machine.Instant
 	// supplantedAt is when the latest ask was made to which the other region answered that it keeps to a rival of this founding.
@@ -348,7 +346,6 @@ func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb
 	}
 	disowned := now < k.disownedUntil || now < k.witnessDisownedUntil && now >= k.share.expires
 	b.IsDisowned = disowned && now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout || k.namesakeWrites(now) || k.supplanted()
-	b.HasSuccessor = now < k.successorUntil && now >= k.share.expires
 	return b
 }
 

@@ -242,9 +242,7 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	k.witnessStamp, k.witnessAnswered = a.GetStamp(), asked
 	if a.GetDisowns() {
 		k.retired = k.retired || a.GetRetired()
-		if k.witnessDisownedUntil = asked.Add(contactTimeout); a.GetHeardSuccessor() {
-			k.successorUntil = k.witnessDisownedUntil
-		}
+		k.witnessDisownedUntil = asked.Add(contactTimeout)
 		return
 	}
 	if a.GetStamp().GetBootId() != k.witness.GetStamp().GetBootId() {

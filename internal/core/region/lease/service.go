@@ -130,7 +130,6 @@ func (s *Service) Standing() Standing {
 		WitnessKeepsNoFile: bulletin.GetWitnessKeepsNoFile(),
 
 		DisksVouched: bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),
-		HasSuccessor:   bulletin.GetHasSuccessor() && s.m.Now().Sub(v.share.bulletinAsked) < contactTimeout,
 		Recovery:       bulletin.GetRecovery(),
 		DecidedAt:      v.share.decision.in(failoverTerm.GetTerm()),
 		WitnessAnswers: v.link.witnessAnswers(s.m.Now()) || bulletin.GetWitnessAnswers() && s.m.Now().Sub(v.share.bulletinAsked) < contactTimeout,

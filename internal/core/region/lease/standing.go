@@ -68,9 +68,6 @@ type Standing struct {
 	WordHeldUp bool
 	// Stranger says that a second founding answers for the other region, and Disowned that the other region takes this one for such.
 	Stranger, Disowned bool
-	// HasSuccessor says that the witness has heard another directory of this region, which the other region took in place of this one.
-	// This one has no lease.
-	HasSuccessor bool
 	// RemoteFounding is the incarnation of the other region's directory that this region deals with, or zero if the node has not heard since the last epoch bump.
 	RemoteFounding uint64
 	// MovedUnseen says that the directory has left the machines that the other region knows, and so grants itself no lease.

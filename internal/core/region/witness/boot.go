@@ -175,13 +175,6 @@ func (l *boot) disowned(r pb.Region, ask *leasepb.Ask) bool {
 	return forgotten || slices.Contains(other.disowns, f.GetIncarnation())
 }
 
-// heardSuccessor reports whether the founding that the other region deals with is not the asker's, and has itself been believed here.
-// The other region's word is not enough. It may be on disks from a rehearsal, and name a founding that only ran there.
-func (l *boot) heardSuccessor(r pb.Region, ask *leasepb.Ask) bool {
-	believed := l.side(r).incarnation
-	return believed != 0 && believed != ask.GetFounding().GetIncarnation() && believed == l.side(r.Other()).names.GetIncarnation()
-}
-
 // namesAnother reports whether this region deals with a founding that may be running beside the confirmed one that asks.
 // The same addresses do not rule that out, unless the asker came after it.
 func (s *side) namesAnother(ask *leasepb.Ask) bool {

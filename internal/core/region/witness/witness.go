@@ -80,11 +80,10 @@ func (w *Witness) answer(from machine.Sender, ask *leasepb.Ask) {
 	}
 	if retired || w.boot.disowned(region, ask) {
 		w.reply(from, &leasepb.WitnessAnswer{
-			Asked:          ask.GetStamp(),
-			Stamp:          w.boot.stamp(w.m.Now()),
-			Disowns:        true,
-			Retired:        retired,
-			HeardSuccessor: w.boot.heardSuccessor(region, ask),
+			Asked:   ask.GetStamp(),
+			Stamp:   w.boot.stamp(w.m.Now()),
+			Disowns: true,
+			Retired: retired,
 		})
 		return
 	}

@@ -41,7 +41,8 @@ func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 		Delivered: s.lagProbes.delivered.reached.encode(), Received: s.lagProbes.received.reached.encode(),
 		CannotSeed: s.shard.CannotSeed(), Founding: s.founding(), Disk: s.mirror.lease.Disk(),
 		LostItsDisks: s.lostItsDisks(), MayHaveLostItsDisks: !known && s.shard.ShardState().Hollow,
-		Losses: shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
+		Standing: s.standing(),
+		Losses:   shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
 	}
 }
 
@@ -81,18 +82,21 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	s.recordRestart(peerShard)
 	reconcile := &shardpb.Reconcile{PeerShard: peerShard, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
 	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding) || from.isFormerMachine(h.Disk) // whose surrender does not fence its successors
-	reconcile.LongBehind = s.beforeRestart.at != 0 && s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
+	reconcile.LongBehind = s.beforeRestart.at == 0 || s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
 	reconcile.MayHaveTakenOver = s.mayHaveTakenOver(peerShard)
 	reconcile.KnownEpochBumps = max(s.mirror.lease.Standing().EpochBumps, s.mirror.lease.AgreedEpochBumps())
-	s.holdReseedForEpochBump(reconcile)
+	reconcile.PeerStanding, reconcile.Word = h.Standing, s.recoveryWord()
 	s.lagProbes.peerHasEntries = s.lagProbes.peerHasEntries || peerShard.Inbox.End > 0
 	served, known := s.hasServed(), s.mirror.geography.Near() != nil
 	reconcile.HasServed = (served || h.LostItsDisks || peerShard.StartedAfresh) && a.Hollow
-	verdict := shard.Judge(a, reconcile)
+	s.holdReseedForEpochBump(reconcile)
+	s.noteJudgement(shard.Judge(s.shard.State(), reconcile), peerShard)
+	verdict := s.judgement.Verdict
+	learns := verdict == ownership.CarryOn && s.lacksRecovery()
 	if (!known || h.MayHaveLostItsDisks) && shard.StartsAfresh(a, peerShard, verdict) {
 		verdict = ownership.CarryOn // it would start as new, and only the directories can say whether it is
 	}
-	if verdict != ownership.CarryOn && !s.reconciling {
+	if (verdict != ownership.CarryOn || learns) && !s.reconciling {
 		s.reconciling = true
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: reconcile}}, func(shard.Result) { s.reconciling = false })
 	}

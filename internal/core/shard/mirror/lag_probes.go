@@ -23,6 +23,7 @@ const (
 // kept by every replica of both regions, so that they outlive a leader and even a region.
 type lagProbes struct {
 	claimant
+	words heardWords
 
 	shard *shard.Shard
 	// opened is when the replica was opened or, if later, when it saw its shard restart around it. incarnation is the last that it saw.

@@ -66,6 +66,7 @@ func (s *stream) resetSender() {
 // cut the peer shard takes entries too, but into its ledger.
 func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 	a, was := s.shard.ShardState(), s.agreed
+	open = open && !s.judgement.Forked
 	if was && term == a.Term && open && end < s.delivered && end >= a.Outbox.Trimmed {
 		return // overtaken by a later word; if the peer shard has really gone back, it reports a gap
 	}

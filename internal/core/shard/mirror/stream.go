@@ -49,6 +49,7 @@ type stream struct {
 	seeding
 	standIns
 	lossSharing
+	meeting
 	stall
 	parcels
 }
@@ -156,7 +157,8 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	}
 	s.grantedAt = s.m.Now()
 	mayGiveWay := s.shard.CannotSeed() || s.shard.ShardState().HaltedBehind() // which only the answer to a hello can decide
-	if (!s.flowing() || !s.heardWithin(searchAfter) || !s.lossesShared() || mayGiveWay) && s.m.Now().Sub(s.greeted) >= helloPeriod {
+	shared := s.lossesShared() && s.recoveryShared()
+	if (!s.flowing() || !s.heardWithin(searchAfter) || !shared || mayGiveWay) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet()
 	}
 	s.probeOutbox()
@@ -188,7 +190,7 @@ func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 	s.hearInboxKey(b.InboxKey)
 	s.hearAppetite(b)
 	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
-	if a := s.shard.ShardState(); b.Term == a.Term && b.Open && a.Readable() {
+	if a := s.shard.ShardState(); b.Term == a.Term && b.Open && a.Readable() && !s.judgement.Forked {
 		s.peerShardEnd = b.OutboxEnd
 		if b.LedAt != 0 {
 			probe := sent.decode(&mirrorpb.LagProbe{Incarnation: b.OutboxIncarnation, End: b.OutboxEnd, At: b.LedAt})

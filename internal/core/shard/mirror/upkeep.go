@@ -110,7 +110,7 @@ func (s *stream) tend(standing lease.Standing) {
 	if s.awaitsFounding(standing) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet() // only a hello names the founding
 	}
-	if s.noteSuccessor(standing) || s.setItemsAside() {
+	if s.setItemsAside() {
 		return
 	}
 	switch failover.Decide(s.facts(standing)) {
@@ -119,30 +119,17 @@ func (s *stream) tend(standing lease.Standing) {
 		s.step(shard.UndoStep)
 	case failover.Resume:
 		vouch := &shardpb.Vouch{Incarnation: s.shard.ShardState().Incarnation, HasServed: s.lostItsDisks()}
+		vouch.Word = s.lastWord()
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: vouch}})
 	case failover.TakeOver:
 		s.takeOver(standing, &shardpb.Takeover{})
 	case failover.TakeOverWithWhatIsLeft:
-		s.takeOver(standing, &shardpb.Takeover{OldRecords: true})
+		s.takeOver(standing, &shardpb.Takeover{OldRecords: true, Word: s.lastWord()})
 	case failover.TakeOverUnseeded:
-		s.takeOver(standing, &shardpb.Takeover{OldRecords: true, VouchedIncarnation: s.m.Random() | 1})
+		s.takeOver(standing, &shardpb.Takeover{OldRecords: true, Word: s.lastWord(), VouchedIncarnation: s.m.Random() | 1})
 	case failover.CarryOn:
 		s.routine(standing)
 	}
-}
-
-// noteSuccessor has the shard record that it may be on former machines, and reports whether it has proposed that:
-//
-//  1. West's machines are cut off, and run on. Both regions go on from old disks, with the witness, and share writes.
-//  2. East loses power, and returns to West's former machines. Those never stopped, so they would pass for current.
-//
-// The shard is then judged as if its processes had restarted (onFormerMachines in package ownership). It gives up nothing by this alone.
-func (s *stream) noteSuccessor(standing lease.Standing) bool {
-	if a := s.shard.ShardState(); !standing.HasSuccessor || a.Inbox.End < a.ProvedBefore {
-		return false
-	}
-	s.propose(&shardpb.Command{Body: &shardpb.Command_NoteSuccessor{NoteSuccessor: &shardpb.Step{}}})
-	return true
 }
 
 func (s *stream) facts(standing lease.Standing) failover.Facts {
@@ -199,6 +186,8 @@ func (s *stream) routine(standing lease.Standing) {
 		s.propose(&shardpb.Command{Body: &shardpb.Command_EpochBumps{EpochBumps: standing.EpochBumps}})
 	case a.Writable() && a.NeedsEpochBump && s.bumpedOrExcused(standing):
 		s.propose(&shardpb.Command{Body: &shardpb.Command_BumpedIncarnation{BumpedIncarnation: a.Incarnation}})
+	case s.mustNoteDisksCurrent():
+		s.propose(&shardpb.Command{Body: &shardpb.Command_DisksCurrentAt{DisksCurrentAt: a.Recovery.Serial}})
 	case s.leftOut() && s.settled() && s.peerLedAt.Sub(s.leftOutSince) >= lease.Longest.WaitOut():
 		s.propose(&shardpb.Command{Body: &shardpb.Command_ForgottenTerm{ForgottenTerm: standing.Term}})
 	case a.Readable() && (s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2) || s.outboxLost()):
@@ -256,7 +245,7 @@ func (s *stream) holdReseedForEpochBump(m *shardpb.Reconcile) {
 		counted = a.Outbox.EpochBumps // it raises first, since its next leader may have an older standing
 	}
 	switch now := s.m.Now(); {
-	case counted >= agreed || shard.Judge(a, m) != ownership.TakeOver:
+	case counted >= agreed || shard.Judge(s.shard.State(), m).Verdict != ownership.TakeOver:
 		s.reseedHeldSince = 0
 	case s.reseedHeldSince == 0:
 		s.reseedHeldSince = now
@@ -374,7 +363,6 @@ func (s *stream) tick(standing lease.Standing) {
 	s.grown = 0
 	if s.shard.Retains() {
 		s.propose(s.shard.Tick(tick, len(s.mirror.replicas)))
-	} else if s.shard.MeetingUnrecorded() {
-		s.propose(&shardpb.Command{Body: &shardpb.Command_NoteDelivery{NoteDelivery: &shardpb.Step{}}})
+
 	}
 }

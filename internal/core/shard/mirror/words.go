@@ -1,6 +1,84 @@
 package mirror
 
-import pb "tidewell.dev/homeport/proto/homeportv1"
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// wordLasts is how long a replica acts on a word. It covers a rejoin, and the leases that must first be waited out.
+const wordLasts = time.Minute
+
+// heardWords is what an operator has said to one replica. Followers keep them too, since they may come to lead.
+type heardWords struct {
+	// allThatIsLeft lets the shard go on with a peer shard that has forgotten too.
+	allThatIsLeft heardWord
+	// disksCurrent says that this region's disks have lost nothing.
+	disksCurrent heardWord
+	// last is of any kind, and dates the shard's going on alone.
+	last heardWord
+}
+
+// heardWord holds for one history. A later one may be on other disks than those that the operator spoke of.
+type heardWord struct {
+	history uint64
+	unixMs  int64
+	at      machine.Instant
+}
 
 // Hear takes an operator's word. Every node of the region is told of each, but for "replaced".
-func (mr *Mirror) Hear(*pb.VouchRequest) {}
+func (mr *Mirror) Hear(request *pb.VouchRequest) {
+	for _, id := range slices.Sorted(maps.Keys(mr.replicas)) {
+		k := mr.replicas[id]
+		if k.shard.Status().Ready && request.Covers(k.shard.History()) {
+			mr.hearFor(k, request)
+		}
+	}
+}
+
+func (mr *Mirror) hearFor(k *lagProbes, request *pb.VouchRequest) {
+	word := heardWord{history: k.shard.History(), unixMs: request.UnixMs, at: mr.m.Now()}
+	k.words.last = word
+	if request.For == "region" {
+		k.words.disksCurrent = word
+	}
+	if (request.For == "recovery" || request.For == "region") && k.shard.ShardState().MayHaveForgotten() {
+		k.words.allThatIsLeft = word
+	}
+	if s := mr.stream(k.shard.ID); request.For == "fork" && s != nil && s.awaitsChoice() {
+		keep := &shardpb.KeepFork{Over: s.peerSide, Word: s.lastWord()}
+		// If that fails, the wait stays listed.
+		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_KeepFork{KeepFork: keep}}, func(shard.Result) {})
+	}
+}
+
+func (s *stream) holds(w heardWord) bool {
+	return w.at != 0 && w.history == s.shard.History() && s.m.Now().Sub(w.at) < wordLasts
+}
+
+// recoveryWord returns nil unless the shard may go on with a peer shard that does not remember.
+func (s *stream) recoveryWord() *shardpb.Word {
+	if w := s.lagProbes.words.allThatIsLeft; s.holds(w) {
+		return &shardpb.Word{UnixMs: w.unixMs}
+	}
+	return nil
+}
+
+// lastWord has no date if this replica did not hear it.
+func (s *stream) lastWord() *shardpb.Word {
+	if w := s.lagProbes.words.last; s.holds(w) {
+		return &shardpb.Word{UnixMs: w.unixMs}
+	}
+	return &shardpb.Word{}
+}
+
+// mustNoteDisksCurrent reports whether the shard's last recovery lacks that word.
+func (s *stream) mustNoteDisksCurrent() bool {
+	left := s.shard.ShardState().Recovery.Log(s.mirror.region)
+	return left != nil && !left.DisksCurrent && s.holds(s.lagProbes.words.disksCurrent)
+}

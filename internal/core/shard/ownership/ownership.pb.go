@@ -96,9 +96,8 @@ type Log struct {
 	EpochBumps uint64 `protobuf:"varint,10,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
 	// Identifies the request that made its last write.
 	LastRequest uint64 `protobuf:"fixed64,11,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
-	// The last entry that raised those epochs for an epoch bump, and its date.
+	// The last entry that raised those epochs for an epoch bump.
 	BumpedOffset  uint64 `protobuf:"varint,12,opt,name=bumped_offset,json=bumpedOffset,proto3" json:"bumped_offset,omitempty"`
-	BumpedUnixMs  int64  `protobuf:"varint,13,opt,name=bumped_unix_ms,json=bumpedUnixMs,proto3" json:"bumped_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,13 +177,6 @@ func (x *Log) GetLastRequest() uint64 {
 func (x *Log) GetBumpedOffset() uint64 {
 	if x != nil {
 		return x.BumpedOffset
-	}
-	return 0
-}
-
-func (x *Log) GetBumpedUnixMs() int64 {
-	if x != nil {
-		return x.BumpedUnixMs
 	}
 	return 0
 }
@@ -437,11 +429,6 @@ type ShardState struct {
 	MayHaveShown uint64 `protobuf:"varint,14,opt,name=may_have_shown,json=mayHaveShown,proto3" json:"may_have_shown,omitempty"`
 	// It is waiting, but every restart since it was last confirmed was on disks that were proved current.
 	Proved bool `protobuf:"varint,20,opt,name=proved,proto3" json:"proved,omitempty"`
-	// The inbox's next offset at its last proved restart, or when the witness told of a successor of its directory,
-	// unless the peer shard has answered that. See onFormerMachines.
-	ProvedBefore uint64 `protobuf:"varint,21,opt,name=proved_before,json=provedBefore,proto3" json:"proved_before,omitempty"`
-	// When it was last known to share its history with its peer shard, by its own region's calendar. See metSinceBumpOf.
-	MetUnixMs int64 `protobuf:"varint,22,opt,name=met_unix_ms,json=metUnixMs,proto3" json:"met_unix_ms,omitempty"`
 	// The outbox's latest entry that replaced a lost record, and so can never be undone.
 	IrreversibleAt uint64 `protobuf:"varint,40,opt,name=irreversible_at,json=irreversibleAt,proto3" json:"irreversible_at,omitempty"`
 	// Its keys were put together from damaged replicas, and are of use only to hand over what the peer shard lacks.
@@ -475,8 +462,17 @@ type ShardState struct {
 	SecondBank bool `protobuf:"varint,210,opt,name=second_bank,json=secondBank,proto3" json:"second_bank,omitempty"`
 	// It went on from unproved disks on an operator's word that they were current, and has given up nothing of its peer shard's since.
 	PresumedCurrent bool `protobuf:"varint,173,opt,name=presumed_current,json=presumedCurrent,proto3" json:"presumed_current,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It is waiting and not proved, but `vouch-after` covers every restart since it was last confirmed.
+	PresumedIntact bool `protobuf:"varint,560,opt,name=presumed_intact,json=presumedIntact,proto3" json:"presumed_intact,omitempty"`
+	// It has met a peer shard of another history while it did not serve, and waits for an operator's choice.
+	Forked bool `protobuf:"varint,561,opt,name=forked,proto3" json:"forked,omitempty"`
+	// The side of a fork over which an operator has last chosen this one. See SideName.
+	KeptOver uint64 `protobuf:"fixed64,562,opt,name=kept_over,json=keptOver,proto3" json:"kept_over,omitempty"`
+	// It has taken over on an operator's word that gave up whatever only the peer shard has, and that takeover is open.
+	GaveUpPeer    bool      `protobuf:"varint,563,opt,name=gave_up_peer,json=gaveUpPeer,proto3" json:"gave_up_peer,omitempty"`
+	Recovery      *Recovery `protobuf:"bytes,564,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -614,20 +610,6 @@ func (x *ShardState) GetProved() bool {
 	return false
 }
 
-func (x *ShardState) GetProvedBefore() uint64 {
-	if x != nil {
-		return x.ProvedBefore
-	}
-	return 0
-}
-
-func (x *ShardState) GetMetUnixMs() int64 {
-	if x != nil {
-		return x.MetUnixMs
-	}
-	return 0
-}
-
 func (x *ShardState) GetIrreversibleAt() uint64 {
 	if x != nil {
 		return x.IrreversibleAt
@@ -740,6 +722,175 @@ func (x *ShardState) GetPresumedCurrent() bool {
 	return false
 }
 
+func (x *ShardState) GetPresumedIntact() bool {
+	if x != nil {
+		return x.PresumedIntact
+	}
+	return false
+}
+
+func (x *ShardState) GetForked() bool {
+	if x != nil {
+		return x.Forked
+	}
+	return false
+}
+
+func (x *ShardState) GetKeptOver() uint64 {
+	if x != nil {
+		return x.KeptOver
+	}
+	return 0
+}
+
+func (x *ShardState) GetGaveUpPeer() bool {
+	if x != nil {
+		return x.GaveUpPeer
+	}
+	return false
+}
+
+func (x *ShardState) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// Recovery is the last occasion on which a shard or its peer shard went on by an operator's word. See recovery.go.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Orders the recoveries of one history.
+	Serial uint64 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The word's date, by its giver's calendar, or zero if it had none.
+	UnixMs        int64         `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	East          *RecoveredLog `protobuf:"bytes,3,opt,name=east,proto3" json:"east,omitempty"`
+	West          *RecoveredLog `protobuf:"bytes,4,opt,name=west,proto3" json:"west,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_ownership_ownership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Recovery) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Recovery) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Recovery) GetEast() *RecoveredLog {
+	if x != nil {
+		return x.East
+	}
+	return nil
+}
+
+func (x *Recovery) GetWest() *RecoveredLog {
+	if x != nil {
+		return x.West
+	}
+	return nil
+}
+
+// RecoveredLog is what was left of a region's log when both shards had last forgotten.
+type RecoveredLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	End   uint64                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
+	// That of its last entry.
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// An operator has since said that the region's disks had lost nothing.
+	DisksCurrent  bool `protobuf:"varint,3,opt,name=disks_current,json=disksCurrent,proto3" json:"disks_current,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveredLog) Reset() {
+	*x = RecoveredLog{}
+	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveredLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveredLog) ProtoMessage() {}
+
+func (x *RecoveredLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveredLog.ProtoReflect.Descriptor instead.
+func (*RecoveredLog) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_ownership_ownership_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecoveredLog) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *RecoveredLog) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RecoveredLog) GetDisksCurrent() bool {
+	if x != nil {
+		return x.DisksCurrent
+	}
+	return false
+}
+
 type Entrusted struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	OutboxOffset      uint64                 `protobuf:"varint,1,opt,name=outbox_offset,json=outboxOffset,proto3" json:"outbox_offset,omitempty"`
@@ -754,7 +905,7 @@ type Entrusted struct {
 
 func (x *Entrusted) Reset() {
 	*x = Entrusted{}
-	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[4]
+	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +917,7 @@ func (x *Entrusted) String() string {
 func (*Entrusted) ProtoMessage() {}
 
 func (x *Entrusted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[4]
+	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +930,7 @@ func (x *Entrusted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entrusted.ProtoReflect.Descriptor instead.
 func (*Entrusted) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_ownership_ownership_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_shard_ownership_ownership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entrusted) GetOutboxOffset() uint64 {
@@ -821,7 +972,7 @@ var File_internal_core_shard_ownership_ownership_proto protoreflect.FileDescript
 
 const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\n" +
-	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\xaf\x02\n" +
+	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\x8f\x02\n" +
 	"\x03Log\x12\x18\n" +
 	"\atrimmed\x18\x01 \x01(\x04R\atrimmed\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12.\n" +
@@ -833,8 +984,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"epochBumps\x12!\n" +
 	"\flast_request\x18\v \x01(\x06R\vlastRequest\x12#\n" +
-	"\rbumped_offset\x18\f \x01(\x04R\fbumpedOffset\x12$\n" +
-	"\x0ebumped_unix_ms\x18\r \x01(\x03R\fbumpedUnixMs\"\x94\x01\n" +
+	"\rbumped_offset\x18\f \x01(\x04R\fbumpedOffsetJ\x04\b\r\x10\x0e\"\x94\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -856,7 +1006,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xea\t\n" +
+	"incomplete\"\xf0\n" +
+	"\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -877,9 +1028,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\vsalvaged_at\x18\r \x01(\x04R\n" +
 	"salvagedAt\x12$\n" +
 	"\x0emay_have_shown\x18\x0e \x01(\x04R\fmayHaveShown\x12\x16\n" +
-	"\x06proved\x18\x14 \x01(\bR\x06proved\x12#\n" +
-	"\rproved_before\x18\x15 \x01(\x04R\fprovedBefore\x12\x1e\n" +
-	"\vmet_unix_ms\x18\x16 \x01(\x03R\tmetUnixMs\x12'\n" +
+	"\x06proved\x18\x14 \x01(\bR\x06proved\x12'\n" +
 	"\x0firreversible_at\x18( \x01(\x04R\x0eirreversibleAt\x12\x18\n" +
 	"\adamaged\x18) \x01(\bR\adamaged\x12\x1f\n" +
 	"\vtakeover_id\x18* \x01(\x06R\n" +
@@ -897,7 +1046,22 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x13awaited_epoch_bumps\x18\x9c\x04 \x01(\x04R\x11awaitedEpochBumps\x12 \n" +
 	"\vsecond_bank\x18\xd2\x01 \x01(\bR\n" +
 	"secondBank\x12*\n" +
-	"\x10presumed_current\x18\xad\x01 \x01(\bR\x0fpresumedCurrent\"\xd1\x01\n" +
+	"\x10presumed_current\x18\xad\x01 \x01(\bR\x0fpresumedCurrent\x12(\n" +
+	"\x0fpresumed_intact\x18\xb0\x04 \x01(\bR\x0epresumedIntact\x12\x17\n" +
+	"\x06forked\x18\xb1\x04 \x01(\bR\x06forked\x12\x1c\n" +
+	"\tkept_over\x18\xb2\x04 \x01(\x06R\bkeptOver\x12!\n" +
+	"\fgave_up_peer\x18\xb3\x04 \x01(\bR\n" +
+	"gaveUpPeer\x129\n" +
+	"\brecovery\x18\xb4\x04 \x01(\v2\x1c.homeport.ownership.RecoveryR\brecoveryJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"\xa7\x01\n" +
+	"\bRecovery\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
+	"\x04east\x18\x03 \x01(\v2 .homeport.ownership.RecoveredLogR\x04east\x124\n" +
+	"\x04west\x18\x04 \x01(\v2 .homeport.ownership.RecoveredLogR\x04west\"Y\n" +
+	"\fRecoveredLog\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
+	"\rdisks_current\x18\x03 \x01(\bR\fdisksCurrent\"\xd1\x01\n" +
 	"\tEntrusted\x12#\n" +
 	"\routbox_offset\x18\x01 \x01(\x04R\foutboxOffset\x12-\n" +
 	"\x12outbox_incarnation\x18\x02 \x01(\x06R\x11outboxIncarnation\x12!\n" +
@@ -925,29 +1089,34 @@ func file_internal_core_shard_ownership_ownership_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_ownership_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_ownership_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_core_shard_ownership_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_core_shard_ownership_ownership_proto_goTypes = []any{
 	(Phase)(0),             // 0: homeport.ownership.Phase
 	(*Log)(nil),            // 1: homeport.ownership.Log
 	(*Span)(nil),           // 2: homeport.ownership.Span
 	(*Stranding)(nil),      // 3: homeport.ownership.Stranding
 	(*ShardState)(nil),     // 4: homeport.ownership.ShardState
-	(*Entrusted)(nil),      // 5: homeport.ownership.Entrusted
-	(homeportv1.Region)(0), // 6: homeport.v1.Region
+	(*Recovery)(nil),       // 5: homeport.ownership.Recovery
+	(*RecoveredLog)(nil),   // 6: homeport.ownership.RecoveredLog
+	(*Entrusted)(nil),      // 7: homeport.ownership.Entrusted
+	(homeportv1.Region)(0), // 8: homeport.v1.Region
 }
 var file_internal_core_shard_ownership_ownership_proto_depIdxs = []int32{
-	2, // 0: homeport.ownership.Log.spans:type_name -> homeport.ownership.Span
-	3, // 1: homeport.ownership.Log.strandings:type_name -> homeport.ownership.Stranding
-	6, // 2: homeport.ownership.ShardState.region:type_name -> homeport.v1.Region
-	0, // 3: homeport.ownership.ShardState.phase:type_name -> homeport.ownership.Phase
-	1, // 4: homeport.ownership.ShardState.outbox:type_name -> homeport.ownership.Log
-	1, // 5: homeport.ownership.ShardState.inbox:type_name -> homeport.ownership.Log
-	5, // 6: homeport.ownership.ShardState.entrusted:type_name -> homeport.ownership.Entrusted
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: homeport.ownership.Log.spans:type_name -> homeport.ownership.Span
+	3,  // 1: homeport.ownership.Log.strandings:type_name -> homeport.ownership.Stranding
+	8,  // 2: homeport.ownership.ShardState.region:type_name -> homeport.v1.Region
+	0,  // 3: homeport.ownership.ShardState.phase:type_name -> homeport.ownership.Phase
+	1,  // 4: homeport.ownership.ShardState.outbox:type_name -> homeport.ownership.Log
+	1,  // 5: homeport.ownership.ShardState.inbox:type_name -> homeport.ownership.Log
+	7,  // 6: homeport.ownership.ShardState.entrusted:type_name -> homeport.ownership.Entrusted
+	5,  // 7: homeport.ownership.ShardState.recovery:type_name -> homeport.ownership.Recovery
+	6,  // 8: homeport.ownership.Recovery.east:type_name -> homeport.ownership.RecoveredLog
+	6,  // 9: homeport.ownership.Recovery.west:type_name -> homeport.ownership.RecoveredLog
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_ownership_ownership_proto_init() }
@@ -961,7 +1130,7 @@ func file_internal_core_shard_ownership_ownership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_ownership_ownership_proto_rawDesc), len(file_internal_core_shard_ownership_ownership_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

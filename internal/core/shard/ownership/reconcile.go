@@ -19,9 +19,12 @@ const (
 	Surrender
 	// TakeOver answers a surrender. The peer shard has fenced itself, so only the lease of an earlier founding of its region is waited out.
 	TakeOver
+	// AwaitChoice keeps the shard from serving until an operator has chosen between two sides of a fork.
+	AwaitChoice
 )
 
 // Reconcile judges a peer shard's state, b. It is fresh if the peer shard gave it after committing this shard's incarnation.
+// It is for two shards of one history. fork.go has the rule for others.
 //
 // A shard state may arrive very late, so a shard only ever judges itself, and only by what stays true:
 // if the peer shard once held an entry of this log that is not here now, this shard has lost it.
@@ -32,7 +35,6 @@ const (
 //	--------------------------------  --------------------------------------  ---------  -----------------------
 //	is undoing                        (any)                                   CarryOn    undoing
 //	is damaged (see LetDownBy)        has lost what it was counted on for     Surrender  surrendered
-//	is superseded (see supersedes)    (any)                                   Surrender  surrendered
 //	is East's, and is blank           is blank, and surrendered to its term   TakeOver   sound, in a new round
 //	is unfit, or has given up and     has surrendered                         Surrender  surrendered
 //	  ranks lower (see outranks)
@@ -40,7 +42,6 @@ const (
 //	  for
 //	(any)                             has surrendered to this shard's term    TakeOver   sound, in a new round
 //	(any)                             has surrendered to another term         CarryOn    unchanged
-//	is sound                          is superseded                           CarryOn    unchanged
 //	has an open takeover that must    is in no later term                     Surrender  surrendered
 //	  give way (see yieldsTo)
 //	is in no later term               has an open takeover that must give way CarryOn    unchanged
@@ -66,12 +67,8 @@ func (a *ShardState) Reconcile(b *ShardState, fresh bool) Verdict {
 		return CarryOn // records left half undone would be of no use if the peer shard then lost its own
 	case a.LetDownBy(b):
 		return a.surrenderTo(b) // which ends a re-seed that has begun
-	case b.supersedes(a):
-		return a.surrenderTo(b)
 	case b.Phase == Phase_PHASE_SURRENDERED:
 		return a.reconcileAfterSurrender(b)
-	case a.Phase == Phase_PHASE_SOUND && a.supersedes(b):
-		return CarryOn // unconfirmed, until the peer shard surrenders
 	case a.Term >= b.Term && a.yieldsTo(b):
 		return Surrender
 	case b.Term >= a.Term && b.yieldsTo(a):
@@ -143,89 +140,23 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 // yieldsTo reports whether a shard that has taken over must give way whatever the terms. The peer shard has
 // trimmed entries that never came here, or that were lost with this region's disks. So its records
 // are the only copy of those writes, which could reach the ledger only in part, while all that this one would give up can go there whole.
-// That does not count if the peer shard is on former disks, whose writes were lost before this shard's were made (see supersedes).
+// That does not count if the peer shard is on former disks, whose writes were lost before this shard's were made.
 //
 // It gives way too if it has restarted, and the peer shard has raised its epochs for an epoch bump that these disks never
 // saw. They were lost with their takeover and have been put back, and the peer shard has gone on under higher epochs.
 // A peer shard that has rejoined this very takeover has not gone on without it: its raise has yet to arrive here.
 //
 // And it gives way if it was vouched for as current, and the peer shard shows that word false: these disks lack entries that both regions
-// had. Some may have been acknowledged for that reason, as no write of a region that is alone can be. Former disks show no such thing,
-// but disks are not former ones if they were in use after the epoch bump that they lack.
-// And it gives way if it is itself on former machines.
+// had. Some may have been acknowledged for that reason, as no write of a region that is alone can be.
 func (a *ShardState) yieldsTo(b *ShardState) bool {
 	forgot := !a.Outbox.Extends(b.Inbox) || b.Outbox.Common(a.Inbox) < b.UndoFloor
-	missedBump := b.datedLater(a) || b.Outbox.EpochBumps > a.Outbox.EpochBumps && !a.datedLater(b)
-	peerPutBack := !b.Outbox.Extends(a.Inbox) && a.bumpedLater(b)
-	vouchedFalsely := a.PresumedCurrent && forgot && (!peerPutBack || b.metSinceBumpOf(a))
-	putBack := (a.Waiting && missedBump || vouchedFalsely || a.onFormerMachines(b)) && !b.rejoined(a)
+	missedBump := b.Outbox.EpochBumps > a.Outbox.EpochBumps
+	peerPutBack := !b.Outbox.Extends(a.Inbox)
+	vouchedFalsely := a.PresumedCurrent && forgot && !peerPutBack
+	putBack := (a.Waiting && missedBump || vouchedFalsely) && !b.rejoined(a)
 	onlyCopy := b.TrimmedPast(a) && !a.TrimmedPast(b) && !peerPutBack
 	return a.Phase == Phase_PHASE_SOUND && a.ForkOpen() && b.Phase == Phase_PHASE_SOUND && (onlyCopy || putBack)
 }
-
-// supersedes reports whether each shard has reason to give way to the other, and b's history is the one that was abandoned:
-//
-//  1. Both regions go on from old disks, and acknowledge writes that both have.
-//  2. East is put back on its former disks. They have entries that West lacks, and lack the writes of step 1.
-//
-// What only the former disks have was lost in step 1, and can go to the ledger. The later history is that of a shard which is known
-// to be current, or else the one in which the other region made the later epoch bump. It takes that to pass a later term.
-//
-// An open takeover is judged by yieldsTo instead, unless the lost history had one of the same term, which the former disks have rejoined.
-func (a *ShardState) supersedes(b *ShardState) bool {
-	// The other region may have written nothing in a's history. It has then still acknowledged entries that b lacks.
-	outboxForked := a.metSinceBumpOf(b) && a.Outbox.Common(b.Inbox) < a.UndoFloor
-	forked := outboxForked || !b.Outbox.Extends(a.Inbox) && (a.lacks(b) || a.Term < b.Term)
-	rejoinedLost := a.Term == b.Term && b.heardThisTerm() && a.bumpedLater(b)
-	takingOver := b.ForkOpen() || a.ForkOpen() && a.Term >= b.Term && !rejoinedLost
-	if !forked || takingOver || !a.MayTakeOver() {
-		return false
-	}
-	current := a.knownCurrent() && !a.onFormerMachines(b)
-	if current == (b.knownCurrent() && !b.onFormerMachines(a)) {
-		return a.bumpedLater(b)
-	}
-	return current && (a.bumpedLater(b) || a.Term >= b.Term)
-}
-
-// onFormerMachines reports whether the peer shard belies a proved restart, which shows only that these machines ran nothing since.
-// The shard has had nothing from the other region after it, and that region has entries of its log from a history with a later epoch bump.
-// A shard that has stayed up is judged in the same way once the witness has told it of a successor of its directory.
-func (a *ShardState) onFormerMachines(b *ShardState) bool {
-	return a.Inbox.End < a.ProvedBefore && !a.Outbox.Extends(b.Inbox) && b.bumpedLater(a)
-}
-
-// metSinceBumpOf reports whether b's history has an epoch bump of a's log that a lacks, and both regions were still in a's history
-// after that. The calendars of a's region gave both dates.
-func (a *ShardState) metSinceBumpOf(b *ShardState) bool {
-	return b.Inbox.bumpedApartFrom(a.Outbox) && datedInOrder(b.Inbox.BumpedUnixMs, a.MetUnixMs)
-}
-
-// bumpedLater reports whether a's history had the later epoch bump. That is the one with more, as long as some machine remembered
-// those of the lost history. If none did they were counted again, and only the dates tell.
-func (a *ShardState) bumpedLater(b *ShardState) bool {
-	return a.datedLater(b) || a.Inbox.EpochBumps > b.Inbox.EpochBumps && !b.datedLater(a)
-}
-
-// A calendar outside these, the years 2025 to 2049, is taken to be wrong.
-const firstUnixMs, lastUnixMs = 1_735_689_600_000, 2_524_608_000_000
-
-// datedLater reports whether each history has an epoch bump that the other lacks, and a's has the later date.
-// A calendar may be wrong, so this only ever chooses which history goes to the ledger.
-func (a *ShardState) datedLater(b *ShardState) bool {
-	mine, theirs := a.Inbox.BumpedUnixMs, max(b.Outbox.BumpedUnixMs, b.Inbox.BumpedUnixMs)
-	return a.Inbox.bumpedApartFrom(b.Outbox) && (b.Inbox.bumpedApartFrom(a.Outbox) || b.Outbox.bumpedApartFrom(a.Inbox)) && datedInOrder(theirs, mine)
-}
-
-func datedInOrder(earlierUnixMs, laterUnixMs int64) bool {
-	return firstUnixMs <= earlierUnixMs && earlierUnixMs < laterUnixMs && laterUnixMs < lastUnixMs
-}
-
-// bumpedApartFrom reports whether another version of the log lacks this one's last epoch bump.
-func (l *Log) bumpedApartFrom(other *Log) bool { return l.BumpedOffset > l.Common(other) }
-
-// knownCurrent reports whether the shard has been on the same disks since its peer shard confirmed it, or since it took over.
-func (a *ShardState) knownCurrent() bool { return (!a.Waiting || a.Proved) && !a.PresumedCurrent }
 
 // rejoined reports whether the shard has the entry with which the survivor took over. To be in its term is not enough,
 // because a region that has lost a takeover with its disks may make another under the same term.
@@ -245,10 +176,10 @@ func (a *ShardState) lacks(b *ShardState) bool {
 	return !a.Outbox.Extends(b.Inbox) || a.Inbox.End < b.Outbox.Trimmed
 }
 
-// outranks picks which of two shards that have both surrendered is kept: the one that supersedes the other, or else has more.
+// outranks picks which of two shards that have both surrendered is kept: the one that has more.
 func (a *ShardState) outranks(b *ShardState) bool {
 	mine, theirs := a.Outbox.End+a.Inbox.End, b.Outbox.End+b.Inbox.End
-	return b.unfit() || a.supersedes(b) || mine > theirs || mine == theirs && a.Region == pb.East
+	return b.unfit() || mine > theirs || mine == theirs && a.Region == pb.East
 }
 
 // blank reports whether the shard formed from nothing, has given up, and has held nothing since.

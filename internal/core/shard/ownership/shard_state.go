@@ -39,7 +39,7 @@ func (a *ShardState) HaltedBehind() bool { return a.Halted && a.Behind() }
 
 // MayBeOld reports whether the records would do for a takeover, but that they may lack what the shard once had.
 func (a *ShardState) MayBeOld() bool {
-	return a.MayTakeOver() && (a.Behind() || a.Waiting && !a.Proved || a.Phase == Phase_PHASE_SURRENDERED)
+	return a.MayTakeOver() && (a.Behind() || a.Waiting && !a.Proved || a.Forked || a.Phase == Phase_PHASE_SURRENDERED)
 }
 
 // Writable reports whether it may add to its outbox. A deposed shard may not until its inbox has

@@ -142,6 +142,8 @@ type Command struct {
 	//	*Command_BumpedIncarnation
 	//	*Command_NoteDelivery
 	//	*Command_NoteSuccessor
+	//	*Command_KeepFork
+	//	*Command_DisksCurrentAt
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -153,8 +155,6 @@ type Command struct {
 	MayCondense bool `protobuf:"varint,148,opt,name=may_condense,json=mayCondense,proto3" json:"may_condense,omitempty"`
 	// Rides with any command.
 	Delivery *Delivery `protobuf:"bytes,17,opt,name=delivery,proto3" json:"delivery,omitempty"`
-	// Rides with any command: when the leader last heard that the peer shard's inbox is a copy of this outbox.
-	MetUnixMs int64 `protobuf:"varint,18,opt,name=met_unix_ms,json=metUnixMs,proto3" json:"met_unix_ms,omitempty"`
 	// Of a commit: the records that it replaces and that the leader cannot read. See lost.go.
 	Lost []*LostRecord `protobuf:"bytes,90,rep,name=lost,proto3" json:"lost,omitempty"`
 	// Of a commit: the leader knows of no other lost record of its tenant, so it may count the tenant's bytes afresh. See quota.go.
@@ -494,6 +494,24 @@ func (x *Command) GetNoteSuccessor() *Step {
 	return nil
 }
 
+func (x *Command) GetKeepFork() *KeepFork {
+	if x != nil {
+		if x, ok := x.Body.(*Command_KeepFork); ok {
+			return x.KeepFork
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDisksCurrentAt() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_DisksCurrentAt); ok {
+			return x.DisksCurrentAt
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -527,13 +545,6 @@ func (x *Command) GetDelivery() *Delivery {
 		return x.Delivery
 	}
 	return nil
-}
-
-func (x *Command) GetMetUnixMs() int64 {
-	if x != nil {
-		return x.MetUnixMs
-	}
-	return 0
 }
 
 func (x *Command) GetLost() []*LostRecord {
@@ -710,13 +721,22 @@ type Command_BumpedIncarnation struct {
 }
 
 type Command_NoteDelivery struct {
-	// Does nothing but carry a delivery, or met_unix_ms.
+	// Does nothing but carry a delivery.
 	NoteDelivery *Step `protobuf:"bytes,173,opt,name=note_delivery,json=noteDelivery,proto3,oneof"`
 }
 
 type Command_NoteSuccessor struct {
-	// The witness has heard a successor of the region's directory. See ShardState.proved_before.
+	// Does nothing. Only the Raft logs of release 0.1.0 have it.
 	NoteSuccessor *Step `protobuf:"bytes,126,opt,name=note_successor,json=noteSuccessor,proto3,oneof"`
+}
+
+type Command_KeepFork struct {
+	KeepFork *KeepFork `protobuf:"bytes,560,opt,name=keep_fork,json=keepFork,proto3,oneof"`
+}
+
+type Command_DisksCurrentAt struct {
+	// The serial of the recovery at which, by an operator's word, this region's disks were current.
+	DisksCurrentAt uint64 `protobuf:"varint,561,opt,name=disks_current_at,json=disksCurrentAt,proto3,oneof"`
 }
 
 func (*Command_Commit) isCommand_Body() {}
@@ -778,6 +798,10 @@ func (*Command_BumpedIncarnation) isCommand_Body() {}
 func (*Command_NoteDelivery) isCommand_Body() {}
 
 func (*Command_NoteSuccessor) isCommand_Body() {}
+
+func (*Command_KeepFork) isCommand_Body() {}
+
+func (*Command_DisksCurrentAt) isCommand_Body() {}
 
 // TimePassed is the most time that can have passed since the last one. See key_doubts.go.
 type TimePassed struct {
@@ -1630,8 +1654,12 @@ type Reconcile struct {
 	HasServed bool `protobuf:"varint,470,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
 	// The highest count of epoch bumps that the leader has heard of from its directory.
 	KnownEpochBumps uint64 `protobuf:"varint,471,opt,name=known_epoch_bumps,json=knownEpochBumps,proto3" json:"known_epoch_bumps,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only the commands of release 0.1.0 lack it.
+	PeerStanding *PeerStanding `protobuf:"bytes,560,opt,name=peer_standing,json=peerStanding,proto3" json:"peer_standing,omitempty"`
+	// An operator has said that what the two shards have is all that is left.
+	Word          *Word `protobuf:"bytes,561,opt,name=word,proto3" json:"word,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reconcile) Reset() {
@@ -1727,19 +1755,198 @@ func (x *Reconcile) GetKnownEpochBumps() uint64 {
 	return 0
 }
 
+func (x *Reconcile) GetPeerStanding() *PeerStanding {
+	if x != nil {
+		return x.PeerStanding
+	}
+	return nil
+}
+
+func (x *Reconcile) GetWord() *Word {
+	if x != nil {
+		return x.Word
+	}
+	return nil
+}
+
+// PeerStanding is what a shard's leader says of it beside its state.
+type PeerStanding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How far it knows the other region to have had its outbox.
+	Delivered uint64 `protobuf:"varint,1,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// Its history holds a grant from a confirmed directory.
+	Granted bool `protobuf:"varint,2,opt,name=granted,proto3" json:"granted,omitempty"`
+	// Its region holds a lease.
+	HoldsLease    bool `protobuf:"varint,3,opt,name=holds_lease,json=holdsLease,proto3" json:"holds_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerStanding) Reset() {
+	*x = PeerStanding{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerStanding) ProtoMessage() {}
+
+func (x *PeerStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerStanding.ProtoReflect.Descriptor instead.
+func (*PeerStanding) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PeerStanding) GetDelivered() uint64 {
+	if x != nil {
+		return x.Delivered
+	}
+	return 0
+}
+
+func (x *PeerStanding) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
+func (x *PeerStanding) GetHoldsLease() bool {
+	if x != nil {
+		return x.HoldsLease
+	}
+	return false
+}
+
+// Word is an operator's.
+type Word struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When it was given, by its giver's calendar, or zero if it did not say.
+	UnixMs        int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Word) Reset() {
+	*x = Word{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Word) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Word) ProtoMessage() {}
+
+func (x *Word) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Word.ProtoReflect.Descriptor instead.
+func (*Word) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Word) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+// KeepFork is an operator's choice of this shard's side of a fork.
+type KeepFork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the other side.
+	Over          uint64 `protobuf:"fixed64,1,opt,name=over,proto3" json:"over,omitempty"`
+	Word          *Word  `protobuf:"bytes,2,opt,name=word,proto3" json:"word,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepFork) Reset() {
+	*x = KeepFork{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepFork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepFork) ProtoMessage() {}
+
+func (x *KeepFork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepFork.ProtoReflect.Descriptor instead.
+func (*KeepFork) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *KeepFork) GetOver() uint64 {
+	if x != nil {
+		return x.Over
+	}
+	return 0
+}
+
+func (x *KeepFork) GetWord() *Word {
+	if x != nil {
+		return x.Word
+	}
+	return nil
+}
+
 // Vouch ends a wait without the peer shard's word.
 type Vouch struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// As in Reconcile.
-	HasServed     bool `protobuf:"varint,470,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
+	HasServed     bool  `protobuf:"varint,470,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
+	Word          *Word `protobuf:"bytes,560,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1958,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1971,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Vouch) GetIncarnation() uint64 {
@@ -1779,6 +1986,13 @@ func (x *Vouch) GetHasServed() bool {
 		return x.HasServed
 	}
 	return false
+}
+
+func (x *Vouch) GetWord() *Word {
+	if x != nil {
+		return x.Word
+	}
+	return nil
 }
 
 type Takeover struct {
@@ -1797,15 +2011,17 @@ type Takeover struct {
 	// It may have been decided before the shard last restarted, and so have been carried out once already.
 	MayBeRepeated bool `protobuf:"varint,310,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
 	// The region's generation, and whether this very takeover began it.
-	EpochBumps    uint64 `protobuf:"varint,540,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
-	Recovers      bool   `protobuf:"varint,541,opt,name=recovers,proto3" json:"recovers,omitempty"`
+	EpochBumps uint64 `protobuf:"varint,540,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
+	Recovers   bool   `protobuf:"varint,541,opt,name=recovers,proto3" json:"recovers,omitempty"`
+	// Set with old_records, except by release 0.1.0.
+	Word          *Word `protobuf:"bytes,560,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +2033,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +2046,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -1903,6 +2119,13 @@ func (x *Takeover) GetRecovers() bool {
 	return false
 }
 
+func (x *Takeover) GetWord() *Word {
+	if x != nil {
+		return x.Word
+	}
+	return nil
+}
+
 // Step is a bounded part of a long task, whose progress is in the State.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1916,7 +2139,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2151,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2164,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Step) GetBallast() []byte {
@@ -1981,7 +2204,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2216,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2229,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Salvage) GetTerm() uint64 {
@@ -2085,7 +2308,7 @@ type LostEntries struct {
 
 func (x *LostEntries) Reset() {
 	*x = LostEntries{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2320,7 @@ func (x *LostEntries) String() string {
 func (*LostEntries) ProtoMessage() {}
 
 func (x *LostEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2333,7 @@ func (x *LostEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostEntries.ProtoReflect.Descriptor instead.
 func (*LostEntries) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LostEntries) GetIncarnation() uint64 {
@@ -2176,7 +2399,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2411,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2424,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rescue) GetItems() []*Item {
@@ -2247,7 +2470,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2482,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2495,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -2345,7 +2568,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2580,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2593,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Restore) GetKeys() [][]byte {
@@ -2404,7 +2627,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2639,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2652,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetAside) GetItems() []*LostValue {
@@ -2458,7 +2681,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2693,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2706,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Lacking) GetSize() uint32 {
@@ -2547,7 +2770,7 @@ type LostValue struct {
 
 func (x *LostValue) Reset() {
 	*x = LostValue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2782,7 @@ func (x *LostValue) String() string {
 func (*LostValue) ProtoMessage() {}
 
 func (x *LostValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2795,7 @@ func (x *LostValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostValue.ProtoReflect.Descriptor instead.
 func (*LostValue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LostValue) GetKey() []byte {
@@ -2671,7 +2894,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2906,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2919,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -2991,7 +3214,7 @@ type KeyedRequest struct {
 
 func (x *KeyedRequest) Reset() {
 	*x = KeyedRequest{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3226,7 @@ func (x *KeyedRequest) String() string {
 func (*KeyedRequest) ProtoMessage() {}
 
 func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3239,7 @@ func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRequest.ProtoReflect.Descriptor instead.
 func (*KeyedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyedRequest) GetKeyHash() []byte {
@@ -3048,7 +3271,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3283,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3296,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Setting) GetTenant() string {
@@ -3136,7 +3359,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3371,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3384,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Decision) GetOrigin() homeportv1.Region {
@@ -3293,7 +3516,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3528,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3541,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *KeyList) GetStart() []byte {
@@ -3394,7 +3617,7 @@ type FirstStranded struct {
 
 func (x *FirstStranded) Reset() {
 	*x = FirstStranded{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3629,7 @@ func (x *FirstStranded) String() string {
 func (*FirstStranded) ProtoMessage() {}
 
 func (x *FirstStranded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3642,7 @@ func (x *FirstStranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
 func (*FirstStranded) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FirstStranded) GetEpoch() uint64 {
@@ -3454,7 +3677,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3466,7 +3689,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3479,7 +3702,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -3530,7 +3753,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3765,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3778,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Handover) GetTenant() string {
@@ -3639,7 +3862,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3874,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3887,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -3722,7 +3945,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +3957,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +3970,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -3806,7 +4029,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +4041,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +4054,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -4004,7 +4227,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4239,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4252,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -4077,7 +4300,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4312,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4325,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -4153,7 +4376,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4388,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4401,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -4212,7 +4435,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4447,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4460,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -4360,7 +4583,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4595,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4608,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -4823,7 +5046,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4835,7 +5058,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4848,7 +5071,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -4883,7 +5106,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +5118,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4908,7 +5131,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -4940,7 +5163,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4952,7 +5175,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4965,7 +5188,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -5001,7 +5224,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5013,7 +5236,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5026,7 +5249,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -5063,7 +5286,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5075,7 +5298,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5088,7 +5311,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -5125,7 +5348,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5137,7 +5360,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5150,7 +5373,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -5186,7 +5409,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5198,7 +5421,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5211,7 +5434,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -5250,7 +5473,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5262,7 +5485,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5275,7 +5498,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -5341,7 +5564,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5353,7 +5576,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5366,7 +5589,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -5448,7 +5671,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5460,7 +5683,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5473,7 +5696,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -5531,7 +5754,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5543,7 +5766,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5556,7 +5779,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -5589,7 +5812,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5601,7 +5824,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5614,7 +5837,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -5634,7 +5857,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5646,7 +5869,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5659,7 +5882,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -5680,7 +5903,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x8e\x11\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xdb\x11\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -5719,13 +5942,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fpeer_restart\x18x \x01(\v2\x1b.homeport.shard.PeerRestartH\x00R\vpeerRestart\x120\n" +
 	"\x12bumped_incarnation\x18\x8c\x01 \x01(\x06H\x00R\x11bumpedIncarnation\x12<\n" +
 	"\rnote_delivery\x18\xad\x01 \x01(\v2\x14.homeport.shard.StepH\x00R\fnoteDelivery\x12=\n" +
-	"\x0enote_successor\x18~ \x01(\v2\x14.homeport.shard.StepH\x00R\rnoteSuccessor\x12*\n" +
+	"\x0enote_successor\x18~ \x01(\v2\x14.homeport.shard.StepH\x00R\rnoteSuccessor\x128\n" +
+	"\tkeep_fork\x18\xb0\x04 \x01(\v2\x18.homeport.shard.KeepForkH\x00R\bkeepFork\x12+\n" +
+	"\x10disks_current_at\x18\xb1\x04 \x01(\x04H\x00R\x0edisksCurrentAt\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12\"\n" +
 	"\fmay_condense\x18\x94\x01 \x01(\bR\vmayCondense\x124\n" +
-	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12\x1e\n" +
-	"\vmet_unix_ms\x18\x12 \x01(\x03R\tmetUnixMs\x12.\n" +
+	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12.\n" +
 	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lost\x12 \n" +
 	"\vmay_recount\x18\x85\x02 \x01(\bR\n" +
 	"mayRecount\x12/\n" +
@@ -5736,7 +5960,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fcalendar_agreed\x18\xca\x03 \x01(\bR\x0ecalendarAgreed\x12\x1e\n" +
 	"\n" +
 	"restart_id\x18\xd6\x03 \x01(\aR\trestartIdB\x06\n" +
-	"\x04body\"G\n" +
+	"\x04bodyJ\x04\b\x12\x10\x13\"G\n" +
 	"\n" +
 	"TimePassed\x12\x1c\n" +
 	"\n" +
@@ -5815,7 +6039,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\x12\x1f\n" +
 	"\voutbox_lost\x18( \x01(\bR\n" +
-	"outboxLost\"\xf0\x02\n" +
+	"outboxLost\"\xdf\x03\n" +
 	"\tReconcile\x12=\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\tpeerShard\x12\x12\n" +
@@ -5828,11 +6052,24 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x13may_have_taken_over\x18\xb6\x02 \x01(\bR\x10mayHaveTakenOver\x12\x1e\n" +
 	"\n" +
 	"has_served\x18\xd6\x03 \x01(\bR\thasServed\x12+\n" +
-	"\x11known_epoch_bumps\x18\xd7\x03 \x01(\x04R\x0fknownEpochBumps\"I\n" +
+	"\x11known_epoch_bumps\x18\xd7\x03 \x01(\x04R\x0fknownEpochBumps\x12B\n" +
+	"\rpeer_standing\x18\xb0\x04 \x01(\v2\x1c.homeport.shard.PeerStandingR\fpeerStanding\x12)\n" +
+	"\x04word\x18\xb1\x04 \x01(\v2\x14.homeport.shard.WordR\x04word\"g\n" +
+	"\fPeerStanding\x12\x1c\n" +
+	"\tdelivered\x18\x01 \x01(\x04R\tdelivered\x12\x18\n" +
+	"\agranted\x18\x02 \x01(\bR\agranted\x12\x1f\n" +
+	"\vholds_lease\x18\x03 \x01(\bR\n" +
+	"holdsLease\"\x1f\n" +
+	"\x04Word\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"H\n" +
+	"\bKeepFork\x12\x12\n" +
+	"\x04over\x18\x01 \x01(\x06R\x04over\x12(\n" +
+	"\x04word\x18\x02 \x01(\v2\x14.homeport.shard.WordR\x04word\"t\n" +
 	"\x05Vouch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\n" +
-	"has_served\x18\xd6\x03 \x01(\bR\thasServed\"\xc6\x02\n" +
+	"has_served\x18\xd6\x03 \x01(\bR\thasServed\x12)\n" +
+	"\x04word\x18\xb0\x04 \x01(\v2\x14.homeport.shard.WordR\x04word\"\xf1\x02\n" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12/\n" +
@@ -5846,7 +6083,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fmay_be_repeated\x18\xb6\x02 \x01(\bR\rmayBeRepeated\x12 \n" +
 	"\vepoch_bumps\x18\x9c\x04 \x01(\x04R\n" +
 	"epochBumps\x12\x1b\n" +
-	"\brecovers\x18\x9d\x04 \x01(\bR\brecovers\":\n" +
+	"\brecovers\x18\x9d\x04 \x01(\bR\brecovers\x12)\n" +
+	"\x04word\x18\xb0\x04 \x01(\v2\x14.homeport.shard.WordR\x04word\":\n" +
 	"\x04Step\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\rR\aentries\"\x96\x02\n" +
@@ -6260,7 +6498,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -6275,173 +6513,182 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*PeerRestart)(nil),                // 10: homeport.shard.PeerRestart
 	(*Tick)(nil),                       // 11: homeport.shard.Tick
 	(*Reconcile)(nil),                  // 12: homeport.shard.Reconcile
-	(*Vouch)(nil),                      // 13: homeport.shard.Vouch
-	(*Takeover)(nil),                   // 14: homeport.shard.Takeover
-	(*Step)(nil),                       // 15: homeport.shard.Step
-	(*Salvage)(nil),                    // 16: homeport.shard.Salvage
-	(*LostEntries)(nil),                // 17: homeport.shard.LostEntries
-	(*Rescue)(nil),                     // 18: homeport.shard.Rescue
-	(*Seed)(nil),                       // 19: homeport.shard.Seed
-	(*Restore)(nil),                    // 20: homeport.shard.Restore
-	(*SetAside)(nil),                   // 21: homeport.shard.SetAside
-	(*Lacking)(nil),                    // 22: homeport.shard.Lacking
-	(*LostValue)(nil),                  // 23: homeport.shard.LostValue
-	(*Entry)(nil),                      // 24: homeport.shard.Entry
-	(*KeyedRequest)(nil),               // 25: homeport.shard.KeyedRequest
-	(*Setting)(nil),                    // 26: homeport.shard.Setting
-	(*Decision)(nil),                   // 27: homeport.shard.Decision
-	(*KeyList)(nil),                    // 28: homeport.shard.KeyList
-	(*FirstStranded)(nil),              // 29: homeport.shard.FirstStranded
-	(*Undo)(nil),                       // 30: homeport.shard.Undo
-	(*Handover)(nil),                   // 31: homeport.shard.Handover
-	(*Resolution)(nil),                 // 32: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 33: homeport.shard.Beneath
-	(*Item)(nil),                       // 34: homeport.shard.Item
-	(*Watch)(nil),                      // 35: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 36: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 37: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 38: homeport.shard.Namesakes
-	(*State)(nil),                      // 39: homeport.shard.State
-	(*Replay)(nil),                     // 40: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 41: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 42: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 43: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 44: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 45: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 46: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 47: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 48: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 49: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 50: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 51: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 52: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 53: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 54: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 55: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 56: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 57: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 58: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 59: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 60: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 61: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 62: homeport.v1.Loss
+	(*PeerStanding)(nil),               // 13: homeport.shard.PeerStanding
+	(*Word)(nil),                       // 14: homeport.shard.Word
+	(*KeepFork)(nil),                   // 15: homeport.shard.KeepFork
+	(*Vouch)(nil),                      // 16: homeport.shard.Vouch
+	(*Takeover)(nil),                   // 17: homeport.shard.Takeover
+	(*Step)(nil),                       // 18: homeport.shard.Step
+	(*Salvage)(nil),                    // 19: homeport.shard.Salvage
+	(*LostEntries)(nil),                // 20: homeport.shard.LostEntries
+	(*Rescue)(nil),                     // 21: homeport.shard.Rescue
+	(*Seed)(nil),                       // 22: homeport.shard.Seed
+	(*Restore)(nil),                    // 23: homeport.shard.Restore
+	(*SetAside)(nil),                   // 24: homeport.shard.SetAside
+	(*Lacking)(nil),                    // 25: homeport.shard.Lacking
+	(*LostValue)(nil),                  // 26: homeport.shard.LostValue
+	(*Entry)(nil),                      // 27: homeport.shard.Entry
+	(*KeyedRequest)(nil),               // 28: homeport.shard.KeyedRequest
+	(*Setting)(nil),                    // 29: homeport.shard.Setting
+	(*Decision)(nil),                   // 30: homeport.shard.Decision
+	(*KeyList)(nil),                    // 31: homeport.shard.KeyList
+	(*FirstStranded)(nil),              // 32: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 33: homeport.shard.Undo
+	(*Handover)(nil),                   // 34: homeport.shard.Handover
+	(*Resolution)(nil),                 // 35: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 36: homeport.shard.Beneath
+	(*Item)(nil),                       // 37: homeport.shard.Item
+	(*Watch)(nil),                      // 38: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 39: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 40: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 41: homeport.shard.Namesakes
+	(*State)(nil),                      // 42: homeport.shard.State
+	(*Replay)(nil),                     // 43: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 44: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 45: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 46: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 47: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 48: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 49: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 50: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 51: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 52: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 53: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 54: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 55: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 56: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 57: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 58: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 59: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 60: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 61: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 62: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 63: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 64: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 65: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	53,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	56,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	9,   // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	5,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	7,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
 	8,   // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
 	11,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
 	12,  // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
-	13,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	14,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	15,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
-	16,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	19,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	51,  // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	52,  // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	16,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	17,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	18,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
+	19,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	22,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	54,  // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	55,  // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	6,   // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	15,  // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	15,  // 16: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	18,  // 17: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	15,  // 18: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	17,  // 19: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	20,  // 20: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	21,  // 21: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	18,  // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	18,  // 16: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
+	21,  // 17: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	18,  // 18: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	20,  // 19: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	23,  // 20: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	24,  // 21: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
 	10,  // 22: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	15,  // 23: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	15,  // 24: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
-	4,   // 25: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	3,   // 26: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	54,  // 27: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	54,  // 28: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	2,   // 29: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	55,  // 30: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	56,  // 31: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	55,  // 32: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	57,  // 33: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	55,  // 34: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	58,  // 35: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	24,  // 36: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	55,  // 37: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	34,  // 38: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	34,  // 39: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	34,  // 40: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	39,  // 41: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	23,  // 42: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	23,  // 43: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	32,  // 44: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 45: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	59,  // 46: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	30,  // 47: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	31,  // 48: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	32,  // 49: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	60,  // 50: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	34,  // 51: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	25,  // 52: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	41,  // 53: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	41,  // 54: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	26,  // 55: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	34,  // 56: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	48,  // 57: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	34,  // 58: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	0,   // 59: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	27,  // 60: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	27,  // 61: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	55,  // 62: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	27,  // 63: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	55,  // 64: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	55,  // 65: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	27,  // 66: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	29,  // 67: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	41,  // 68: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	41,  // 69: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	55,  // 70: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	55,  // 71: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	55,  // 72: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	55,  // 73: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	55,  // 74: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	61,  // 75: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	33,  // 76: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	24,  // 77: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	55,  // 78: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	61,  // 79: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	33,  // 80: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	58,  // 81: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	28,  // 82: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	55,  // 83: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	36,  // 84: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	37,  // 85: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	58,  // 86: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	47,  // 87: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	48,  // 88: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	48,  // 89: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	50,  // 90: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	49,  // 91: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	46,  // 92: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	45,  // 93: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	41,  // 94: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	41,  // 95: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	41,  // 96: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	42,  // 97: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	42,  // 98: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	41,  // 99: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	43,  // 100: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	60,  // 101: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	40,  // 102: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	17,  // 103: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	44,  // 104: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	41,  // 105: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	41,  // 106: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	60,  // 107: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	62,  // 108: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	50,  // 109: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	18,  // 23: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	18,  // 24: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
+	15,  // 25: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
+	4,   // 26: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	3,   // 27: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	57,  // 28: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	57,  // 29: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	2,   // 30: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	58,  // 31: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	59,  // 32: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	58,  // 33: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	60,  // 34: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	58,  // 35: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	61,  // 36: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	13,  // 37: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	14,  // 38: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	14,  // 39: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	14,  // 40: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	14,  // 41: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	27,  // 42: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	58,  // 43: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	37,  // 44: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	37,  // 45: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	37,  // 46: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	42,  // 47: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	26,  // 48: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	26,  // 49: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	35,  // 50: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 51: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	62,  // 52: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	33,  // 53: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	34,  // 54: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	35,  // 55: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	63,  // 56: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	37,  // 57: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	28,  // 58: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	44,  // 59: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	44,  // 60: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	29,  // 61: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	37,  // 62: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	51,  // 63: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	37,  // 64: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	0,   // 65: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	30,  // 66: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	30,  // 67: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	58,  // 68: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	30,  // 69: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	58,  // 70: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	58,  // 71: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	30,  // 72: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	32,  // 73: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	44,  // 74: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	44,  // 75: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	58,  // 76: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	58,  // 77: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	58,  // 78: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	58,  // 79: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	58,  // 80: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	64,  // 81: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	36,  // 82: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	27,  // 83: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	58,  // 84: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	64,  // 85: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	36,  // 86: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	61,  // 87: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	31,  // 88: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	58,  // 89: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	39,  // 90: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	40,  // 91: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	61,  // 92: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	50,  // 93: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	51,  // 94: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	51,  // 95: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	53,  // 96: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	52,  // 97: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	49,  // 98: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	48,  // 99: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	44,  // 100: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	44,  // 101: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	44,  // 102: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	45,  // 103: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	45,  // 104: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	44,  // 105: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	46,  // 106: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	63,  // 107: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	43,  // 108: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	20,  // 109: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	47,  // 110: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	44,  // 111: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	44,  // 112: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	63,  // 113: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	65,  // 114: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	53,  // 115: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -6480,20 +6727,22 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_BumpedIncarnation)(nil),
 		(*Command_NoteDelivery)(nil),
 		(*Command_NoteSuccessor)(nil),
+		(*Command_KeepFork)(nil),
+		(*Command_DisksCurrentAt)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[26].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[27].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[33].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[38].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[36].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1748,8 +1748,6 @@ type WitnessAnswer struct {
 	OwnOutstanding int64 `protobuf:"varint,72,opt,name=own_outstanding,json=ownOutstanding,proto3" json:"own_outstanding,omitempty"`
 	// The other region deals with another founding than the asker's. The answer has only its stamps, by which a later word can be dated.
 	Disowns bool `protobuf:"varint,73,opt,name=disowns,proto3" json:"disowns,omitempty"`
-	// With disowns: the witness has itself heard that other founding, once it was confirmed.
-	HeardSuccessor bool `protobuf:"varint,126,opt,name=heard_successor,json=heardSuccessor,proto3" json:"heard_successor,omitempty"`
 	// With disowns: the asker's history is retired.
 	Retired bool `protobuf:"varint,500,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The other region's present history. Every earlier one that the witness has heard is durably retired.
@@ -1923,13 +1921,6 @@ func (x *WitnessAnswer) GetOwnOutstanding() int64 {
 func (x *WitnessAnswer) GetDisowns() bool {
 	if x != nil {
 		return x.Disowns
-	}
-	return false
-}
-
-func (x *WitnessAnswer) GetHeardSuccessor() bool {
-	if x != nil {
-		return x.HeardSuccessor
 	}
 	return false
 }
@@ -2384,9 +2375,7 @@ type Bulletin struct {
 	AgreedEpochBumps uint64    `protobuf:"varint,162,opt,name=agreed_epoch_bumps,json=agreedEpochBumps,proto3" json:"agreed_epoch_bumps,omitempty"`
 	Recovery         *Recovery `protobuf:"bytes,540,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The witness answers the leader's pings, whether or not it is of use.
-	WitnessAnswers bool `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
-	// See Standing.
-	HasSuccessor       bool `protobuf:"varint,126,opt,name=has_successor,json=hasSuccessor,proto3" json:"has_successor,omitempty"`
+	WitnessAnswers     bool `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
 	WitnessKeepsNoFile bool `protobuf:"varint,500,opt,name=witness_keeps_no_file,json=witnessKeepsNoFile,proto3" json:"witness_keeps_no_file,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -2600,13 +2589,6 @@ func (x *Bulletin) GetRecovery() *Recovery {
 func (x *Bulletin) GetWitnessAnswers() bool {
 	if x != nil {
 		return x.WitnessAnswers
-	}
-	return false
-}
-
-func (x *Bulletin) GetHasSuccessor() bool {
-	if x != nil {
-		return x.HasSuccessor
 	}
 	return false
 }
@@ -2839,7 +2821,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\rin_effect_for\x18\a \x01(\x03R\vinEffectForB\v\n" +
 	"\t_word_ageB\x12\n" +
 	"\x10_declaration_ageB\x17\n" +
-	"\x15_predecessors_over_in\"\xc8\a\n" +
+	"\x15_predecessors_over_in\"\xa5\a\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -2860,15 +2842,14 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fwriter_seats\x18F \x03(\tR\vwriterSeats\x12,\n" +
 	"\x12other_writer_seats\x18G \x03(\tR\x10otherWriterSeats\x12'\n" +
 	"\x0fown_outstanding\x18H \x01(\x03R\x0eownOutstanding\x12\x18\n" +
-	"\adisowns\x18I \x01(\bR\adisowns\x12'\n" +
-	"\x0fheard_successor\x18~ \x01(\bR\x0eheardSuccessor\x12\x19\n" +
+	"\adisowns\x18I \x01(\bR\adisowns\x12\x19\n" +
 	"\aretired\x18\xf4\x03 \x01(\bR\aretired\x12$\n" +
 	"\rother_history\x18\xf5\x03 \x01(\x06R\fotherHistory\x12#\n" +
 	"\rkeeps_no_file\x18\xf6\x03 \x01(\bR\vkeepsNoFile\x12&\n" +
 	"\x0eorder_recorded\x18\xf7\x03 \x01(\bR\rorderRecorded\x12=\n" +
 	"\x0eword_overrules\x18J \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrulesB\v\n" +
 	"\t_replacesB\x10\n" +
-	"\x0e_other_backlog\"\x9d\x03\n" +
+	"\x0e_other_backlogJ\x04\b~\x10\x7f\"\x9d\x03\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1f\n" +
@@ -2906,7 +2887,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12+\n" +
 	"\x05asked\x18\x03 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12*\n" +
 	"\x03ask\x18\x04 \x01(\v2\x18.homeport.lease.GrantAskR\x03ask\x12.\n" +
-	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\xc8\b\n" +
+	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\xa9\b\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -2938,9 +2919,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x12-\n" +
 	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\x125\n" +
 	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12(\n" +
-	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\x12#\n" +
-	"\rhas_successor\x18~ \x01(\bR\fhasSuccessor\x122\n" +
-	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFile\":\n" +
+	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\x122\n" +
+	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFileJ\x04\b~\x10\x7f\":\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed*s\n" +

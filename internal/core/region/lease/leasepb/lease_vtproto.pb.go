@@ -519,7 +519,6 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.NamesakeOutstanding = m.NamesakeOutstanding
 	r.OwnOutstanding = m.OwnOutstanding
 	r.Disowns = m.Disowns
-	r.HeardSuccessor = m.HeardSuccessor
 	r.Retired = m.Retired
 	r.OtherHistory = m.OtherHistory
 	r.KeepsNoFile = m.KeepsNoFile
@@ -676,7 +675,6 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.AgreedEpochBumps = m.AgreedEpochBumps
 	r.Recovery = m.Recovery.CloneVT()
 	r.WitnessAnswers = m.WitnessAnswers
-	r.HasSuccessor = m.HasSuccessor
 	r.WitnessKeepsNoFile = m.WitnessKeepsNoFile
 	if rhs := m.Disowned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -2471,18 +2469,6 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.HeardSuccessor {
-		i--
-		if m.HeardSuccessor {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.WordOverrules != nil {
 		size, err := m.WordOverrules.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3098,18 +3084,6 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x90
-	}
-	if m.HasSuccessor {
-		i--
-		if m.HasSuccessor {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.EpochBumpOwed {
 		i--
@@ -4139,9 +4113,6 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 		l = m.WordOverrules.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.HeardSuccessor {
-		n += 3
-	}
 	if m.Retired {
 		n += 3
 	}
@@ -4367,9 +4338,6 @@ func (m *Bulletin) SizeVT() (n int) {
 		n += 3
 	}
 	if m.EpochBumpOwed {
-		n += 3
-	}
-	if m.HasSuccessor {
 		n += 3
 	}
 	if m.AgreedEpochBumps != 0 {
@@ -8843,26 +8811,6 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 126:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeardSuccessor", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HeardSuccessor = bool(v != 0)
 		case 500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
@@ -10444,26 +10392,6 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EpochBumpOwed = bool(v != 0)
-		case 126:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasSuccessor", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasSuccessor = bool(v != 0)
 		case 162:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AgreedEpochBumps", wireType)

@@ -242,7 +242,8 @@ type Hello struct {
 	// The sender is hollow, and its directory knows that it has served.
 	LostItsDisks bool `protobuf:"varint,470,opt,name=lost_its_disks,json=lostItsDisks,proto3" json:"lost_its_disks,omitempty"`
 	// The sender is hollow, and has yet to hear its directory.
-	MayHaveLostItsDisks bool `protobuf:"varint,471,opt,name=may_have_lost_its_disks,json=mayHaveLostItsDisks,proto3" json:"may_have_lost_its_disks,omitempty"`
+	MayHaveLostItsDisks bool                  `protobuf:"varint,471,opt,name=may_have_lost_its_disks,json=mayHaveLostItsDisks,proto3" json:"may_have_lost_its_disks,omitempty"`
+	Standing            *shardpb.PeerStanding `protobuf:"bytes,560,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -373,6 +374,13 @@ func (x *Hello) GetMayHaveLostItsDisks() bool {
 		return x.MayHaveLostItsDisks
 	}
 	return false
+}
+
+func (x *Hello) GetStanding() *shardpb.PeerStanding {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
 }
 
 // ParcelContents is a batch that leads up to a move, or else the receipt for one. An empty batch only asks for a receipt.
@@ -1304,7 +1312,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\brescuing\x18\xcd\x03 \x03(\rR\brescuing\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xa6\x04\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xe1\x04\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x12?\n" +
@@ -1321,7 +1329,8 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\bfounding\x18F \x01(\x06R\bfounding\x12\x13\n" +
 	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\x12%\n" +
 	"\x0elost_its_disks\x18\xd6\x03 \x01(\bR\flostItsDisks\x125\n" +
-	"\x17may_have_lost_its_disks\x18\xd7\x03 \x01(\bR\x13mayHaveLostItsDisksJ\x04\bG\x10HJ\x04\bH\x10I\"\xdc\x01\n" +
+	"\x17may_have_lost_its_disks\x18\xd7\x03 \x01(\bR\x13mayHaveLostItsDisks\x129\n" +
+	"\bstanding\x18\xb0\x04 \x01(\v2\x1c.homeport.shard.PeerStandingR\bstandingJ\x04\bG\x10HJ\x04\bH\x10I\"\xdc\x01\n" +
 	"\x0eParcelContents\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.homeport.shard.BatchR\x05batch\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x1d\n" +
@@ -1425,11 +1434,12 @@ var file_internal_core_shard_mirror_mirrorpb_mirror_proto_goTypes = []any{
 	(*SeedAnswer)(nil),           // 15: homeport.mirror.SeedAnswer
 	(*ownership.ShardState)(nil), // 16: homeport.ownership.ShardState
 	(*shardpb.LossRecord)(nil),   // 17: homeport.shard.LossRecord
-	(*shardpb.Batch)(nil),        // 18: homeport.shard.Batch
-	(*homeportv1.Request)(nil),   // 19: homeport.v1.Request
-	(*homeportv1.Response)(nil),  // 20: homeport.v1.Response
-	(*shardpb.Salvage)(nil),      // 21: homeport.shard.Salvage
-	(*shardpb.Seed)(nil),         // 22: homeport.shard.Seed
+	(*shardpb.PeerStanding)(nil), // 18: homeport.shard.PeerStanding
+	(*shardpb.Batch)(nil),        // 19: homeport.shard.Batch
+	(*homeportv1.Request)(nil),   // 20: homeport.v1.Request
+	(*homeportv1.Response)(nil),  // 21: homeport.v1.Response
+	(*shardpb.Salvage)(nil),      // 22: homeport.shard.Salvage
+	(*shardpb.Seed)(nil),         // 23: homeport.shard.Seed
 }
 var file_internal_core_shard_mirror_mirrorpb_mirror_proto_depIdxs = []int32{
 	2,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
@@ -1439,22 +1449,23 @@ var file_internal_core_shard_mirror_mirrorpb_mirror_proto_depIdxs = []int32{
 	5,  // 4: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.LagProbe
 	5,  // 5: homeport.mirror.Hello.received:type_name -> homeport.mirror.LagProbe
 	17, // 6: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
-	18, // 7: homeport.mirror.ParcelContents.batch:type_name -> homeport.shard.Batch
-	18, // 8: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
-	9,  // 9: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
-	8,  // 10: homeport.mirror.LagProbesAnswer.shards:type_name -> homeport.mirror.ShardLagProbes
-	5,  // 11: homeport.mirror.ShardLagProbes.received:type_name -> homeport.mirror.LagProbe
-	5,  // 12: homeport.mirror.ShardLagProbes.delivered:type_name -> homeport.mirror.LagProbe
-	19, // 13: homeport.mirror.RemoteWrite.request:type_name -> homeport.v1.Request
-	19, // 14: homeport.mirror.RemoteBody.request:type_name -> homeport.v1.Request
-	20, // 15: homeport.mirror.RemoteAnswer.response:type_name -> homeport.v1.Response
-	21, // 16: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
-	22, // 17: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 7: homeport.mirror.Hello.standing:type_name -> homeport.shard.PeerStanding
+	19, // 8: homeport.mirror.ParcelContents.batch:type_name -> homeport.shard.Batch
+	19, // 9: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
+	9,  // 10: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
+	8,  // 11: homeport.mirror.LagProbesAnswer.shards:type_name -> homeport.mirror.ShardLagProbes
+	5,  // 12: homeport.mirror.ShardLagProbes.received:type_name -> homeport.mirror.LagProbe
+	5,  // 13: homeport.mirror.ShardLagProbes.delivered:type_name -> homeport.mirror.LagProbe
+	20, // 14: homeport.mirror.RemoteWrite.request:type_name -> homeport.v1.Request
+	20, // 15: homeport.mirror.RemoteBody.request:type_name -> homeport.v1.Request
+	21, // 16: homeport.mirror.RemoteAnswer.response:type_name -> homeport.v1.Response
+	22, // 17: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
+	23, // 18: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_mirror_mirrorpb_mirror_proto_init() }

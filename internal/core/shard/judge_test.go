@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"testing"
+
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestOnlyAPeerShardThatRemembersOrAWordConfirms(t *testing.T) {
+	type hello = shardpb.Reconcile
+	for name, c := range map[string]struct {
+		change   func(*hello)
+		confirms bool
+	}{
+		"it remembers":             {func(*hello) {}, true},
+		"its disks are proved":     {func(m *hello) { m.PeerShard.Waiting, m.PeerShard.Proved = true, true }, true},
+		"it has forgotten too":     {func(m *hello) { m.PeerShard.Waiting = true }, false},
+		"it is behind":             {func(m *hello) { m.PeerShard.MayHaveShown = 1 }, false},
+		"it is damaged":            {func(m *hello) { m.PeerShard.Damaged = true }, false},
+		"it has no grant":          {func(m *hello) { m.PeerStanding.Granted = false }, false},
+		"an operator has spoken":   {func(m *hello) { m.PeerShard.Waiting, m.Word = true, &shardpb.Word{} }, true},
+		"0.1.0 logged the command": {func(m *hello) { m.PeerShard.Waiting, m.PeerStanding = true, nil }, true},
+	} {
+		own, peer := ownership.NewShardState(pb.East), ownership.NewShardState(pb.West)
+		own.Hollow = false
+		peer.Hollow, peer.Waiting = false, false
+		m := &hello{PeerShard: peer, PeerStanding: &shardpb.PeerStanding{Granted: true}}
+		c.change(m)
+		j := Judge(&shardpb.State{ShardState: own}, m)
+		if (j.Verdict == ownership.Confirm) != c.confirms || j.AwaitsRecovery != (!c.confirms && m.PeerStanding.GetGranted()) {
+			t.Errorf("%s: the judgement is %+v", name, j)
+		}
+	}
+}

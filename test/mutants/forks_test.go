@@ -1,0 +1,82 @@
+package mutants
+
+// forkMutants each have two shards guess where they should wait for an operator.
+var forkMutants = []mutant{
+	{
+		"forks: see no fork",
+		[]edit{{"shard/judge.go", "case a.ForkedFrom(b) &&", "case false &&"}},
+		catcher{"internal/core", "TestTheSideOfAForkThatServesGoesOnUntilAnOperatorChooses"},
+	},
+	{
+		"forks: see none where only one region has written",
+		[]edit{{"shard/ownership/fork.go", " || b.Outbox.Common(a.Inbox) < b.Delivered", ""}},
+		catcher{"internal/core", "TestTheDisksOfARehearsalAfterASilentRegionDiedUndoNoWriteOfTheOther"},
+	},
+	{
+		"forks: give way to an earlier recovery",
+		[]edit{{"shard/ownership/fork.go", " && a.Recovery.laterThan(b.Recovery)", ""}},
+		catcher{"internal/core", "TestTheSideOfAForkThatServesGoesOnUntilAnOperatorChooses"},
+	},
+	{
+		"forks: give way to disks that have restarted too",
+		[]edit{{"shard/ownership/fork.go", "return current && restarted", "return (current || true) && restarted"}},
+		catcher{"internal/core", "TestNoSideOfAForkGivesWayUnaskedIfBothHaveRestarted"},
+	},
+	{
+		"forks: give way without a restart",
+		[]edit{{"shard/ownership/fork.go", "restarted := b.Waiting && !b.Forked", "restarted := true"}},
+		catcher{"internal/core/shard/ownership", "TestWhichSideOfAForkGivesWay"},
+	},
+	{
+		"forks: let a takeover that has forgotten stand",
+		[]edit{{"shard/ownership/fork.go", " || a.tookOverUnawares(b) || b.tookOverUnawares(a)", ""}},
+		catcher{"internal/core/shard/ownership", "TestATakeoverThatLacksWhatBothRegionsHadNeedsAWord"},
+	},
+	{
+		"forks: let both sides serve",
+		[]edit{{"shard/ownership/fork.go", "case b.Readable() && peerHoldsLease", "case false && peerHoldsLease"}},
+		catcher{"internal/core", "TestOfTwoSidesOfAForkThatServeOneStopsAndStaysStoppedInACut"},
+	},
+	{
+		"forks: let the side that waits go on in a cut",
+		[]edit{{"region/failover/decide.go", " && !f.Shard.Forked", ""}},
+		catcher{"internal/core", "TestOfTwoSidesOfAForkThatServeOneStopsAndStaysStoppedInACut"},
+	},
+	{
+		"forks: let two shards that have forgotten confirm each other",
+		[]edit{{"shard/judge.go", "remembers := !mayLackEntries(b) && ", "remembers := "}},
+		catcher{"internal/core", "TestTwoShardsThatHaveBothForgottenWaitForARecovery"},
+	},
+	{
+		"forks: let a shard that is behind confirm another",
+		[]edit{{"shard/ownership/recovery.go", " || a.Behind()", ""}},
+		catcher{"internal/core", "TestTwoShardsThatHaveBothForgottenWaitForARecovery"},
+	},
+	{
+		"forks: let a shard with no grant confirm another",
+		[]edit{{"shard/judge.go", " && m.PeerStanding.Granted", ""}},
+		catcher{"internal/core/shard", "TestOnlyAPeerShardThatRemembersOrAWordConfirms"},
+	},
+	{
+		"forks: judge a command of 0.1.0 by the new rules",
+		[]edit{{"shard/judge.go", "case m.PeerStanding == nil:", "case false:"}},
+		catcher{"internal/core/shard", "TestOnlyAPeerShardThatRemembersOrAWordConfirms"},
+	},
+	{
+		"forks: use a word for a later history",
+		[]edit{{"shard/mirror/words.go", " && w.history == s.shard.History()", ""}},
+		catcher{"internal/core", "TestARecoveryHoldsForNoLaterHistoryOfAShard"},
+	},
+	{
+		"forks: answer from a key that is older than a recovery",
+		[]edit{{"shard/commit.go", "if c.isFromBeforeRecovery(first)", "if false"}},
+		catcher{"internal/core", "TestEarlierKeysAreRefusedAfterARecovery"},
+	},
+	{
+		"forks: take one region's word for the disks of both",
+		[]edit{{"shard/ownership/recovery.go", "r.GetEast().GetDisksCurrent() && ", "r.GetEast().GetDisksCurrent() || "}},
+		catcher{"internal/core", "TestEarlierKeysAreRefusedAfterARecovery"},
+	},
+}
+
+func init() { mutants = append(mutants, forkMutants...) }
