@@ -140,9 +140,6 @@ func (f *fault) keepDown(frozen bool, confirm func(done func(*history.Call))) {
 				f.noteLasting(history.AbandonedLog, f.region)
 			}
 		}
-		if !answer.OK() && !answer.NotApplied() {
-			f.noteLasting(history.FalseWord, f.region) // the order may be carried out after the return
-		}
 		f.later(takesEffect, func() {
 			down.End = f.world.Now()
 			f.keptDown[f.region]--

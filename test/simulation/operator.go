@@ -78,6 +78,10 @@ func (r *run) awaitWithOperator(what string, try func() error) bool {
 	if !r.mayNeedWord() {
 		return r.await(what+", with no operator,", try)
 	}
+	return r.awaitRecovery(what, try)
+}
+
+func (r *run) awaitRecovery(what string, try func() error) bool {
 	command := &recoverCommand{run: r}
 	return r.await(what, func() error {
 		err := try()

@@ -61,5 +61,7 @@ func (r *run) mayHaveNewHistory(region pb.Region) bool {
 func (r *run) needsNobodyToReturn(region pb.Region) bool {
 	witnessed := r.witness != nil && !r.witness.sinceRest.restarted
 	ruled := slices.ContainsFunc(r.processes, func(p *process) bool { return p.region() == region && p.sinceRest.ruled })
-	return witnessed && !ruled && !r.mayHaveNewHistory(region.Other())
+	// A region that was started elsewhere may have to be taken over first, and that may be the operator's to order.
+	needsOrder := r.manualFailover && len(r.rifts) > 0
+	return witnessed && !ruled && !needsOrder && !r.mayHaveNewHistory(region.Other())
 }

@@ -74,7 +74,7 @@ func (f *fault) stayAwayPastBudget() bool {
 	return ok
 }
 
-// loseSurvivor destroys the survivor's disks, follows the runbook, and then starts the survivor empty.
+// loseSurvivor destroys the survivor's disks, runs `homeport recover`, and then starts the survivor empty.
 func (f *fault) loseSurvivor() {
 	survivor := f.region.Other()
 	faults := []*history.Fault{f.note(history.LostDisks, survivor.Name()), f.note(history.Rivals, survivor.Name())}
@@ -84,25 +84,12 @@ func (f *fault) loseSurvivor() {
 		f.kill(p, true)
 		p.swapDisk(true)
 	}
-	f.await("a takeover from a survivor that is gone", func() error {
-		if f.witnessHeardOfFailoverTerm(f.region) {
-			return nil
+	f.awaitRecovery("a takeover from a survivor that is gone", func() error {
+		awaitsSeed := func(s *shard.Shard) bool { return s.ShardState().AwaitsSeed() }
+		if !f.hasTakenOver(f.region) || f.anyReplica(f.region, awaitsSeed) {
+			return errors.New("the region has not taken over, or a shard awaits its seed")
 		}
-		call := f.clients.record(f.clients.ask(f.region, failover(survivor, true)))
-		if call.Code() == pb.Code_CODE_CONFLICT {
-			// The survivor was gone before it had confirmed the region's restart. To vouch is the only way
-			// on, though it says that the region was not taken over, which is false.
-			word := f.note(history.FalseWord, f.region.Name())
-			word.End, faults = 0, append(faults, word) // it ends with this story, and excuses none of the later faults
-			f.clients.record(f.clients.ask(f.region, vouchFor("region")))
-		}
-		return errors.New(call.String())
-	})
-	f.await("the end of the re-seeds", func() error {
-		if !f.anyReplica(f.region, func(s *shard.Shard) bool { return s.ShardState().AwaitsSeed() }) {
-			return nil
-		}
-		return errors.New(f.clients.record(f.clients.ask(f.region, vouchFor("disks"))).String())
+		return nil
 	})
 	for _, p := range f.nodes[survivor] {
 		f.revive(p)
@@ -114,10 +101,10 @@ func (f *fault) loseSurvivor() {
 	}
 }
 
-// witnessHeardOfFailoverTerm reports whether a region's takeover is in effect, and the witness is up.
-func (r *run) witnessHeardOfFailoverTerm(survivor pb.Region) bool {
+// hasTakenOver reports whether a region's takeover is in effect, and follows the other's.
+func (r *run) hasTakenOver(survivor pb.Region) bool {
 	return slices.ContainsFunc(r.running(survivor), func(p *process) bool {
 		standing := p.core.Vitals().Standing
-		return p.pauses == 0 && standing.OldLeaseExpired && standing.Witness == "up" && standing.Term > r.latest[survivor.Other()]
+		return p.pauses == 0 && standing.OldLeaseExpired && standing.Term > r.latest[survivor.Other()]
 	})
 }
