@@ -14,6 +14,9 @@ type committer struct {
 	undos  *undoLog
 	ledger *ledger
 	outbox *outboxWriter
+
+	// entry is each commit's in turn. One that is given to its kind cannot be on the stack, and nothing keeps it.
+	entry shardpb.Entry
 }
 
 // commit judges a client's write: first its key, then the owner, the epoch, the conditions and the quota.
@@ -81,9 +84,12 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if e != nil {
 		return refused(e)
 	}
-	offset := cm.write(c, &shardpb.Entry{
-		Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint, Replaced: c.replacedByCommit(r, before),
-	}, before, added)
+	entry := &cm.entry
+	entry.Tenant, entry.Ops = r.Tenant, r.Ops
+	entry.IdempotencyKey, entry.Fingerprint = r.IdempotencyKey, fingerprint
+	entry.Replaced = c.replacedByCommit(r, before)
+	offset := cm.write(c, entry, before, added)
+	*entry = shardpb.Entry{}
 	t = c.current(r.Tenant)
 	return cm.answer(c, r.Tenant, &idempotencyRecord{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
 }

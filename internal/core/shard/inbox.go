@@ -20,6 +20,9 @@ type inboxWriter struct {
 	effects   *effects
 	handovers *handoverWriter
 	resolver  *resolver
+
+	// filed is each batch's in turn, which spares an allocation.
+	filed filing
 }
 
 // receive applies a batch of the other region's log. The inbox's position is the key of its last
@@ -40,7 +43,8 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 	}
 	w.undos.unsettled = true
 	c.sendersAge, c.late, c.state.KeysShared = b.AgeSeconds, b.LateSeconds, cmp.Or(b.KeysShared, c.state.KeysShared)
-	var filed filing
+	filed := &w.filed
+	defer func() { *filed = filing{} }()
 	wasOpen := a.ForkOpen()
 	e := &shardpb.Entry{} // nothing keeps it, or its list of operations
 	for i, raw := range b.Entries {
@@ -52,15 +56,15 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 		}
 		offset := w.logs.extend(c, b.Origin, e, raw)
 		if b.StrandedBy != 0 {
-			w.ledger.fileReceived(c, &filed, a.Position(b.Origin, offset), ownership.Term(b.StrandedBy), e)
+			w.ledger.fileReceived(c, filed, a.Position(b.Origin, offset), ownership.Term(b.StrandedBy), e)
 		} else {
 			w.effects.enact(c, b.Origin, offset, e)
 			w.handovers.raiseArrivals(c, e)
-			c.kindOf(e.Kind).answer(c, w.ledger, &filed, e)
+			c.kindOf(e.Kind).answer(c, w.ledger, filed, e)
 		}
 	}
 	c.ageKeys()
-	w.resolver.actOn(c, &filed)
+	w.resolver.actOn(c, filed)
 	if wasOpen && !a.ForkOpen() {
 		w.ledger.matchEarlierTerms(c)
 	}
