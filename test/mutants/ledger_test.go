@@ -60,7 +60,7 @@ var ledgerMutants = []mutant{
 	},
 	{
 		"keep whichever stranded use of a quota's key is filed last",
-		[]edit{{"shard/quota_history.go", "if cameBefore(c.get(key), d) {", "if true {"}},
+		[]edit{{"shard/quota_history.go", "cameBefore(c.get(key), d)", "true"}},
 		catcher{shardTests, "TestEveryKindLeavesTheRegionsWithTheSameTables"},
 	},
 	{

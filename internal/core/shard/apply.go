@@ -27,6 +27,8 @@ type change struct {
 	leading    bool
 
 	// Of the command being applied.
+	afterFirstRelease bool
+
 	defaultMaxBytes uint64
 	unixMs          int64
 	calendarAgreed  bool
@@ -172,6 +174,7 @@ func (ap *applier) command(c *change, data []byte) {
 	}
 	c.unixMs, c.defaultMaxBytes = command.UnixMs, command.DefaultMaxBytes
 	c.mayRecount, c.calendarAgreed = command.MayRecount, command.CalendarAgreed
+	c.afterFirstRelease = command.AfterFirstRelease
 	c.awaited = command.Id>>proposalBits == c.shard.proposer
 	if len(c.state.TokenKey) == 0 {
 		c.state.TokenKey, c.restated = bytes.Clone(command.TokenKey), true

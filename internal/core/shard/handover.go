@@ -177,7 +177,11 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 	if h.Epoch != h.WasEpoch {
 		c.checkRise(t)
 		change := &pb.EpochChange{Epoch: h.Epoch, Owner: h.Owner, AfterSeq: t.seq, Cause: kindName(e.Kind), UnixMs: e.UnixMs}
-		ef.setHistory(c, h.Tenant, lastOf(append(c.keptHistory(h.Tenant), change), epochsKept))
+		kept := epochsShown
+		if c.afterFirstRelease {
+			kept = epochsKept
+		}
+		ef.setHistory(c, h.Tenant, lastOf(append(c.keptHistory(h.Tenant), change), kept))
 	}
 }
 

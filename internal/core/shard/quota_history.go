@@ -133,7 +133,7 @@ func (c *change) noteStrandedQuotaKey(e *shardpb.Entry) {
 	}
 	// A key may have expired and been used again, and the regions file the two uses in opposite orders.
 	key := c.strandedQuotaKey(e.Tenant, identity{d.FirstHome, d.Creation}, d.QuotaRequest)
-	if cameBefore(c.get(key), d) {
+	if !c.afterFirstRelease || cameBefore(c.get(key), d) {
 		c.set(key, binary.AppendUvarint(binary.AppendUvarint(nil, d.Term), d.Serial))
 	}
 }

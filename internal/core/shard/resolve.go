@@ -191,7 +191,7 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint, Replaced: replaced,
 		Resolutions: []*shardpb.Resolution{{Item: nameOf(item), State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under}},
 	}, before, added)
-	if r.ClosesWhole {
+	if c.afterFirstRelease {
 		rs.closeWholeOf(c, item)
 	}
 	return nil

@@ -174,9 +174,7 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 		done(refused(e))
 		return
 	}
-	if r := c.GetResolve(); r != nil {
-		r.ClosesWhole = true
-	}
+	c.AfterFirstRelease = true
 	s.propose(c, nil, done)
 }
 
