@@ -163,6 +163,9 @@ type Command struct {
 	Scope *homeportv1.TenantScope `protobuf:"bytes,160,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Of a commit that has no scope: the tenant that had the name when it was proposed. Only a rescue reads it.
 	ProposedFor *homeportv1.TenantScope `protobuf:"bytes,413,opt,name=proposed_for,json=proposedFor,proto3" json:"proposed_for,omitempty"`
+	// It was proposed by a release after 0.1.0, and is no commit. A start applies the log of 0.1.0 again, from a checkpoint
+	// that differs between replicas, so a command without this must have just the effect that it had then.
+	AfterFirstRelease bool `protobuf:"varint,600,opt,name=after_first_release,json=afterFirstRelease,proto3" json:"after_first_release,omitempty"`
 	// Rides with a leader's first command, and then with one every few seconds.
 	TimePassed *TimePassed `protobuf:"bytes,300,opt,name=time_passed,json=timePassed,proto3" json:"time_passed,omitempty"`
 	// Another of the shard's machines has the same calendar as the one that gave unix_ms. See key_doubts.go.
@@ -573,6 +576,13 @@ func (x *Command) GetProposedFor() *homeportv1.TenantScope {
 		return x.ProposedFor
 	}
 	return nil
+}
+
+func (x *Command) GetAfterFirstRelease() bool {
+	if x != nil {
+		return x.AfterFirstRelease
+	}
+	return false
 }
 
 func (x *Command) GetTimePassed() *TimePassed {
@@ -1281,8 +1291,6 @@ type Resolve struct {
 	Actor   string                     `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
 	// It is a discard, whose answer is to wait until the other region has it.
 	AwaitDelivery bool `protobuf:"varint,120,opt,name=await_delivery,json=awaitDelivery,proto3" json:"await_delivery,omitempty"`
-	// The replay of a write's last piece closes the whole. Only commands of earlier releases lack this. See pieces.go.
-	ClosesWhole   bool `protobuf:"varint,600,opt,name=closes_whole,json=closesWhole,proto3" json:"closes_whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,13 +1342,6 @@ func (x *Resolve) GetActor() string {
 func (x *Resolve) GetAwaitDelivery() bool {
 	if x != nil {
 		return x.AwaitDelivery
-	}
-	return false
-}
-
-func (x *Resolve) GetClosesWhole() bool {
-	if x != nil {
-		return x.ClosesWhole
 	}
 	return false
 }
@@ -5903,7 +5904,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xdb\x11\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x8c\x12\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -5954,7 +5955,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vmay_recount\x18\x85\x02 \x01(\bR\n" +
 	"mayRecount\x12/\n" +
 	"\x05scope\x18\xa0\x01 \x01(\v2\x18.homeport.v1.TenantScopeR\x05scope\x12<\n" +
-	"\fproposed_for\x18\x9d\x03 \x01(\v2\x18.homeport.v1.TenantScopeR\vproposedFor\x12<\n" +
+	"\fproposed_for\x18\x9d\x03 \x01(\v2\x18.homeport.v1.TenantScopeR\vproposedFor\x12/\n" +
+	"\x13after_first_release\x18\xd8\x04 \x01(\bR\x11afterFirstRelease\x12<\n" +
 	"\vtime_passed\x18\xac\x02 \x01(\v2\x1a.homeport.shard.TimePassedR\n" +
 	"timePassed\x12(\n" +
 	"\x0fcalendar_agreed\x18\xca\x03 \x01(\bR\x0ecalendarAgreed\x12\x1e\n" +
@@ -6004,12 +6006,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\rdecides_homes\x18\t \x01(\bR\fdecidesHomes\x12\x16\n" +
 	"\x06logged\x18\n" +
 	" \x01(\bR\x06logged\x12\x1b\n" +
-	"\tinbox_key\x18\v \x01(\x06R\binboxKey\"\xa1\x01\n" +
+	"\tinbox_key\x18\v \x01(\x06R\binboxKey\"}\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12%\n" +
-	"\x0eawait_delivery\x18x \x01(\bR\rawaitDelivery\x12\"\n" +
-	"\fcloses_whole\x18\xd8\x04 \x01(\bR\vclosesWhole\"\xb8\x02\n" +
+	"\x0eawait_delivery\x18x \x01(\bR\rawaitDelivery\"\xb8\x02\n" +
 	"\x05Batch\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -35,6 +35,7 @@ func (m *Command) CloneVT() *Command {
 	r.MayCondense = m.MayCondense
 	r.Delivery = m.Delivery.CloneVT()
 	r.MayRecount = m.MayRecount
+	r.AfterFirstRelease = m.AfterFirstRelease
 	r.TimePassed = m.TimePassed.CloneVT()
 	r.CalendarAgreed = m.CalendarAgreed
 	r.RestartId = m.RestartId
@@ -527,7 +528,6 @@ func (m *Resolve) CloneVT() *Resolve {
 	r := new(Resolve)
 	r.Actor = m.Actor
 	r.AwaitDelivery = m.AwaitDelivery
-	r.ClosesWhole = m.ClosesWhole
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *homeportv1.ResolveRequest
@@ -2076,6 +2076,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AfterFirstRelease {
+		i--
+		if m.AfterFirstRelease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RestartId != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartId))
@@ -3453,18 +3465,6 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ClosesWhole {
-		i--
-		if m.ClosesWhole {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.AwaitDelivery {
 		i--
@@ -7846,6 +7846,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.RestartId != 0 {
 		n += 6
 	}
+	if m.AfterFirstRelease {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8458,9 +8461,6 @@ func (m *Resolve) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AwaitDelivery {
-		n += 3
-	}
-	if m.ClosesWhole {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -11737,6 +11737,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Body = &Command_DisksCurrentAt{DisksCurrentAt: v}
+		case 600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterFirstRelease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterFirstRelease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12797,26 +12817,6 @@ func (m *Resolve) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitDelivery = bool(v != 0)
-		case 600:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClosesWhole", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ClosesWhole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24745,6 +24745,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Body = &Command_DisksCurrentAt{DisksCurrentAt: v}
+		case 600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterFirstRelease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterFirstRelease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25821,26 +25841,6 @@ func (m *Resolve) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitDelivery = bool(v != 0)
-		case 600:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClosesWhole", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ClosesWhole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
