@@ -74,8 +74,14 @@ func (p planner) spareVoters(region pb.Region) Step {
 	}
 }
 
+// mayHavePredecessor reports whether the other region says so, or a witness that answers holds the region up.
+func (p planner) mayHavePredecessor(region pb.Region) bool {
+	heldByWitness := p.lists(region, pb.WaitWitnessAwaited) && p.Statuses[region].WitnessAnswers
+	return heldByWitness || p.lists(region, pb.WaitPredecessorMayRun)
+}
+
 func (p planner) declareFormerMachinesOff() []Step {
-	successors := p.listing(pb.WaitPredecessorMayRun)
+	successors := p.where(p.mayHavePredecessor)
 	if len(successors) == 0 {
 		return nil
 	}
