@@ -636,7 +636,7 @@ var mutants = []mutant{
 	{
 		"excuse a shard by an epoch bump that it had already",
 		[]edit{{"region/lease/epoch_bump.go", "share.proposal.count >= generation.Next(used)", "share.proposal.count > 0"}},
-		catcher{"internal/core", "TestAWrongDateDoesNoHarmWhileTheShardsRemember"},
+		catcher{"internal/core/region/lease", "TestAShardCountsOnNoProposalThatFallsShortOfItsEpochs"},
 	},
 	{
 		"count an epoch bump again that only the shards remember",
