@@ -128,3 +128,43 @@ func TestAWrongDateDoesNoHarmWhileTheShardsRemember(t *testing.T) {
 		})
 	}
 }
+
+// Only East's lost disks knew of its recovery. Neither West nor the witness may pass for one who remembers.
+func TestNobodyGoesOnBelowARecoveryThatWasForgotten(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]struct{ begin, end func(*cluster) }{
+		"West was frozen": {
+			func(c *cluster) { c.freeze(west); c.witness.Kill() },
+			func(c *cluster) { c.thaw(west); c.rebootWitnessOnItsDisk() },
+		},
+		"its processes had ended": {
+			func(c *cluster) { c.crash(west); c.witness.Kill() },
+			func(c *cluster) { c.start(west); c.rebootWitnessOnItsDisk() },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.create("acme", east)
+			c.create("bolt", west)
+			old := c.disks(east)
+			fault.begin(c)
+			c.restartWith(east, c.disks(east))
+			c.recover()
+			forgotten := c.demandHigherEpochs(east, nil)
+			dated := generation.Epochs(generation.OfDate(rightCalendar.UnixMilli()))
+			equal(c, "that it was a recovery", forgotten["acme"] > dated, true)
+
+			c.restartWith(east, old)
+			fault.end(c)
+			for range 30 {
+				epoch := c.do(west, put("bolt", "a", "1", "")).GetCommit().GetEpoch()
+				if epoch != 0 && epoch <= forgotten["bolt"] {
+					t.Fatalf("bolt was written under epoch %d, and then under %d", forgotten["bolt"], epoch)
+				}
+				c.Run(time.Second)
+			}
+			c.recover()
+			c.demandHigherEpochs(east, forgotten)
+		})
+	}
+}
