@@ -93,10 +93,15 @@ func (l *lossLog) noteLoss(c *change, nonce uint64, cause string, window *pb.Los
 	if window.Log != pb.LogName(c.here, c.shard.ID) {
 		record.Loss.Region = c.here.Other()
 	}
-	if n := len(c.state.Losses); n > 0 {
-		record.Serial = c.state.Losses[n-1].Serial + 1
-	}
+	record.Serial = nextSerial(c.state.Losses)
 	l.mergeLosses(c, []*shardpb.LossRecord{record})
+}
+
+func nextSerial(listed []*shardpb.LossRecord) uint64 {
+	if len(listed) == 0 {
+		return 0
+	}
+	return listed[len(listed)-1].Serial + 1
 }
 
 // onlyNamesLogs reports whether something that a replica has set aside is there only to say which entries its keys had.

@@ -8,7 +8,7 @@ import (
 )
 
 // WatermarkBytes is the length of Config.Watermark.
-const WatermarkBytes = 24
+const WatermarkBytes = 32
 
 // A disk cannot show that it is current: a copy taken before the last write looks exactly like a disk
 // whose process died before that write. The proof must be kept somewhere else.
@@ -24,8 +24,11 @@ const WatermarkBytes = 24
 // The proof speaks only of what ran with this memory. That the node has not run elsewhere meanwhile is for its peers to say (namesake.go).
 type watermark struct {
 	// memory holds the disk's name, or zeros while the watermark proves nothing, then the position, and then the revision of the disk records.
+	// The rest is uptime_mark.go's.
 	memory []byte
-	name   uint64
+	// inherited says that an earlier process had armed it.
+	inherited bool
+	name      uint64
 	// armsAfter is the sync after which the watermark can be armed, or zero if none is awaited.
 	armsAfter uint64
 }
@@ -41,6 +44,7 @@ func (h *Host) openWatermark(replicas []storedReplica) (current bool) {
 	if w.memory = h.config.Watermark; w.memory == nil {
 		w.memory = make([]byte, WatermarkBytes)
 	}
+	w.inherited = !w.blank()
 	h.loadDiskRecords()
 	w.name = h.ownDisk().name // a disk without one is not proved current
 	durableTo := binary.LittleEndian.Uint64(w.memory[diskNameBytes:])

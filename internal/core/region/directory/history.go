@@ -2,6 +2,7 @@ package directory
 
 import (
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
@@ -17,7 +18,17 @@ func (s *state) beginHistory(r replica.Restart) {
 	}
 	s.counters.PresumedSince = since[max(0, len(since)-presumedRestarts):]
 	s.counters.RestartNonce = r.Nonce
+	s.counters.ProvedRestart = 0
 }
+
+// ProvedRestart returns the nonce of the directory's last restart, or zero if that began a history. Call it at the leader.
+func (s *Service) ProvedRestart() uint64 { return s.state.counters.ProvedRestart }
+
+// MarkUptime is replica.Host.MarkUptime.
+func (s *Service) MarkUptime(date time.Time) { s.host.MarkUptime(date) }
+
+// UptimeMark is replica.Host.UptimeMark.
+func (s *Service) UptimeMark() (date time.Time, kept bool) { return s.host.UptimeMark() }
 
 // PresumedWholeSince reports whether the directory has lost nothing since an earlier history, if the standing word is
 // true that no disk is ever restored.

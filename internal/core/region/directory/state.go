@@ -124,6 +124,7 @@ func (s *state) execute(b storage.Batch, c *directorypb.Command) error {
 
 // restart marks every placement unsure, since the entries that changed them last may have been forgotten.
 func (s *state) restart(b storage.Batch, r replica.Restart) {
+	s.counters.ProvedRestart = r.Nonce
 	if r.Whole && r.Lossy {
 		s.beginHistory(r)
 	}

@@ -76,6 +76,9 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	if a := k.amendSettings(now, c); a != nil {
 		return a
 	}
+	if a := k.judgeRestart(now, c); a != nil {
+		return a
+	}
 	if a := k.amendFounding(now, c); a != nil {
 		return a
 	}

@@ -337,6 +337,7 @@ func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb
 	b.MovedUnseen, b.HasMoved = k.movedUnseen(), k.hasMoved() && k.grantsItself(now)
 	b.AwaitsWitness, b.AfterBlackout = k.heldByWitness(now), c.GetAfterBlackout()
 	b.NamesakeMayRun = c.GetNamesakeMayRun()
+	b.DoubtedDowntime = c.GetDoubtedDowntime()
 	b.WitnessKeepsNoFile = k.witness.GetKeepsNoFile()
 	b.Disowned = slices.Clip(c.GetReplacedFoundings())
 	b.Stranger = k.strangerAnswers(now)

@@ -60,6 +60,7 @@ type keeper struct {
 	heardWords
 	succession
 	retirement
+	lastRestart
 	contact
 }
 
@@ -238,6 +239,9 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	asked := machine.Instant(a.GetAsked().GetInstant())
 	if asked < k.began || asked < k.witnessHeard {
 		return
+	}
+	if k.witnessAnswered == 0 {
+		k.witnessKnew = a.GetOwnHistory() == k.incarnation
 	}
 	k.witnessStamp, k.witnessAnswered = a.GetStamp(), asked
 	if a.GetDisowns() {

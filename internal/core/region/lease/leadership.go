@@ -52,6 +52,7 @@ func (s *Service) leadership() *leadership {
 		s.leading = &leadership{s: s, keeper: newKeeper(s.config, &s.view, s.m.Now()), raftTerm: status.RaftTerm}
 		s.leading.grantor = newGrantor(s.leading)
 		s.leading.keeper.followsDisksVouch = s.m.Now() < s.disksVouchLasts
+		s.leading.keeper.lastRestart = s.lastRestart()
 		s.leading.refresh()
 		s.leading.keeper.hearEarly(s.m.Now(), s.early)
 	}

@@ -38,7 +38,9 @@ func (k *keeper) awaitsVerdict(now machine.Instant) bool {
 }
 
 // mayGrantShards reports whether the directory may give its shards their grants.
-func (k *keeper) mayGrantShards(now machine.Instant) bool { return !k.retired && !k.awaitsVerdict(now) }
+func (k *keeper) mayGrantShards(now machine.Instant) bool {
+	return !k.retired && !k.awaitsVerdict(now) && k.restartJudged()
+}
 
 // mustBeginHistory reports whether a directory that is retired is to go on. One that has run throughout stays as it
 // is until the other region or an operator wants it, since its successor is probably running too.

@@ -168,6 +168,7 @@ func (s *Service) tick() {
 	now := s.m.Now()
 	s.proposals[s.m.Self().Name] = proposal{s.config.settings(), now}
 	s.logRefusal()
+	s.markUptime(now)
 	if l := s.leadership(); l != nil {
 		l.beat()
 	}

@@ -93,6 +93,7 @@ func (w *Witness) answer(from machine.Sender, ask *leasepb.Ask) {
 	}
 	voted := w.boot.side(region).voted
 	answer := w.boot.answer(w.m.Now(), region, ask)
+	answer.OwnHistory = w.histories.of(region).Present
 	if held := w.boot.side(region).voted; held != voted {
 		w.m.Log().Info("the vote changed", "for", region.Name(), "held", held, "attempt", answer.GetAttempt())
 	}

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // lossSharing keeps a shard's list of possible losses the same as its peer shard's. Hellos carry the
@@ -16,6 +17,9 @@ type lossSharing struct {
 	mergingLosses bool
 	// beforeRestart is the last that the peer shard had heard of the outbox, before this shard restarted.
 	beforeRestart lagProbe
+	// firstEnd is where the outbox ended when this leader first looked, and listedRestart the last doubted restart that it found listed.
+	firstEnd      *uint64
+	listedRestart uint64
 }
 
 func (s *stream) hearLosses(h *mirrorpb.Hello, sent dating) {
@@ -36,11 +40,11 @@ func sameLosses(a, b []*shardpb.LossRecord) bool {
 
 // mergeLosses proposes what the peer shard knows of losses and this one does not, and dates new ones.
 func (s *stream) mergeLosses() {
-	ours := s.shard.State().Losses
-	if s.mergingLosses || !slices.ContainsFunc(ours, s.mayDate) && s.lossesShared() {
+	ours, downtime := s.shard.State().Losses, s.unlistedDowntime()
+	if s.mergingLosses || !slices.ContainsFunc(ours, s.mayDate) && s.lossesShared() && downtime == nil {
 		return
 	}
-	merged := shard.MergeLosses(ours, s.peerLosses)
+	merged := shard.MergeLosses(ours, slices.Concat(s.peerLosses, downtime))
 	for i, record := range merged {
 		if s.mayDate(record) {
 			merged[i] = s.dated(record)
@@ -51,6 +55,23 @@ func (s *stream) mergeLosses() {
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Losses{Losses: &shardpb.Losses{Records: merged}}},
 			func(shard.Result) { s.mergingLosses = false })
 	}
+}
+
+// unlistedDowntime returns the loss that the directory wants listed, until it is. See lease/doubted_restart.go.
+func (s *stream) unlistedDowntime() []*shardpb.LossRecord {
+	if s.firstEnd == nil {
+		s.firstEnd = new(s.shard.ShardState().Outbox.End)
+	}
+	down := s.mirror.lease.DoubtedDowntime()
+	if down == nil || down.Restart == s.listedRestart {
+		return nil
+	}
+	window := &pb.LossWindow{AfterOffset: *s.firstEnd, FromUnixMs: down.FromUnixMs, ToUnixMs: down.ToUnixMs}
+	if record := s.shard.LossOfDowntime(down.Restart, window); record != nil {
+		return []*shardpb.LossRecord{record}
+	}
+	s.listedRestart = down.Restart
+	return nil
 }
 
 // mayDate reports whether a record is this shard's to date, and there is no more to learn by waiting.

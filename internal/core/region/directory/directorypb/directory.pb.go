@@ -1725,6 +1725,8 @@ type Counters struct {
 	Refounded bool `protobuf:"varint,185,opt,name=refounded,proto3" json:"refounded,omitempty"`
 	// The earlier histories since which the standing word has covered every restart, oldest first.
 	PresumedSince []uint64 `protobuf:"fixed64,500,rep,packed,name=presumed_since,json=presumedSince,proto3" json:"presumed_since,omitempty"`
+	// Of the last restart, if that began no history.
+	ProvedRestart uint64 `protobuf:"fixed64,501,opt,name=proved_restart,json=provedRestart,proto3" json:"proved_restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1806,6 +1808,13 @@ func (x *Counters) GetPresumedSince() []uint64 {
 		return x.PresumedSince
 	}
 	return nil
+}
+
+func (x *Counters) GetProvedRestart() uint64 {
+	if x != nil {
+		return x.ProvedRestart
+	}
+	return 0
 }
 
 var File_internal_core_region_directory_directorypb_directory_proto protoreflect.FileDescriptor
@@ -1940,7 +1949,7 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06_value\":\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xaa\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd2\x02\n" +
 	"\bCounters\x12.\n" +
 	"\x13cluster_map_version\x18\x01 \x01(\x04R\x11clusterMapVersion\x12)\n" +
 	"\x10document_version\x18\x02 \x01(\x04R\x0fdocumentVersion\x12#\n" +
@@ -1948,7 +1957,8 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\rrestart_nonce\x18\x04 \x01(\x06R\frestartNonce\x122\n" +
 	"\x06levels\x18\x05 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels\x12\x1d\n" +
 	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded\x12&\n" +
-	"\x0epresumed_since\x18\xf4\x03 \x03(\x06R\rpresumedSince*=\n" +
+	"\x0epresumed_since\x18\xf4\x03 \x03(\x06R\rpresumedSince\x12&\n" +
+	"\x0eproved_restart\x18\xf5\x03 \x01(\x06R\rprovedRestart*=\n" +
 	"\x04Duty\x12\x10\n" +
 	"\fDUTY_SERVING\x10\x00\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x01\x12\x10\n" +

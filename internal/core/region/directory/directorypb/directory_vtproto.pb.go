@@ -592,6 +592,7 @@ func (m *Counters) CloneVT() *Counters {
 	r.RestartNonce = m.RestartNonce
 	r.Levels = m.Levels.CloneVT()
 	r.Refounded = m.Refounded
+	r.ProvedRestart = m.ProvedRestart
 	if rhs := m.PresumedSince; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2190,6 +2191,14 @@ func (m *Counters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProvedRestart != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProvedRestart))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa9
+	}
 	if len(m.PresumedSince) > 0 {
 		for iNdEx := len(m.PresumedSince) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2921,6 +2930,9 @@ func (m *Counters) SizeVT() (n int) {
 	}
 	if len(m.PresumedSince) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PresumedSince)*8)) + len(m.PresumedSince)*8
+	}
+	if m.ProvedRestart != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6681,6 +6693,16 @@ func (m *Counters) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PresumedSince", wireType)
 			}
+		case 501:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvedRestart", wireType)
+			}
+			m.ProvedRestart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProvedRestart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,65 @@
+package lease
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Only the witness can tell of the successor in retired.go. If there is none, or it is silent, or it does not know this
+// history, the directory goes on: a successor needed the word that these machines were powered off, and they were not.
+// But that word may have been false, and the successor's writes are then on no disk that runs. So if the region was
+// down for long enough, each of its shards lists a possible loss.
+
+// successorNeeds is less than a successor takes to acknowledge a write, since it first waits out the longest lease.
+const successorNeeds = time.Duration(Longest)
+
+// lastRestart is what a keeper knows of the directory's last restart on proved disks.
+type lastRestart struct {
+	// provedRestart is its nonce, or zero if a history has begun since.
+	provedRestart uint64
+	// downtime is set if, as this leadership began, the region had not been known to be up for successorNeeds.
+	downtime *leasepb.Downtime
+	// witnessKnew says that the witness, in its first answer, had this history as the present one.
+	witnessKnew bool
+}
+
+// markUptime runs at each tick.
+func (s *Service) markUptime(now machine.Instant) {
+	if share := &s.view.share; share.present(now) {
+		s.directory.MarkUptime(s.m.Wall().Add(share.continuousUptime.Sub(now) - uptimeLasts))
+	}
+}
+
+// lastRestart runs as a leadership begins. A calendar that has gone back hides nothing.
+func (s *Service) lastRestart() lastRestart {
+	r, now := lastRestart{provedRestart: s.directory.ProvedRestart()}, s.m.Wall()
+	if from, kept := s.directory.UptimeMark(); kept && now.Sub(from).Abs() >= successorNeeds {
+		r.downtime = &leasepb.Downtime{Restart: r.provedRestart, FromUnixMs: from.UnixMilli(), ToUnixMs: now.UnixMilli()}
+	}
+	return r
+}
+
+func (k *keeper) restartJudged() bool {
+	return k.provedRestart == 0 || k.provedRestart == k.leaseRecord.GetJudgedRestart()
+}
+
+// judgeRestart records whether the restart is doubted. A directory that waits has listed its loss already.
+func (k *keeper) judgeRestart(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
+	if k.restartJudged() || k.awaitsVerdict(now) && !k.waiting() {
+		return nil
+	}
+	c.JudgedRestart = k.provedRestart
+	if k.waiting() || k.witnessKnew || k.downtime == nil {
+		return &amendment{leaseRecord: c}
+	}
+	c.DoubtedDowntime = k.downtime
+	return &amendment{leaseRecord: c, what: "no witness can tell whether the region ran elsewhere while it was down"}
+}
+
+// DoubtedDowntime returns the last time for which the region's shards are to list a possible loss, or nil.
+// Call it on the loop.
+func (s *Service) DoubtedDowntime() *leasepb.Downtime {
+	return s.view.share.bulletin.GetDoubtedDowntime()
+}
