@@ -24,6 +24,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Epochs that still fell](decisions/epochs-that-still-fell.md): why a doubt is agreed before it is used, and why a raise adds a million
 - [Generations from a date](decisions/generations-from-a-date.md): epochs that pass what nobody remembers, with no migration, and why terms still have a date
 - [A quicker takeover](decisions/a-quicker-takeover.md): a shorter lease, and more patience with a region in which some machine still runs
+- [Who confirms a directory](decisions/who-confirms-a-directory.md): a peer with a lease or an operator, no predecessor presumed dead, and why the witness now keeps one file
 - [A survivor needs no human](decisions/a-survivor-needs-no-human.md): why a grant from the witness now proves that there was no takeover, and why the witness still has no disk
 - [The length of a lease](decisions/the-length-of-a-lease.md): a setting in which nodes may differ, and both ends of its trade (*partly superseded*)
 - [A takeover in six seconds](decisions/takeover-timing.md): overlapping the silence with the wait for a lease's end (*partly superseded*)

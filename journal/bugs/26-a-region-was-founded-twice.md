@@ -75,14 +75,12 @@ The first East writes alone meanwhile, under raised epochs, as after any takeove
 - With a witness, a new cluster, one that has lost power in both regions, and a region that has lost power or its disks while the other has no lease, wait until it answers, or for `vouch region`. If it last saw a region on other machines, they wait until it is restarted. A new cluster starts 5.25 s after that, or after its directories have leaders if there are two sites: in 7.9 s on one machine, where it took 3.4 s.
 - The lease record, a failover term, a founding, the ask and the answers have more fields.
 
-**What is left.** East has moved, grants its own lease, and is out of everyone's reach. Its former machines and West start on disks from before the move, or on empty ones. Either there are two sites, or East is the survivor and the witness has been restarted and has not heard it since.
-Both then write until the first East reaches West. [No fix is possible](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) that leaves a power loss of both regions and a plain cut without an operator.
-`TestASecondClusterOnOldDisksMakesNoSecondWriterBetweenTwoSites` shows it, and is expected to fail.
+**What that left.** East has moved, grants its own lease, and is out of everyone's reach. Its former machines and West start on old or empty disks. Between two sites, or beside a witness that had restarted, both then wrote.
+So did two regions that had both moved. And it took less than that: one partition, after which a scheduler started two of East's nodes elsewhere, between two sites or at a survivor.
+[No fix is possible](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) that leaves a power loss without an operator, since the machines see the same in both.
 
-The same holds if *both* regions have moved and give each other their leases, and the witness has restarted or has heard of neither move. The first cluster then says only that it cannot reach the witness.
-`TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved` is expected to fail too.
-
-The former machines need not start again. A first East that was *replaced* may still run, cut off. If West comes back on old or empty disks and reaches only that, it is the case above, with the second East as the survivor that a restarted witness has not heard.
+**The last fix.** [They wait for one](../decisions/who-confirms-a-directory.md). Two directories that have both forgotten need a recovery, and seats no longer show that a founding has ended.
+The tests are `TestASecondClusterOnOldDisksMakesNoSecondWriterBetweenTwoSites`, `TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved` and those of `rescheduling_test.go`. The guards above now only limit the harm of a false word.
 
 **What the operator is told.** Each side says what it cannot rule out. A region that has ever moved, and renews its own lease out of contact, has the alarm that it "once ran on other machines", and that those may be writing.
 After old disks, the second cluster has the alarm that the regions "restarted together", until its possible losses are cleared. One on empty disks has no alarm, since it is a new cluster for all that it can know.
