@@ -159,14 +159,21 @@ func carriesEntries(topic machine.Topic, body []byte) bool {
 	return topic == machine.TopicMirror && !greeting(topic, body)
 }
 
+// bumpOnceInWest has West restart, and go on by a recovery that has no date and so adds just one epoch bump.
+func (c *cluster) bumpOnceInWest() {
+	c.restartWestInDoubt()
+	end := c.Now() + lease.Longest.WaitOut() + 5*time.Second
+	c.eventually("the word is taken", func() bool { return c.do(west, vouch("recovery")).GetError() == nil })
+	c.Run(end - c.Now())
+}
+
 // The benchmark's checker relies on this to tell a replica that is behind a raise from one that ignores a token.
 func TestARaiseChangesNeitherTheTokenNorTheRecordThatAReadShows(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	written := c.must(west, put("bolt", "a", "1", "")).GetCommit()
 	c.converge()
 	c.dropFrom(west, carriesEntries)
-	c.restartWestInDoubt()
-	c.Run(lease.Longest.WaitOut() + 5*time.Second)
+	c.bumpOnceInWest()
 	raised := c.must(west, get("bolt", "a", written.Token)).GetGet()
 	behind := c.must(east, get("bolt", "a", raised.Token)).GetGet()
 	equal(c, "the epoch in West", raised.Epoch, written.Epoch+epochsPerBump)
@@ -181,8 +188,7 @@ func TestARaiseChangesNeitherTheTokenNorTheRecordThatAReadShows(t *testing.T) {
 func TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	c.dropFrom(west, carriesEntries)
-	c.restartWestInDoubt()
-	c.Run(lease.Longest.WaitOut() + 5*time.Second)
+	c.bumpOnceInWest()
 	c.freeze(west)
 	earlier := c.takeOverAfterAStall(east)
 	equal(c, "the epoch bumps in acme's epoch", earlier["acme"]/epochsPerBump, 1)

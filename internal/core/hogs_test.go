@@ -50,8 +50,15 @@ func TestTenantsAreNotCreatedBeyondTheMemoryForThem(t *testing.T) {
 	fill := func(credential string) int {
 		for before := made; ; made++ {
 			var response *pb.Response
-			c.next(east).core.Submit(credential, []*pb.Request{creation(longName(made), east)}, func(r *pb.Response) { response = r.CloneVT() })
-			if c.Run(time.Second); response.GetError() != nil || made > room {
+			send := func() {
+				c.next(east).core.Submit(credential, []*pb.Request{creation(longName(made), east)}, func(r *pb.Response) { response = r.CloneVT() })
+				c.Run(time.Second)
+			}
+			send()
+			if response.GetError().GetOutcomeUnknown() { // A node that has restarted is taking its shards back.
+				send()
+			}
+			if response.GetError() != nil || made > room {
 				equal(c, "the refusal", response.GetError().GetCode(), pb.Code_CODE_QUOTA_EXCEEDED)
 				return made - before
 			}
