@@ -300,6 +300,9 @@ type LeaseRecord struct {
 	PredecessorMayRun bool `protobuf:"varint,500,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
 	// The incarnations that this record has had before, oldest first.
 	Ancestors []uint64 `protobuf:"fixed64,501,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// The last restart on proved disks that has been judged, and the last that was doubted. See doubted_restart.go.
+	JudgedRestart   uint64    `protobuf:"fixed64,502,opt,name=judged_restart,json=judgedRestart,proto3" json:"judged_restart,omitempty"`
+	DoubtedDowntime *Downtime `protobuf:"bytes,503,opt,name=doubted_downtime,json=doubtedDowntime,proto3" json:"doubted_downtime,omitempty"`
 	// This directory's own seats, as the other region was last known to have recorded them. See seats.go.
 	KnownSeats []string `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
 	// The seats that it is telling the other region of, which may therefore have recorded them. Empty if they are the known ones.
@@ -497,6 +500,20 @@ func (x *LeaseRecord) GetAncestors() []uint64 {
 	return nil
 }
 
+func (x *LeaseRecord) GetJudgedRestart() uint64 {
+	if x != nil {
+		return x.JudgedRestart
+	}
+	return 0
+}
+
+func (x *LeaseRecord) GetDoubtedDowntime() *Downtime {
+	if x != nil {
+		return x.DoubtedDowntime
+	}
+	return nil
+}
+
 func (x *LeaseRecord) GetKnownSeats() []string {
 	if x != nil {
 		return x.KnownSeats
@@ -602,6 +619,67 @@ func (x *LeaseRecord) GetServedShards() []byte {
 	return nil
 }
 
+// Downtime is the time before a restart of the directory, by its leader's calendar.
+type Downtime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Restart       uint64                 `protobuf:"fixed64,1,opt,name=restart,proto3" json:"restart,omitempty"`
+	FromUnixMs    int64                  `protobuf:"varint,2,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
+	ToUnixMs      int64                  `protobuf:"varint,3,opt,name=to_unix_ms,json=toUnixMs,proto3" json:"to_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Downtime) Reset() {
+	*x = Downtime{}
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Downtime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Downtime) ProtoMessage() {}
+
+func (x *Downtime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Downtime.ProtoReflect.Descriptor instead.
+func (*Downtime) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Downtime) GetRestart() uint64 {
+	if x != nil {
+		return x.Restart
+	}
+	return 0
+}
+
+func (x *Downtime) GetFromUnixMs() int64 {
+	if x != nil {
+		return x.FromUnixMs
+	}
+	return 0
+}
+
+func (x *Downtime) GetToUnixMs() int64 {
+	if x != nil {
+		return x.ToUnixMs
+	}
+	return 0
+}
+
 // WitnessedHistories is the witness's file. See witness/histories.go.
 type WitnessedHistories struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -613,7 +691,7 @@ type WitnessedHistories struct {
 
 func (x *WitnessedHistories) Reset() {
 	*x = WitnessedHistories{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +703,7 @@ func (x *WitnessedHistories) String() string {
 func (*WitnessedHistories) ProtoMessage() {}
 
 func (x *WitnessedHistories) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +716,7 @@ func (x *WitnessedHistories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedHistories.ProtoReflect.Descriptor instead.
 func (*WitnessedHistories) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WitnessedHistories) GetEast() *DirectoryHistories {
@@ -666,7 +744,7 @@ type DirectoryHistories struct {
 
 func (x *DirectoryHistories) Reset() {
 	*x = DirectoryHistories{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +756,7 @@ func (x *DirectoryHistories) String() string {
 func (*DirectoryHistories) ProtoMessage() {}
 
 func (x *DirectoryHistories) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +769,7 @@ func (x *DirectoryHistories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryHistories.ProtoReflect.Descriptor instead.
 func (*DirectoryHistories) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DirectoryHistories) GetPresent() uint64 {
@@ -731,7 +809,7 @@ type Founding struct {
 
 func (x *Founding) Reset() {
 	*x = Founding{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +821,7 @@ func (x *Founding) String() string {
 func (*Founding) ProtoMessage() {}
 
 func (x *Founding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +834,7 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founding.ProtoReflect.Descriptor instead.
 func (*Founding) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Founding) GetIncarnation() uint64 {
@@ -829,7 +907,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +919,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +932,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Choice) GetChooser() uint64 {
@@ -892,7 +970,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +982,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +995,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetWitness() string {
@@ -958,7 +1036,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1048,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1061,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reservation) GetProposed() uint64 {
@@ -1027,7 +1105,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1117,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1130,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Recovery) GetUnixMs() int64 {
@@ -1080,7 +1158,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1170,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1183,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stamp) GetBootId() uint64 {
@@ -1145,7 +1223,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1235,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1248,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -1362,7 +1440,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1452,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1465,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ask) GetStamp() *Stamp {
@@ -1533,7 +1611,7 @@ type RegionAnswer struct {
 
 func (x *RegionAnswer) Reset() {
 	*x = RegionAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1623,7 @@ func (x *RegionAnswer) String() string {
 func (*RegionAnswer) ProtoMessage() {}
 
 func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1636,7 @@ func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionAnswer.ProtoReflect.Descriptor instead.
 func (*RegionAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegionAnswer) GetAsked() *Stamp {
@@ -1756,6 +1834,8 @@ type WitnessAnswer struct {
 	KeepsNoFile bool `protobuf:"varint,502,opt,name=keeps_no_file,json=keepsNoFile,proto3" json:"keeps_no_file,omitempty"`
 	// To a directory that waits: the witness has recorded its order, and grants the other region nothing.
 	OrderRecorded bool `protobuf:"varint,503,opt,name=order_recorded,json=orderRecorded,proto3" json:"order_recorded,omitempty"`
+	// The present history of the asker's region, before this ask.
+	OwnHistory uint64 `protobuf:"fixed64,504,opt,name=own_history,json=ownHistory,proto3" json:"own_history,omitempty"`
 	// The other region's choice of a founding on other machines, if the asker's word is later than that.
 	WordOverrules *Choice `protobuf:"bytes,74,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1764,7 +1844,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1856,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1869,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WitnessAnswer) GetAsked() *Stamp {
@@ -1953,6 +2033,13 @@ func (x *WitnessAnswer) GetOrderRecorded() bool {
 	return false
 }
 
+func (x *WitnessAnswer) GetOwnHistory() uint64 {
+	if x != nil {
+		return x.OwnHistory
+	}
+	return 0
+}
+
 func (x *WitnessAnswer) GetWordOverrules() *Choice {
 	if x != nil {
 		return x.WordOverrules
@@ -1983,7 +2070,7 @@ type ShareAsk struct {
 
 func (x *ShareAsk) Reset() {
 	*x = ShareAsk{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2082,7 @@ func (x *ShareAsk) String() string {
 func (*ShareAsk) ProtoMessage() {}
 
 func (x *ShareAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2095,7 @@ func (x *ShareAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareAsk.ProtoReflect.Descriptor instead.
 func (*ShareAsk) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShareAsk) GetStamp() *Stamp {
@@ -2112,7 +2199,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2211,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2224,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Share) GetAsked() *Stamp {
@@ -2274,7 +2361,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[16]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2373,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[16]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2386,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Relay) GetName() string {
@@ -2377,13 +2464,15 @@ type Bulletin struct {
 	// The witness answers the leader's pings, whether or not it is of use.
 	WitnessAnswers     bool `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
 	WitnessKeepsNoFile bool `protobuf:"varint,500,opt,name=witness_keeps_no_file,json=witnessKeepsNoFile,proto3" json:"witness_keeps_no_file,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From the lease record.
+	DoubtedDowntime *Downtime `protobuf:"bytes,501,opt,name=doubted_downtime,json=doubtedDowntime,proto3" json:"doubted_downtime,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[17]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2484,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[17]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2497,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Bulletin) GetOldLeaseExpired() bool {
@@ -2600,6 +2689,13 @@ func (x *Bulletin) GetWitnessKeepsNoFile() bool {
 	return false
 }
 
+func (x *Bulletin) GetDoubtedDowntime() *Downtime {
+	if x != nil {
+		return x.DoubtedDowntime
+	}
+	return nil
+}
+
 // Parcel goes from a node to one of the other region, by way of the witness. See mirror/parcel.go.
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2613,7 +2709,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[18]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2721,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[18]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2734,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Parcel) GetAddress() string {
@@ -2681,7 +2777,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\"\n" +
 	"\frecovered_in\x18\x9c\x04 \x01(\x04R\vrecoveredIn\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\x85\v\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xf3\v\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12!\n" +
 	"\vinitialized\x18\xc4\x04 \x03(\x06R\vinitialized\x12\x14\n" +
@@ -2703,7 +2799,9 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12/\n" +
 	"\x13predecessor_lingers\x185 \x01(\bR\x12predecessorLingers\x12/\n" +
 	"\x13predecessor_may_run\x18\xf4\x03 \x01(\bR\x11predecessorMayRun\x12\x1d\n" +
-	"\tancestors\x18\xf5\x03 \x03(\x06R\tancestors\x12\x1f\n" +
+	"\tancestors\x18\xf5\x03 \x03(\x06R\tancestors\x12&\n" +
+	"\x0ejudged_restart\x18\xf6\x03 \x01(\x06R\rjudgedRestart\x12D\n" +
+	"\x10doubted_downtime\x18\xf7\x03 \x01(\v2\x18.homeport.lease.DowntimeR\x0fdoubtedDowntime\x12\x1f\n" +
 	"\vknown_seats\x186 \x03(\tR\n" +
 	"knownSeats\x12\x1d\n" +
 	"\n" +
@@ -2723,7 +2821,13 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\x12/\n" +
 	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x125\n" +
 	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12$\n" +
-	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\"\x84\x01\n" +
+	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\"d\n" +
+	"\bDowntime\x12\x18\n" +
+	"\arestart\x18\x01 \x01(\x06R\arestart\x12 \n" +
+	"\ffrom_unix_ms\x18\x02 \x01(\x03R\n" +
+	"fromUnixMs\x12\x1c\n" +
+	"\n" +
+	"to_unix_ms\x18\x03 \x01(\x03R\btoUnixMs\"\x84\x01\n" +
 	"\x12WitnessedHistories\x126\n" +
 	"\x04east\x18\x01 \x01(\v2\".homeport.lease.DirectoryHistoriesR\x04east\x126\n" +
 	"\x04west\x18\x02 \x01(\v2\".homeport.lease.DirectoryHistoriesR\x04west\"H\n" +
@@ -2821,7 +2925,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\rin_effect_for\x18\a \x01(\x03R\vinEffectForB\v\n" +
 	"\t_word_ageB\x12\n" +
 	"\x10_declaration_ageB\x17\n" +
-	"\x15_predecessors_over_in\"\xa5\a\n" +
+	"\x15_predecessors_over_in\"\xc7\a\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -2846,7 +2950,9 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\aretired\x18\xf4\x03 \x01(\bR\aretired\x12$\n" +
 	"\rother_history\x18\xf5\x03 \x01(\x06R\fotherHistory\x12#\n" +
 	"\rkeeps_no_file\x18\xf6\x03 \x01(\bR\vkeepsNoFile\x12&\n" +
-	"\x0eorder_recorded\x18\xf7\x03 \x01(\bR\rorderRecorded\x12=\n" +
+	"\x0eorder_recorded\x18\xf7\x03 \x01(\bR\rorderRecorded\x12 \n" +
+	"\vown_history\x18\xf8\x03 \x01(\x06R\n" +
+	"ownHistory\x12=\n" +
 	"\x0eword_overrules\x18J \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrulesB\v\n" +
 	"\t_replacesB\x10\n" +
 	"\x0e_other_backlogJ\x04\b~\x10\x7f\"\x9d\x03\n" +
@@ -2887,7 +2993,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12+\n" +
 	"\x05asked\x18\x03 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12*\n" +
 	"\x03ask\x18\x04 \x01(\v2\x18.homeport.lease.GrantAskR\x03ask\x12.\n" +
-	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\xa9\b\n" +
+	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\xef\b\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -2920,7 +3026,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\x125\n" +
 	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12(\n" +
 	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\x122\n" +
-	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFileJ\x04\b~\x10\x7f\":\n" +
+	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFile\x12D\n" +
+	"\x10doubted_downtime\x18\xf5\x03 \x01(\v2\x18.homeport.lease.DowntimeR\x0fdoubtedDowntimeJ\x04\b~\x10\x7f\":\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed*s\n" +
@@ -2943,90 +3050,93 @@ func file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_region_lease_leasepb_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 	(VoteRequest)(0),           // 0: homeport.lease.VoteRequest
 	(*FailoverTerm)(nil),       // 1: homeport.lease.FailoverTerm
 	(*LeaseRecord)(nil),        // 2: homeport.lease.LeaseRecord
-	(*WitnessedHistories)(nil), // 3: homeport.lease.WitnessedHistories
-	(*DirectoryHistories)(nil), // 4: homeport.lease.DirectoryHistories
-	(*Founding)(nil),           // 5: homeport.lease.Founding
-	(*Choice)(nil),             // 6: homeport.lease.Choice
-	(*Settings)(nil),           // 7: homeport.lease.Settings
-	(*Reservation)(nil),        // 8: homeport.lease.Reservation
-	(*Recovery)(nil),           // 9: homeport.lease.Recovery
-	(*Stamp)(nil),              // 10: homeport.lease.Stamp
-	(*Envelope)(nil),           // 11: homeport.lease.Envelope
-	(*Ask)(nil),                // 12: homeport.lease.Ask
-	(*RegionAnswer)(nil),       // 13: homeport.lease.RegionAnswer
-	(*WitnessAnswer)(nil),      // 14: homeport.lease.WitnessAnswer
-	(*ShareAsk)(nil),           // 15: homeport.lease.ShareAsk
-	(*Share)(nil),              // 16: homeport.lease.Share
-	(*Relay)(nil),              // 17: homeport.lease.Relay
-	(*Bulletin)(nil),           // 18: homeport.lease.Bulletin
-	(*Parcel)(nil),             // 19: homeport.lease.Parcel
-	(homeportv1.Region)(0),     // 20: homeport.v1.Region
-	(*GrantAsk)(nil),           // 21: homeport.lease.GrantAsk
-	(*Grants)(nil),             // 22: homeport.lease.Grants
+	(*Downtime)(nil),           // 3: homeport.lease.Downtime
+	(*WitnessedHistories)(nil), // 4: homeport.lease.WitnessedHistories
+	(*DirectoryHistories)(nil), // 5: homeport.lease.DirectoryHistories
+	(*Founding)(nil),           // 6: homeport.lease.Founding
+	(*Choice)(nil),             // 7: homeport.lease.Choice
+	(*Settings)(nil),           // 8: homeport.lease.Settings
+	(*Reservation)(nil),        // 9: homeport.lease.Reservation
+	(*Recovery)(nil),           // 10: homeport.lease.Recovery
+	(*Stamp)(nil),              // 11: homeport.lease.Stamp
+	(*Envelope)(nil),           // 12: homeport.lease.Envelope
+	(*Ask)(nil),                // 13: homeport.lease.Ask
+	(*RegionAnswer)(nil),       // 14: homeport.lease.RegionAnswer
+	(*WitnessAnswer)(nil),      // 15: homeport.lease.WitnessAnswer
+	(*ShareAsk)(nil),           // 16: homeport.lease.ShareAsk
+	(*Share)(nil),              // 17: homeport.lease.Share
+	(*Relay)(nil),              // 18: homeport.lease.Relay
+	(*Bulletin)(nil),           // 19: homeport.lease.Bulletin
+	(*Parcel)(nil),             // 20: homeport.lease.Parcel
+	(homeportv1.Region)(0),     // 21: homeport.v1.Region
+	(*GrantAsk)(nil),           // 22: homeport.lease.GrantAsk
+	(*Grants)(nil),             // 23: homeport.lease.Grants
 }
 var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
-	20, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
-	5,  // 1: homeport.lease.FailoverTerm.remote_founding:type_name -> homeport.lease.Founding
+	21, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
+	6,  // 1: homeport.lease.FailoverTerm.remote_founding:type_name -> homeport.lease.Founding
 	1,  // 2: homeport.lease.LeaseRecord.failover_term:type_name -> homeport.lease.FailoverTerm
-	8,  // 3: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
-	7,  // 4: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
-	5,  // 5: homeport.lease.LeaseRecord.remote_founding:type_name -> homeport.lease.Founding
-	5,  // 6: homeport.lease.LeaseRecord.ousted:type_name -> homeport.lease.Founding
-	6,  // 7: homeport.lease.LeaseRecord.word_overrules:type_name -> homeport.lease.Choice
-	9,  // 8: homeport.lease.LeaseRecord.recovery:type_name -> homeport.lease.Recovery
-	4,  // 9: homeport.lease.WitnessedHistories.east:type_name -> homeport.lease.DirectoryHistories
-	4,  // 10: homeport.lease.WitnessedHistories.west:type_name -> homeport.lease.DirectoryHistories
-	6,  // 11: homeport.lease.Founding.word_overrules:type_name -> homeport.lease.Choice
-	12, // 12: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
-	13, // 13: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
-	14, // 14: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
-	15, // 15: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
-	16, // 16: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
-	10, // 17: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
-	17, // 18: homeport.lease.Envelope.relay:type_name -> homeport.lease.Relay
-	10, // 19: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
-	10, // 20: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
-	10, // 21: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 22: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
-	0,  // 23: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
-	10, // 24: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	5,  // 25: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
-	10, // 26: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
-	10, // 27: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 28: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	8,  // 29: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
-	5,  // 30: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
-	10, // 31: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
-	7,  // 32: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
-	10, // 33: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 34: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	10, // 35: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	6,  // 36: homeport.lease.WitnessAnswer.word_overrules:type_name -> homeport.lease.Choice
-	10, // 37: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 38: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
-	21, // 39: homeport.lease.ShareAsk.grants:type_name -> homeport.lease.GrantAsk
-	7,  // 40: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
-	10, // 41: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 42: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
-	18, // 43: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	22, // 44: homeport.lease.Share.grants:type_name -> homeport.lease.Grants
-	10, // 45: homeport.lease.Relay.asked:type_name -> homeport.lease.Stamp
-	21, // 46: homeport.lease.Relay.ask:type_name -> homeport.lease.GrantAsk
-	22, // 47: homeport.lease.Relay.grants:type_name -> homeport.lease.Grants
-	7,  // 48: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
-	5,  // 49: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
-	5,  // 50: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
-	9,  // 51: homeport.lease.Bulletin.recovery:type_name -> homeport.lease.Recovery
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	9,  // 3: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
+	8,  // 4: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
+	6,  // 5: homeport.lease.LeaseRecord.remote_founding:type_name -> homeport.lease.Founding
+	3,  // 6: homeport.lease.LeaseRecord.doubted_downtime:type_name -> homeport.lease.Downtime
+	6,  // 7: homeport.lease.LeaseRecord.ousted:type_name -> homeport.lease.Founding
+	7,  // 8: homeport.lease.LeaseRecord.word_overrules:type_name -> homeport.lease.Choice
+	10, // 9: homeport.lease.LeaseRecord.recovery:type_name -> homeport.lease.Recovery
+	5,  // 10: homeport.lease.WitnessedHistories.east:type_name -> homeport.lease.DirectoryHistories
+	5,  // 11: homeport.lease.WitnessedHistories.west:type_name -> homeport.lease.DirectoryHistories
+	7,  // 12: homeport.lease.Founding.word_overrules:type_name -> homeport.lease.Choice
+	13, // 13: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
+	14, // 14: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
+	15, // 15: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
+	16, // 16: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
+	17, // 17: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
+	11, // 18: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
+	18, // 19: homeport.lease.Envelope.relay:type_name -> homeport.lease.Relay
+	11, // 20: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
+	11, // 21: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
+	11, // 22: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
+	2,  // 23: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
+	0,  // 24: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
+	11, // 25: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
+	6,  // 26: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
+	11, // 27: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
+	11, // 28: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 29: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	9,  // 30: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	6,  // 31: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
+	11, // 32: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
+	8,  // 33: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
+	11, // 34: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 35: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	11, // 36: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	7,  // 37: homeport.lease.WitnessAnswer.word_overrules:type_name -> homeport.lease.Choice
+	11, // 38: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 39: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
+	22, // 40: homeport.lease.ShareAsk.grants:type_name -> homeport.lease.GrantAsk
+	8,  // 41: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
+	11, // 42: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 43: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
+	19, // 44: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	23, // 45: homeport.lease.Share.grants:type_name -> homeport.lease.Grants
+	11, // 46: homeport.lease.Relay.asked:type_name -> homeport.lease.Stamp
+	22, // 47: homeport.lease.Relay.ask:type_name -> homeport.lease.GrantAsk
+	23, // 48: homeport.lease.Relay.grants:type_name -> homeport.lease.Grants
+	8,  // 49: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
+	6,  // 50: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
+	6,  // 51: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
+	10, // 52: homeport.lease.Bulletin.recovery:type_name -> homeport.lease.Recovery
+	3,  // 53: homeport.lease.Bulletin.doubted_downtime:type_name -> homeport.lease.Downtime
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_lease_proto_init() }
@@ -3035,7 +3145,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 		return
 	}
 	file_internal_core_region_lease_leasepb_grants_proto_init()
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11].OneofWrappers = []any{
 		(*Envelope_Ask)(nil),
 		(*Envelope_RegionAnswer)(nil),
 		(*Envelope_WitnessAnswer)(nil),
@@ -3046,17 +3156,17 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 		(*Envelope_Ping)(nil),
 		(*Envelope_Pong)(nil),
 	}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11].OneofWrappers = []any{}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12].OneofWrappers = []any{}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_lease_leasepb_lease_proto_rawDesc), len(file_internal_core_region_lease_leasepb_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

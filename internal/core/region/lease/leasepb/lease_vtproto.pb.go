@@ -79,6 +79,8 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.Replacements = m.Replacements
 	r.PredecessorLingers = m.PredecessorLingers
 	r.PredecessorMayRun = m.PredecessorMayRun
+	r.JudgedRestart = m.JudgedRestart
+	r.DoubtedDowntime = m.DoubtedDowntime.CloneVT()
 	r.Ousted = m.Ousted.CloneVT()
 	r.Supplanted = m.Supplanted
 	r.SeatsLeft = m.SeatsLeft
@@ -133,6 +135,25 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 }
 
 func (m *LeaseRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Downtime) CloneVT() *Downtime {
+	if m == nil {
+		return (*Downtime)(nil)
+	}
+	r := new(Downtime)
+	r.Restart = m.Restart
+	r.FromUnixMs = m.FromUnixMs
+	r.ToUnixMs = m.ToUnixMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Downtime) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -523,6 +544,7 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.OtherHistory = m.OtherHistory
 	r.KeepsNoFile = m.KeepsNoFile
 	r.OrderRecorded = m.OrderRecorded
+	r.OwnHistory = m.OwnHistory
 	r.WordOverrules = m.WordOverrules.CloneVT()
 	if rhs := m.Replaces; rhs != nil {
 		tmpVal := *rhs
@@ -676,6 +698,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.Recovery = m.Recovery.CloneVT()
 	r.WitnessAnswers = m.WitnessAnswers
 	r.WitnessKeepsNoFile = m.WitnessKeepsNoFile
+	r.DoubtedDowntime = m.DoubtedDowntime.CloneVT()
 	if rhs := m.Disowned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -932,6 +955,26 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x21
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.DoubtedDowntime != nil {
+		size, err := m.DoubtedDowntime.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.JudgedRestart != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.JudgedRestart))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xb1
 	}
 	if len(m.Ancestors) > 0 {
 		for iNdEx := len(m.Ancestors) - 1; iNdEx >= 0; iNdEx-- {
@@ -1241,6 +1284,55 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Downtime) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Downtime) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Downtime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ToUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToUnixMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.FromUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromUnixMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Restart != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Restart))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -2425,6 +2517,14 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwnHistory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OwnHistory))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.OrderRecorded {
 		i--
 		if m.OrderRecorded {
@@ -3047,6 +3147,18 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.DoubtedDowntime != nil {
+		size, err := m.DoubtedDowntime.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.WitnessKeepsNoFile {
 		i--
 		if m.WitnessKeepsNoFile {
@@ -3565,12 +3677,38 @@ func (m *LeaseRecord) SizeVT() (n int) {
 	if len(m.Ancestors) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Ancestors)*8)) + len(m.Ancestors)*8
 	}
+	if m.JudgedRestart != 0 {
+		n += 10
+	}
+	if m.DoubtedDowntime != nil {
+		l = m.DoubtedDowntime.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Initialized) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Initialized)*8)) + len(m.Initialized)*8
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Downtime) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Restart != 0 {
+		n += 9
+	}
+	if m.FromUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromUnixMs))
+	}
+	if m.ToUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4125,6 +4263,9 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 	if m.OrderRecorded {
 		n += 3
 	}
+	if m.OwnHistory != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4351,6 +4492,10 @@ func (m *Bulletin) SizeVT() (n int) {
 	}
 	if m.WitnessKeepsNoFile {
 		n += 3
+	}
+	if m.DoubtedDowntime != nil {
+		l = m.DoubtedDowntime.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
@@ -5680,6 +5825,52 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ancestors", wireType)
 			}
+		case 502:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JudgedRestart", wireType)
+			}
+			m.JudgedRestart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.JudgedRestart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 503:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedDowntime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DoubtedDowntime == nil {
+				m.DoubtedDowntime = &Downtime{}
+			}
+			if err := m.DoubtedDowntime.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 540:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
@@ -5767,6 +5958,105 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Initialized", wireType)
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Downtime) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Downtime: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Downtime: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restart", wireType)
+			}
+			m.Restart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Restart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromUnixMs", wireType)
+			}
+			m.FromUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FromUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToUnixMs", wireType)
+			}
+			m.ToUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ToUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -8881,6 +9171,16 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OrderRecorded = bool(v != 0)
+		case 504:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnHistory", wireType)
+			}
+			m.OwnHistory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10470,6 +10770,42 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WitnessKeepsNoFile = bool(v != 0)
+		case 501:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedDowntime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DoubtedDowntime == nil {
+				m.DoubtedDowntime = &Downtime{}
+			}
+			if err := m.DoubtedDowntime.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 540:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
