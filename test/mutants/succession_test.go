@@ -4,7 +4,7 @@ package mutants
 var successionMutants = []mutant{
 	{
 		"succession: let two directories that forgot confirm each other",
-		[]edit{{"region/lease/confirmation.go", "return k.remoteInForce ||", "return true ||"}},
+		[]edit{{"region/lease/confirmation.go", "return (k.remoteInForce ||", "return (true ||"}},
 		catcher{"internal/core", "TestTwoDirectoriesThatForgotWaitForARecovery"},
 	},
 	{
