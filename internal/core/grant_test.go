@@ -134,6 +134,22 @@ func TestANewHistoryPassesAnEpochBumpThatItsPredecessorUsed(t *testing.T) {
 	c.demandHandOver()
 }
 
+// The copies were open when the word was given, but the originals wrote after it.
+func TestAWordDoesNotCoverAHistoryThatWasNotYetThePresentOne(t *testing.T) {
+	c := newTwinShard(t, manualFailover)
+	c.rebootCopies()
+	c.cut()
+	c.must(east, vouch("region"))
+	last := c.doAt(c.originals[0], put(c.name, "x", "1", "")).GetCommit()
+	equal(c.cluster, "that the originals wrote", last != nil, true)
+	c.originalsReach, c.copiesReach = nil, c.others()
+	c.Run(20 * time.Second)
+	equal(c.cluster, "the copies' write", c.doAt(c.copies[0], put(c.name, "y", "1", "")).GetCommit(), nil)
+
+	c.heal()
+	equal(c.cluster, "that the epoch has risen", c.epochOfAWrite(east, c.name) > last.Epoch, true)
+}
+
 // wantEpochBump asks for one, as the node of another shard would after a power loss.
 func (c shardApart) wantEpochBump() {
 	leader := c.directoryLeader()

@@ -72,6 +72,11 @@ var grantMutants = []mutant{
 		[]edit{{"region/lease/histories.go", "t == knownOld, ", ""}},
 		catcher{"internal/core", "TestTwoFormerMachinesThatHearTheWitnessLateListALoss"},
 	},
+	{
+		"grants: use a word from while another history could still write",
+		[]edit{{"region/lease/histories.go", "next.Displaces = true", ""}},
+		catcher{"internal/core", "TestAWordDoesNotCoverAHistoryThatWasNotYetThePresentOne"},
+	},
 }
 
 func init() { mutants = append(mutants, grantMutants...) }

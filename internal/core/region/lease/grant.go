@@ -17,6 +17,8 @@ type Grant struct {
 	asked, leasedAt    machine.Instant
 	until, leasedUntil machine.Instant
 
+	// SucceededAt is when the node first heard that this history had taken another's place, or zero if it took none.
+	SucceededAt machine.Instant
 	// Confirmed says that the directory was.
 	Confirmed bool
 	// Served says that the directory has noted that the shard is no longer new.
@@ -40,7 +42,7 @@ type Claimant interface {
 	// Claims lists them all, with a claim for each that the node leads.
 	Claims() *leasepb.GrantAsk
 	// Granted tells that a shard has been given a grant, and had none.
-	Granted(shard uint32)
+	Granted(shard uint32, g *Grant)
 	// EndHistory has a shard begin a history, if it is still in this one.
 	EndHistory(shard uint32, history uint64)
 }
@@ -130,6 +132,9 @@ func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnCl
 			Confirmed: a.GetConfirmed(), Served: given.GetServed(),
 			Allowance: a.GetAllowance(), RetiredAllowance: given.GetRetiredAllowance(),
 		}
+		if given.GetDisplaces() {
+			g.SucceededAt = s.m.Now()
+		}
 		if !given.GetWithheld() {
 			g.until = end(a.GetRemaining())
 		}
@@ -155,6 +160,7 @@ func (s *Service) keepGrant(shard uint32, g *Grant) {
 		if g.until == 0 {
 			g.Allowance = was.Allowance // The history may be about to be retired, with the allowance that it has had.
 		}
+		g.SucceededAt = was.SucceededAt
 		g.until = max(g.until, was.until)
 		g.leasedAt = max(g.leasedAt, was.leasedAt)
 		g.leasedUntil = max(g.leasedUntil, was.leasedUntil)
@@ -162,7 +168,7 @@ func (s *Service) keepGrant(shard uint32, g *Grant) {
 	s.grants[shard].Store(g)
 	switch {
 	case g.Held(now) && (!renews || !was.Held(now)):
-		s.claimant.Granted(shard)
+		s.claimant.Granted(shard, g)
 	case !renews && now >= s.reaskAt:
 		s.reaskAt = now.Add(s.config.Length.beat())
 		s.AskForGrants() // Its claim had not seen this page.

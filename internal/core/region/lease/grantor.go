@@ -109,6 +109,7 @@ func (g *grantor) answer(name, address string, ask *leasepb.GrantAsk) *leasepb.G
 			Withheld:         p.GetDirectory() != k.incarnation || p.GetPredecessorLingers() || p.retiring,
 			Served:           p.GetServed(),
 			RetiredAllowance: p.GetRetiredAllowance(),
+			Displaces:        p.GetDisplaces(),
 		})
 	}
 	return grants

@@ -83,6 +83,7 @@ func admit(page *leasepb.Histories, history, directory uint64, allowance *leasep
 		next.Retired = append(slices.Clip(next.Retired), page.GetPresent())
 	}
 	if page.GetDirectory() == directory {
+		next.Displaces = true
 		next.PredecessorLingers = true
 		next.RetiredAllowance = allowance
 	}

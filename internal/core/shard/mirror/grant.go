@@ -72,7 +72,11 @@ func (s *stream) claim() *leasepb.Claim {
 	return claim
 }
 
-func (mr *Mirror) Granted(id uint32) {
+func (mr *Mirror) Granted(id uint32, g *lease.Grant) {
+	if k := mr.replicas[id]; k != nil {
+		// A word covers the replicas that were open by then, but not while another history could still write after it.
+		k.opened = max(k.opened, g.SucceededAt)
+	}
 	s := mr.stream(id)
 	if s == nil {
 		return

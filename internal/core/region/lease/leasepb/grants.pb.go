@@ -87,7 +87,9 @@ type Histories struct {
 	// The most that a grant to any of the retired has allowed.
 	RetiredAllowance *Allowance `protobuf:"bytes,5,opt,name=retired_allowance,json=retiredAllowance,proto3" json:"retired_allowance,omitempty"`
 	// The shard has served, so if it is empty it has lost its disks.
-	Served        bool `protobuf:"varint,6,opt,name=served,proto3" json:"served,omitempty"`
+	Served bool `protobuf:"varint,6,opt,name=served,proto3" json:"served,omitempty"`
+	// That directory had granted another history before the present one.
+	Displaces     bool `protobuf:"varint,7,opt,name=displaces,proto3" json:"displaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *Histories) GetRetiredAllowance() *Allowance {
 func (x *Histories) GetServed() bool {
 	if x != nil {
 		return x.Served
+	}
+	return false
+}
+
+func (x *Histories) GetDisplaces() bool {
+	if x != nil {
+		return x.Displaces
 	}
 	return false
 }
@@ -463,6 +472,7 @@ type Grant struct {
 	Withheld         bool       `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	Served           bool       `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`
 	RetiredAllowance *Allowance `protobuf:"bytes,5,opt,name=retired_allowance,json=retiredAllowance,proto3" json:"retired_allowance,omitempty"`
+	Displaces        bool       `protobuf:"varint,6,opt,name=displaces,proto3" json:"displaces,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -532,18 +542,26 @@ func (x *Grant) GetRetiredAllowance() *Allowance {
 	return nil
 }
 
+func (x *Grant) GetDisplaces() bool {
+	if x != nil {
+		return x.Displaces
+	}
+	return false
+}
+
 var File_internal_core_region_lease_leasepb_grants_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\n" +
-	"/internal/core/region/lease/leasepb/grants.proto\x12\x0ehomeport.lease\"\xee\x01\n" +
+	"/internal/core/region/lease/leasepb/grants.proto\x12\x0ehomeport.lease\"\x8c\x02\n" +
 	"\tHistories\x12\x18\n" +
 	"\apresent\x18\x01 \x01(\x06R\apresent\x12\x18\n" +
 	"\aretired\x18\x02 \x03(\x06R\aretired\x12\x1c\n" +
 	"\tdirectory\x18\x03 \x01(\x06R\tdirectory\x12/\n" +
 	"\x13predecessor_lingers\x18\x04 \x01(\bR\x12predecessorLingers\x12F\n" +
 	"\x11retired_allowance\x18\x05 \x01(\v2\x19.homeport.lease.AllowanceR\x10retiredAllowance\x12\x16\n" +
-	"\x06served\x18\x06 \x01(\bR\x06served\"@\n" +
+	"\x06served\x18\x06 \x01(\bR\x06served\x12\x1c\n" +
+	"\tdisplaces\x18\a \x01(\bR\tdisplaces\"@\n" +
 	"\tAllowance\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vepoch_bumps\x18\x02 \x01(\x04R\n" +
@@ -569,13 +587,14 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\x06leased\x18\x04 \x01(\x03R\x06leased\x127\n" +
 	"\tallowance\x18\x05 \x01(\v2\x19.homeport.lease.AllowanceR\tallowance\x12-\n" +
 	"\x06shards\x18\x06 \x03(\v2\x15.homeport.lease.GrantR\x06shards\x12+\n" +
-	"\x05ended\x18\a \x03(\v2\x15.homeport.lease.ClaimR\x05ended\"\xb3\x01\n" +
+	"\x05ended\x18\a \x03(\v2\x15.homeport.lease.ClaimR\x05ended\"\xd1\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\x06R\apresent\x12\x1a\n" +
 	"\bwithheld\x18\x03 \x01(\bR\bwithheld\x12\x16\n" +
 	"\x06served\x18\x04 \x01(\bR\x06served\x12F\n" +
-	"\x11retired_allowance\x18\x05 \x01(\v2\x19.homeport.lease.AllowanceR\x10retiredAllowanceB:Z8tidewell.dev/homeport/internal/core/region/lease/leasepbb\x06proto3"
+	"\x11retired_allowance\x18\x05 \x01(\v2\x19.homeport.lease.AllowanceR\x10retiredAllowance\x12\x1c\n" +
+	"\tdisplaces\x18\x06 \x01(\bR\tdisplacesB:Z8tidewell.dev/homeport/internal/core/region/lease/leasepbb\x06proto3"
 
 var (
 	file_internal_core_region_lease_leasepb_grants_proto_rawDescOnce sync.Once

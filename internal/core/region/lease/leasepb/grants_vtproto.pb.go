@@ -30,6 +30,7 @@ func (m *Histories) CloneVT() *Histories {
 	r.PredecessorLingers = m.PredecessorLingers
 	r.RetiredAllowance = m.RetiredAllowance.CloneVT()
 	r.Served = m.Served
+	r.Displaces = m.Displaces
 	if rhs := m.Retired; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -159,6 +160,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.Withheld = m.Withheld
 	r.Served = m.Served
 	r.RetiredAllowance = m.RetiredAllowance.CloneVT()
+	r.Displaces = m.Displaces
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -199,6 +201,16 @@ func (m *Histories) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Displaces {
+		i--
+		if m.Displaces {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Served {
 		i--
@@ -556,6 +568,16 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Displaces {
+		i--
+		if m.Displaces {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RetiredAllowance != nil {
 		size, err := m.RetiredAllowance.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -623,6 +645,9 @@ func (m *Histories) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Served {
+		n += 2
+	}
+	if m.Displaces {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -755,6 +780,9 @@ func (m *Grant) SizeVT() (n int) {
 	if m.RetiredAllowance != nil {
 		l = m.RetiredAllowance.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Displaces {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -937,6 +965,26 @@ func (m *Histories) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Served = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaces", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Displaces = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1705,6 +1753,26 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaces", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Displaces = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
