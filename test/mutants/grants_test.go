@@ -69,7 +69,7 @@ var grantMutants = []mutant{
 	},
 	{
 		"grants: trust a shard that ran under a retired directory",
-		[]edit{{"region/lease/histories.go", "t == knownOld, ", ""}},
+		[]edit{{"region/lease/grant.go", " && !a.GetMayBeRetired()", ""}},
 		catcher{"internal/core", "TestTwoFormerMachinesThatHearTheWitnessLateListALoss"},
 	},
 	{

@@ -45,8 +45,3 @@ func (s *Service) BeginHistory(done func(error)) {
 func (s *Service) PredatesGrants() bool {
 	return s.state != nil && s.state.group.History() == uint64(uint32(s.state.counters.RestartNonce))
 }
-
-// FollowsRetirement reports whether it came from BeginHistory, and not from a Restart of its group.
-func (s *Service) FollowsRetirement() bool {
-	return s.state != nil && s.state.group.History() != s.state.counters.RestartNonce && !s.PredatesGrants()
-}

@@ -35,6 +35,7 @@ func (g *Grant) Held(now machine.Instant) bool { return now < g.until }
 func (g *Grant) Leased(now machine.Instant) bool { return now < g.leasedUntil }
 
 // LeasedSince reports whether the directory gave it a lease in answer to an ask from after that instant.
+// One that may yet turn out to be retired does not count.
 func (g *Grant) LeasedSince(at machine.Instant) bool { return g.leasedAt > at }
 
 // Claimant is a node's shards. Its methods run on the loop.
@@ -139,7 +140,10 @@ func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnCl
 			g.until = end(a.GetRemaining())
 		}
 		if g.until != 0 && g.Served && a.GetLeased() > 0 {
-			g.leasedAt, g.leasedUntil = asked, end(a.GetLeased())
+			g.leasedUntil = end(a.GetLeased())
+		}
+		if g.leasedUntil != 0 && !a.GetMayBeRetired() {
+			g.leasedAt = asked
 		}
 		if given.GetShard() < limits.Shards {
 			s.keepGrant(given.GetShard(), g)

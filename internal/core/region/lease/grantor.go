@@ -78,7 +78,10 @@ func (g *grantor) earlierGrantsEnd() machine.Instant { return g.l.keeper.began.A
 // grants, unless it is confirmed sooner: that shows the predecessor's lease to be over, and no write is made without it.
 func (g *grantor) mayGrant(now machine.Instant) bool {
 	k := g.l.keeper
-	return k.mayGrantShards(now) && (!k.waiting() || now >= g.earlierGrantsEnd())
+	if k.waiting() {
+		return !k.retired && now >= g.earlierGrantsEnd()
+	}
+	return k.mayGrantShards(now)
 }
 
 func (g *grantor) allowance() *leasepb.Allowance {
@@ -90,6 +93,7 @@ func (g *grantor) allowance() *leasepb.Allowance {
 func (g *grantor) answer(name, address string, ask *leasepb.GrantAsk) *leasepb.Grants {
 	s, k, now := g.l.s, g.l.keeper, g.l.s.m.Now()
 	grants := &leasepb.Grants{Directory: k.incarnation, Confirmed: !k.waiting(), Allowance: g.allowance()}
+	grants.MayBeRetired = k.witnessAddress() != "" && k.witnessAnswered == 0
 	if g.readAt != 0 && g.mayGrant(now) {
 		until := g.readAt.Add(s.config.Length.lasts())
 		grants.Remaining = int64(max(until.Sub(now), 0))
@@ -120,7 +124,7 @@ func (g *grantor) answer(name, address string, ask *leasepb.GrantAsk) *leasepb.G
 // Safety does not rest on where the shard is placed. That only keeps machines which it has left from stopping it.
 func (g *grantor) hear(now machine.Instant, claim *leasepb.Claim, placed func() bool) (ended bool) {
 	p, directory := g.page(claim.GetShard()), g.l.keeper.incarnation
-	verdict := judge(p.Histories, claim, directory, g.trustIn(p))
+	verdict := judge(p.Histories, claim, directory, g.isCurrent(p))
 	displacesNobody := claim.GetKind() == leasepb.Claim_NEW && p.GetDirectory() != directory
 	switch {
 	case verdict == upheld:
@@ -136,15 +140,11 @@ func (g *grantor) hear(now machine.Instant, claim *leasepb.Claim, placed func() 
 	return false
 }
 
-func (g *grantor) trustIn(p *page) trust {
-	switch d := g.l.s.directory; {
-	case d.PredatesGrants(), d.PresumedWholeSince(p.GetDirectory()):
-		return notOld
-	case d.FollowsRetirement():
-		return knownOld
-	default:
-		return mayBeOld
-	}
+// isCurrent reports whether a page that this incarnation did not write is known not to be old. Either no disk is ever
+// restored, or the release which stored the directory had no pages.
+func (g *grantor) isCurrent(p *page) bool {
+	d := g.l.s.directory
+	return d.PredatesGrants() || d.PresumedWholeSince(p.GetDirectory())
 }
 
 // update notes that the present history has served, and that its predecessor is waited out. A later leader would

@@ -30,17 +30,6 @@ const (
 	superseded
 )
 
-// trust is what a directory knows of a page that is missing, or that an earlier incarnation wrote.
-type trust int
-
-const (
-	mayBeOld trust = iota
-	// notOld says that no disk is ever restored, or that the release which stored the directory had no pages.
-	notOld
-	// knownOld says that another directory has run since. The lease that a shard has had meanwhile is void.
-	knownOld
-)
-
 // judge rules on a claim, for a directory in this incarnation. The page may be nil.
 //
 // A new history may replace any other. It lists a possible loss, and once it is granted it is confirmed and raises its
@@ -51,18 +40,18 @@ const (
 //
 //  1. In a cut, two nodes are moved to other machines, are vouched for, and acknowledge a write.
 //  2. Both are started on their former machines, whose disks are still proved, and whose directory knows nothing of step 1.
-func judge(page *leasepb.Histories, claim *leasepb.Claim, directory uint64, t trust) ruling {
-	current := page.GetDirectory() == directory
+func judge(page *leasepb.Histories, claim *leasepb.Claim, directory uint64, pageIsCurrent bool) ruling {
+	taken := page.GetDirectory() == directory
 	switch {
-	case current && claim.GetHistory() == page.GetPresent():
+	case taken && claim.GetHistory() == page.GetPresent():
 		return upheld
 	case slices.Contains(page.GetRetired(), claim.GetHistory()):
 		return superseded
 	case claim.GetKind() == leasepb.Claim_NEW:
 		return admitted
-	case current, t == notOld && page != nil && claim.GetHistory() != page.GetPresent():
+	case taken, pageIsCurrent && page != nil && claim.GetHistory() != page.GetPresent():
 		return superseded
-	case t == knownOld, t == mayBeOld && claim.GetKind() == leasepb.Claim_RESTARTED:
+	case !pageIsCurrent && claim.GetKind() == leasepb.Claim_RESTARTED:
 		return doubted
 	default:
 		return admitted

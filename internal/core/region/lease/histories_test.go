@@ -24,7 +24,7 @@ func TestOnlyANewHistoryReplacesOneThatTheDirectoryTook(t *testing.T) {
 	} {
 		for kind, want := range []ruling{row.running, row.restarted, row.isNew} {
 			claim := &leasepb.Claim{History: row.history, Kind: leasepb.Claim_Kind(kind)}
-			if got := judge(page, claim, row.directory, mayBeOld); got != want {
+			if got := judge(page, claim, row.directory, false); got != want {
 				t.Errorf("directory %d rules %d on %v, want %d", row.directory, got, claim, want)
 			}
 		}

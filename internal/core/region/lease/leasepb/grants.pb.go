@@ -379,7 +379,9 @@ type Grants struct {
 	Allowance *Allowance `protobuf:"bytes,5,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	Shards    []*Grant   `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Those claims whose histories can never be granted, though no other history has a leader. Each is to begin a new one.
-	Ended         []*Claim `protobuf:"bytes,7,rep,name=ended,proto3" json:"ended,omitempty"`
+	Ended []*Claim `protobuf:"bytes,7,rep,name=ended,proto3" json:"ended,omitempty"`
+	// The witness has yet to answer this leader, and may know of a later directory.
+	MayBeRetired  bool `protobuf:"varint,8,opt,name=may_be_retired,json=mayBeRetired,proto3" json:"may_be_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +463,13 @@ func (x *Grants) GetEnded() []*Claim {
 		return x.Ended
 	}
 	return nil
+}
+
+func (x *Grants) GetMayBeRetired() bool {
+	if x != nil {
+		return x.MayBeRetired
+	}
+	return false
 }
 
 // Grant names a shard's present history. The rest is as in its Histories.
@@ -579,7 +588,7 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\x04Kind\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tRESTARTED\x10\x01\x12\a\n" +
-	"\x03NEW\x10\x02\"\x8f\x02\n" +
+	"\x03NEW\x10\x02\"\xb5\x02\n" +
 	"\x06Grants\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12\x1c\n" +
@@ -587,7 +596,8 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\x06leased\x18\x04 \x01(\x03R\x06leased\x127\n" +
 	"\tallowance\x18\x05 \x01(\v2\x19.homeport.lease.AllowanceR\tallowance\x12-\n" +
 	"\x06shards\x18\x06 \x03(\v2\x15.homeport.lease.GrantR\x06shards\x12+\n" +
-	"\x05ended\x18\a \x03(\v2\x15.homeport.lease.ClaimR\x05ended\"\xd1\x01\n" +
+	"\x05ended\x18\a \x03(\v2\x15.homeport.lease.ClaimR\x05ended\x12$\n" +
+	"\x0emay_be_retired\x18\b \x01(\bR\fmayBeRetired\"\xd1\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\x06R\apresent\x12\x1a\n" +
