@@ -40,9 +40,16 @@ type agent struct {
 // informed reports whether a controller has spoken to this process.
 func (a *agent) informed() bool { return a.session != 0 }
 
-// forgetSession has the node go by its settings again, as after a start. The last controller's addresses may be of
-// machines that are gone with it.
-func (a *agent) forgetSession() { a.session = 0 }
+// trustsSettings reports whether the founders are to be sought at their configured addresses, and not at the cluster
+// map's. That is so until a controller speaks. Once none has for a long time, the two take turns: the last controller
+// may have been on an old disk, and gone before it had recorded where its nodes now are.
+func (a *agent) trustsSettings() bool {
+	turns := a.m.Now().Sub(a.updated) / a.patience()
+	return !a.informed() || turns%2 == 1
+}
+
+// patience is how long a node goes by what it was last told, with no controller to renew it.
+func (s *Service) patience() time.Duration { return max(10*time.Second, silence(len(s.known()))) }
 
 func (a *agent) connected() bool {
 	return a.heard != 0 && a.m.Now().Sub(a.heard) < silence(len(a.known()))

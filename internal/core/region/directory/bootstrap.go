@@ -32,9 +32,6 @@ func (c *bootstrapper) needed() bool {
 	return !c.agent.informed() || slices.Contains(c.seats(), c.name)
 }
 
-// forsakenAfter is how long an empty replica waits under the placement that it has, before the region is asked again.
-const forsakenAfter = 10 * time.Second
-
 // isForsaken reports whether nobody has lately placed this node's replica. A directory can vanish under running nodes:
 //
 //  1. Two directories of one region meet. The replicas of one are erased, to be filled from the other.
@@ -42,7 +39,7 @@ const forsakenAfter = 10 * time.Second
 //  3. Each empty replica keeps the placement that it was last given, if any, and only those that agree found a group.
 func (c *bootstrapper) isForsaken() bool {
 	placed := max(c.placedAt, c.agent.updated)
-	return placed == 0 || c.m.Now().Sub(placed) >= max(forsakenAfter, silence(len(c.known())))
+	return placed == 0 || c.m.Now().Sub(placed) >= c.patience()
 }
 
 // ownReplica describes this node's replica of the directory. An empty one knows of no voters.
@@ -65,9 +62,6 @@ func (c *bootstrapper) tick() {
 	if !c.needed() {
 		clear(c.answers)
 		return
-	}
-	if c.isForsaken() {
-		c.agent.forgetSession()
 	}
 	now, seats := c.m.Now(), c.seats()
 	remind := now.Sub(c.started) > 5*time.Second && c.reminding.due(now, 10*time.Second)

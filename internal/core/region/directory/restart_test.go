@@ -387,3 +387,19 @@ func TestEmptyReplicasThatDisagreeOnTheirPlacementFoundADirectory(t *testing.T) 
 	}
 	r.settle()
 }
+
+// Every node is at a new address. A controller greeted them, and was gone before it had recorded that.
+func TestNodesWhoseClusterMapHasOnlyFormerAddressesFindEachOther(t *testing.T) {
+	r := settledRegion(t, "...", 2)
+	r.world.Run(2 * keepGap)
+	r.kill(r.nodes...)
+	for i, n := range r.nodes {
+		n.peer.Address = "later-" + n.peer.Address
+		r.config.Founders[i] = n.name + "=" + n.peer.Address
+	}
+	r.start(r.nodes...)
+	for _, n := range r.nodes {
+		n.agent.session, n.agent.updated = 1, n.machine.Now()
+	}
+	r.settle()
+}

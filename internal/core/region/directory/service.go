@@ -139,8 +139,7 @@ func (s *Service) NewStateMachine(g *replica.Group) replica.StateMachine {
 // Resolve returns where a node of this region is.
 func (s *Service) Resolve(node string) (machine.Peer, bool) {
 	m := findMember(s.near.clusterMap, node)
-	// Until a controller speaks, the configuration is fresher than the cluster map from disk.
-	if founder := findMember(s.founders, node); founder != nil && (m == nil || !s.agent.informed()) {
+	if founder := findMember(s.founders, node); founder != nil && (m == nil || s.agent.trustsSettings()) {
 		m = founder
 	}
 	return s.peer(m.GetPeer()), m.GetPeer() != ""
