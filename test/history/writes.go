@@ -87,7 +87,7 @@ func (t *tenant) mayHaveBeenStranded(w *write, call *Call) bool {
 
 // checkConditions requires a write's conditions to be true of the state just before it.
 func (t *tenant) checkConditions(w *write) {
-	if w.intent == nil || len(w.intent.replays) > 0 || t.doubtful(w.line) {
+	if w.intent == nil || len(w.intent.replays) > 0 || t.doubtful(w.line) || t.mayBeForcedRequest(w) {
 		return
 	}
 	for _, op := range w.intent.commit().Ops {
@@ -95,6 +95,16 @@ func (t *tenant) checkConditions(w *write) {
 			t.violate(ruleCondition, "a write was applied though its condition on "+op.Key+" was false", w.intent.attempts[0], w, v)
 		}
 	}
+}
+
+// mayBeForcedRequest reports whether a write may be the forced replay of an item whose outcome is unknown. That has its
+// request's key and no condition, so a later retry is given its answer.
+func (t *tenant) mayBeForcedRequest(w *write) bool {
+	inTime := func(replay *Call) bool { return w.firstAck() != nil && replay.Start <= w.firstAck().End }
+	return w.intent.key != "" && slices.ContainsFunc(t.requests, func(item *pb.StrandedWrite) bool {
+		same := item.IdempotencyKey == w.intent.key && contentOf(opsOf(item)) == contentOf(w.ops)
+		return same && slices.ContainsFunc(t.forcedReplaysOf(item), inTime)
+	})
 }
 
 // mayHold and mayFail are both true of a condition on an ETag that no answer has shown.
