@@ -372,6 +372,7 @@ var violations = []struct {
 		})
 	}},
 	{ruleOneWriter, "a copy of west gives out a seq that west gave out", func(s *story) {
+		s.now += 2 * longestLease
 		twin := acknowledged(2, 3)
 		twin.GetCommit().Token, twin.GetCommit().Etag = "token-twin", "etag-twin"
 		s.commit(pb.West, "k5", put("c", "5"), twin)

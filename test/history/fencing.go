@@ -57,12 +57,15 @@ func (t *tenant) checkFencing() {
 	}
 }
 
+// longestLease is the most that --lease may be.
+const longestLease = 5 * time.Second
+
 // checkSlotsUsedOnce finds two writers under one epoch, such as a region and a copy of it. Lost disks do not excuse
 // that: whoever may have forgotten a write must go on under another epoch.
 //
-// Two writes that were under way at once may share a slot:
+// Two writes within a lease of each other may share a slot:
 //
-//  1. A leader is cut off with a write in its log. Its successor gives that seq to another, and acknowledges it.
+//  1. A leader is cut off, and appends a write. Its successor gives that seq to another, and acknowledges it.
 //  2. The successor's disks are lost. The first leader cannot tell whether its write was acknowledged, so it keeps it.
 func (t *tenant) checkSlotsUsedOnce() {
 	users := map[slot]*write{}
@@ -72,7 +75,7 @@ func (t *tenant) checkSlotsUsedOnce() {
 		case ack == nil || t.mayBeOfUndoneCreation(w):
 		case rival == nil:
 			users[w.slot] = w
-		case w.sent <= rival.firstAck().End && rival.sent <= ack.End:
+		case max(w.sent-rival.firstAck().End, rival.sent-ack.End) <= longestLease:
 		case t.during(FalseWord, min(rival.sent, w.sent), max(rival.firstAck().End, ack.End)) == nil:
 			t.violate(ruleOneWriter, "two writes were acknowledged with one epoch and seq", rival.firstAck(), ack)
 		}

@@ -70,7 +70,7 @@ func (r *run) replaceDestroyed(region pb.Region) {
 // correctAddresses restarts the nodes that are out of touch, and whose settings give a node an address that it has left.
 func (r *run) correctAddresses(region pb.Region) {
 	for _, p := range r.running(region) {
-		inTouch := p.core.Ready() && p.standing().LinkUp
+		inTouch := p.core.Ready() && p.standing().LinkUp && p.core.Vitals().HoldsLease
 		if !inTouch && !slices.Equal(p.startedWith, addressesIn(r.config(p))) {
 			r.log.Warn("STEP", "does", "correct the addresses of "+p.label)
 			r.kill(p, false)
