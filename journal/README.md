@@ -45,6 +45,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [No stream outlives a freeze](decisions/streams-and-freezes.md): the last place where a write could wait unseen
 - [Repair never destroys](decisions/repair-never-destroys.md): mending a value by its checksum, and what to do when no replica has it
 - [A shard that cannot be repaired](decisions/a-shard-that-cannot-be-repaired.md): putting three damaged replicas together, to hand their writes to the other region
+- [Tables and kinds, each declared once](decisions/tables-and-kinds.md): making the compiler ask for every part of a new kind of entry
 - [Entries that leave a log](decisions/entries-that-leave-a-log.md): one rule for keeping them, and a way from a damaged Raft log to the ledger
 
 ### Speed and size

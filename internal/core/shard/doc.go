@@ -13,6 +13,8 @@
 //   - An offset of the outbox is not reused within an incarnation. A stranded entry stays where it
 //     is, flagged, and crosses the link like any other.
 //
+// Each kind of entry is declared in a file of its own (kind.go), and each table in package schema.
+//
 // Commands apply on a worker, through the parts that the applier lists (apply.go).
 // Reads run on any goroutine, against the store and a published view.
 package shard

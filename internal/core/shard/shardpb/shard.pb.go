@@ -163,8 +163,8 @@ type Command struct {
 	Scope *homeportv1.TenantScope `protobuf:"bytes,160,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Of a commit that has no scope: the tenant that had the name when it was proposed. Only a rescue reads it.
 	ProposedFor *homeportv1.TenantScope `protobuf:"bytes,413,opt,name=proposed_for,json=proposedFor,proto3" json:"proposed_for,omitempty"`
-	// It was proposed by a release after 0.1.0, and is no commit. A start applies the log of 0.1.0 again, from a checkpoint
-	// that differs between replicas, so a command without this must have just the effect that it had then.
+	// It was proposed by a release after 0.1.0, and is no commit. A start applies the log of 0.1.0 again, from
+	// a checkpoint that differs between replicas, so a command without this must have just the effect that it had then.
 	AfterFirstRelease bool `protobuf:"varint,600,opt,name=after_first_release,json=afterFirstRelease,proto3" json:"after_first_release,omitempty"`
 	// Rides with a leader's first command, and then with one every few seconds.
 	TimePassed *TimePassed `protobuf:"bytes,300,opt,name=time_passed,json=timePassed,proto3" json:"time_passed,omitempty"`
