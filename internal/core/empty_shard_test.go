@@ -398,6 +398,20 @@ func TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween(t *test
 	}
 }
 
+// dieBeforeTheEpochBump has two shards that have both forgotten go on by an operator's word, while the directories can agree nothing.
+func (c shardApart) dieBeforeTheEpochBump(region pb.Region) {
+	c.eventually("the shards wait for a word", func() bool {
+		return c.waitsFor(east, pb.WaitBothForgot) || c.waitsFor(west, pb.WaitBothForgot)
+	})
+	c.Run(5 * time.Second)
+	c.dropFrom(region, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicGrant })
+	c.must(east, vouch("recovery"))
+	c.must(west, vouch("recovery"))
+	c.Run(5 * time.Second)
+	c.kill(region)
+	c.heal()
+}
+
 // The shard is empty or old in both regions, and a region dies before the epoch bump is agreed.
 func TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot(t *testing.T) {
 	t.Parallel()
@@ -408,7 +422,6 @@ func TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot(t *test
 				oldEast, oldWest := c.copyDisks(east), c.copyDisks(west)
 				c.moveThereAndBack(c.name)
 				before := c.epochOfAWrite(east, c.name)
-				c.dropFrom(survivor.Other(), func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicGrant })
 				switch disks {
 				case "empty":
 					c.loseDisks(east, west)
@@ -419,9 +432,7 @@ func TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot(t *test
 					oldEast()
 					c.loseDisks(west)
 				}
-				c.Run(5 * time.Second)
-				c.kill(survivor.Other())
-				c.heal()
+				c.dieBeforeTheEpochBump(survivor.Other())
 				if disks == "old in East, empty in West" && survivor == west {
 					c.Run(20 * time.Second)
 					c.must(west, confirmDown(east)) // West's re-seed ended only after its region's takeover, which so cannot stand in for the bump
@@ -468,12 +479,9 @@ func TestATakeoverPassesTheMovesThatFollowedAnOpenTakeoverOnOldDisks(t *testing.
 				before := c.epochOfAWrite(east, c.name)
 				c.converge()
 
-				c.dropFrom(survivor.Other(), func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicGrant })
 				oldEast()
 				oldWest()
-				c.Run(5 * time.Second)
-				c.kill(survivor.Other())
-				c.heal()
+				c.dieBeforeTheEpochBump(survivor.Other())
 				if epoch := c.epochOfAWrite(survivor, c.name); epoch <= before {
 					c.Fatalf("the tenant had epoch %d, and now has %d", before, epoch)
 				}
