@@ -232,6 +232,27 @@ func TestAShardThatRestartedUnderADirectoryWithAnOldPageListsALoss(t *testing.T)
 	equal(c.cluster, "that the shard lists a possible loss", slices.ContainsFunc(c.losses(east), ofShard), true)
 }
 
+// No disk is restored, so the standing word is true. But it says nothing of what ran on other machines.
+func TestAStandingWordDoesNotCoverTheMachinesOfARetiredHistory(t *testing.T) {
+	c := newClusterOf(t, 6, manualFailover, func(config *core.Config) { config.VouchAfter = time.Minute })
+	tenant, former, seats := c.outliveSuccessors(3)
+	c.nodes[east] = slices.Concat(seats, former)
+	c.sever()
+	for _, n := range former {
+		n.kill()
+	}
+	c.Run(10 * time.Second)
+	for _, n := range former {
+		c.startNode(east, n, n.disk)
+	}
+	c.demandNothingOf(tenant, former, 30*time.Second)
+
+	c.heal()
+	c.converge()
+	c.must(east, put(tenant, "y", "1", ""))
+	equal(c, "the successors' write", string(c.must(east, get(tenant, "x", "")).GetGet().GetValue()), `"new"`)
+}
+
 // demandEveryWrite writes to the shard for some time, and demands that no write is refused or waits.
 func (c shardApart) demandEveryWrite(d time.Duration) {
 	c.Helper()

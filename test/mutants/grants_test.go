@@ -34,7 +34,7 @@ var grantMutants = []mutant{
 	},
 	{
 		"grants: trust an old page for a shard that has restarted",
-		[]edit{{"region/lease/histories.go", "return doubted", "return admitted"}},
+		[]edit{{"region/lease/histories.go", "!pageIsCurrent && claim", "false && claim"}},
 		catcher{"internal/core", "TestAShardThatRestartedUnderADirectoryWithAnOldPageListsALoss"},
 	},
 	{
@@ -76,6 +76,11 @@ var grantMutants = []mutant{
 		"grants: use a word from while another history could still write",
 		[]edit{{"region/lease/histories.go", "next.Displaces = true", ""}},
 		catcher{"internal/core", "TestAWordDoesNotCoverAHistoryThatWasNotYetThePresentOne"},
+	},
+	{
+		"grants: let the standing word cover a retired history's machines",
+		[]edit{{"region/lease/histories.go", "len(claim.GetPresumedLineage()) > 0", "false"}},
+		catcher{"internal/core", "TestAStandingWordDoesNotCoverTheMachinesOfARetiredHistory"},
 	},
 }
 

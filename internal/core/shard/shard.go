@@ -267,6 +267,9 @@ func (s *Shard) Report() *pb.ShardStatus {
 // History returns that of the shard's Raft group, or zero if none has begun. Safe from any goroutine.
 func (s *Shard) History() uint64 { return s.behind.Load().history }
 
+// Lineage returns the histories that it descends from, and then that one. It must not be changed.
+func (s *Shard) Lineage() []uint64 { return s.group.Lineage() }
+
 // ServesOnlyUnderGrant implements replica.Grantee. See router/fence.go and mirror/grant.go.
 func (*Shard) ServesOnlyUnderGrant() {}
 

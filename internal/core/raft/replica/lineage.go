@@ -45,6 +45,9 @@ func (r *Restart) restartID() uint64 {
 // the group's first Restart, which is Lossy. A restart on proved disks begins no history.
 func (g *Group) History() uint64 { return lastRestartID(g.applied.Lineage) }
 
+// Lineage returns the histories from which the present one descends, and then that one. It must not be changed.
+func (g *Group) Lineage() []uint64 { return g.applied.Lineage }
+
 // BeginHistory has a leader commit a Lossy Restart. It is not Leading from now until that is applied, so a second call does nothing.
 func (g *Group) BeginHistory() {
 	if g.status.Leading {

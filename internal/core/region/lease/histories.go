@@ -47,6 +47,8 @@ func judge(page *leasepb.Histories, claim *leasepb.Claim, directory uint64, page
 		return upheld
 	case slices.Contains(page.GetRetired(), claim.GetHistory()):
 		return superseded
+	case len(claim.GetPresumedLineage()) > 0:
+		return judgePresumed(page, claim, taken || pageIsCurrent)
 	case claim.GetKind() == leasepb.Claim_NEW:
 		return admitted
 	case taken, pageIsCurrent && page != nil && claim.GetHistory() != page.GetPresent():
@@ -55,6 +57,19 @@ func judge(page *leasepb.Histories, claim *leasepb.Claim, directory uint64, page
 		return doubted
 	default:
 		return admitted
+	}
+}
+
+// judgePresumed rules on a new history that will list no loss, and may go on unconfirmed, since its disks are never
+// restored. The machines of a retired history have such disks too.
+func judgePresumed(page *leasepb.Histories, claim *leasepb.Claim, pageIsCurrent bool) ruling {
+	switch {
+	case !pageIsCurrent:
+		return doubted
+	case page == nil || slices.Contains(claim.GetPresumedLineage(), page.GetPresent()):
+		return admitted
+	default:
+		return superseded
 	}
 }
 

@@ -69,6 +69,9 @@ func (s *stream) claim() *leasepb.Claim {
 	case a.Waiting || k.restarted:
 		claim.Kind = leasepb.Claim_RESTARTED
 	}
+	if a.PresumedIntact {
+		claim.PresumedLineage = s.shard.Lineage()
+	}
 	return claim
 }
 

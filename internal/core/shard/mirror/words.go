@@ -57,8 +57,9 @@ func (mr *Mirror) hearFor(k *lagProbes, request *pb.VouchRequest) {
 	}
 }
 
+// holds reports whether a word is in force. None is from while another history could still write.
 func (s *stream) holds(w heardWord) bool {
-	return w.at != 0 && w.history == s.shard.History() && s.m.Now().Sub(w.at) < wordLasts
+	return w.at > s.grant().SucceededAt && w.history == s.shard.History() && s.m.Now().Sub(w.at) < wordLasts
 }
 
 // recoveryWord returns nil unless the shard may go on with a peer shard that does not remember.

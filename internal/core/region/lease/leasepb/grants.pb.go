@@ -291,8 +291,10 @@ type Claim struct {
 	// As in the last Grant that the node was sent. A claim that was held up on its way then replaces no later history.
 	SeenPresent   uint64 `protobuf:"fixed64,5,opt,name=seen_present,json=seenPresent,proto3" json:"seen_present,omitempty"`
 	SeenDirectory uint64 `protobuf:"fixed64,6,opt,name=seen_directory,json=seenDirectory,proto3" json:"seen_directory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set if the history is new, but passes for intact on the standing word for the disks: all that it descends from.
+	PresumedLineage []uint64 `protobuf:"fixed64,7,rep,packed,name=presumed_lineage,json=presumedLineage,proto3" json:"presumed_lineage,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -365,6 +367,13 @@ func (x *Claim) GetSeenDirectory() uint64 {
 		return x.SeenDirectory
 	}
 	return 0
+}
+
+func (x *Claim) GetPresumedLineage() []uint64 {
+	if x != nil {
+		return x.PresumedLineage
+	}
+	return nil
 }
 
 // Grants answers a GrantAsk.
@@ -577,14 +586,15 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"epochBumps\"Q\n" +
 	"\bGrantAsk\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12-\n" +
-	"\x06claims\x18\x02 \x03(\v2\x15.homeport.lease.ClaimR\x06claims\"\xf6\x01\n" +
+	"\x06claims\x18\x02 \x03(\v2\x15.homeport.lease.ClaimR\x06claims\"\xa1\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12.\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x1a.homeport.lease.Claim.KindR\x04kind\x12\x16\n" +
 	"\x06served\x18\x04 \x01(\bR\x06served\x12!\n" +
 	"\fseen_present\x18\x05 \x01(\x06R\vseenPresent\x12%\n" +
-	"\x0eseen_directory\x18\x06 \x01(\x06R\rseenDirectory\"+\n" +
+	"\x0eseen_directory\x18\x06 \x01(\x06R\rseenDirectory\x12)\n" +
+	"\x10presumed_lineage\x18\a \x03(\x06R\x0fpresumedLineage\"+\n" +
 	"\x04Kind\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tRESTARTED\x10\x01\x12\a\n" +

@@ -104,6 +104,11 @@ func (m *Claim) CloneVT() *Claim {
 	r.Served = m.Served
 	r.SeenPresent = m.SeenPresent
 	r.SeenDirectory = m.SeenDirectory
+	if rhs := m.PresumedLineage; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PresumedLineage = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -404,6 +409,15 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PresumedLineage) > 0 {
+		for iNdEx := len(m.PresumedLineage) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PresumedLineage[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PresumedLineage)*8))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.SeenDirectory != 0 {
 		i -= 8
@@ -727,6 +741,9 @@ func (m *Claim) SizeVT() (n int) {
 	}
 	if m.SeenDirectory != 0 {
 		n += 9
+	}
+	if len(m.PresumedLineage) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PresumedLineage)*8)) + len(m.PresumedLineage)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1388,6 +1405,58 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SeenDirectory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PresumedLineage = append(m.PresumedLineage, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PresumedLineage) == 0 {
+					m.PresumedLineage = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PresumedLineage = append(m.PresumedLineage, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresumedLineage", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
