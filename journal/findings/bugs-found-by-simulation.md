@@ -234,3 +234,32 @@ nothing either. Pebble's own files are spared, since its goroutines do not follo
 Three whole passes over seeds 1 to 10,000 failed 9, then 1 (seed 8590), then none. Seeds 10,001 to 20,000, which had never
 been run, then passed at the first try; [docs/testing.md](../../docs/testing.md) has the commits. A change to the core's timing
 deals every seed a new run, and one such change exposed seed 3883, so a clean pass speaks only for its own commit.
+
+## Sweeps before the fault of copies
+
+| Commit | Command | Failed | Faults | Takeovers | Writes acknowledged | Stranded |
+|---|---|---|---|---|---|---|
+| `758efbc` | `make simulate SEEDS=10000` | 0 of 10,000 | 296,733 | 10,882 | 7,710,041 | 564,585 |
+| `e962e3d`, with the same core | `make simulate SEEDS=10000 FROM=10001` | 0 of 10,000 | 298,559 | 11,035 | 7,703,986 | 582,074 |
+| `01e2de9` | `make simulate SEEDS=10000` | 0 of 10,000 | 365,774 | 10,573 | 7,665,789 | 540,031 |
+| `63d2b5c` | `make simulate SEEDS=10000` | 0 of 10,000 | 406,757 | 10,422 | 7,465,574 | 501,541 |
+| `63d2b5c` | `make simulate SEEDS=20000 FROM=10001` | 0 of 20,000 | 820,594 | 21,089 | 14,849,582 | 1,019,352 |
+| `57900e5` | `make simulate SEEDS=15000 FROM=22000000` | **2 of 15,000** | 789,580 | 25,877 | 13,462,816 | 767,085 |
+| `57900e5`, with damaged disks | `make simulate SEEDS=15000 FROM=1022000000` | **5 of 15,000** | 1,659,291 | 23,369 | 10,108,638 | 310,727 |
+| `f03b6da` | `make simulate SEEDS=2000 FROM=31000000` | 0 of 2,000 | 103,828 | 3,343 | 1,718,119 | 95,251 |
+| `42c5464` | `make simulate SEEDS=1000 FROM=31003000` | 0 of 1,000 | 51,815 | 1,698 | 856,728 | 46,117 |
+
+Three later sweeps had about 30,000 fresh seeds each, half of them with damaged disks. **7, 5 and 3 of them failed,** the last on `2984541`. All those are mended and kept, but for [one known defect](../../docs/promises.md#known-defects).
+No sweep of that size has yet passed on the present faults. On `645dc4d9`, 3,200 fresh seeds passed: half with stories, a quarter with damaged disks and a quarter plain.
+Of about 4,800 on `77615d70` and `3c7f658e`, a third of each kind, three failed. They were bugs 162, 165, 167 and 168. After their fixes, three of 2,400 failed on `24f85233`: bugs 169 and 170, which are mended too.
+On `8662d051`, a few fixes before the last, 4,550 fresh seeds passed: a quarter with stories, and half of the rest with damaged disks. Seed 2000761097 had failed shortly before, and is [bug 208](../bugs/208-an-erased-replica-lost-its-proof.md).
+
+In each of the seven failures of `57900e5` the cluster did not return to normal by itself, so the run ended before its history was judged.
+
+- In seeds 22000463 and 22003843, whose disks are sound, a node never became ready. [Both are mended](doubts-from-reading.md#the-two-seeds).
+- In seeds 1022000826, 1022006358, 1022007935 and 1022009976 damage stopped a shard in one region, and in 1022005054 a lost record held up a re-seed. [All five are mended](../decisions/a-shard-that-cannot-be-repaired.md).
+
+On the commits up to `63d2b5c`, about one seed in 10,000 failed. Each led to a mend of the system or, twice, of the checker.
+A change of timing gives a seed another path, so more seeds would probably find more. 
+With the present store, and with fewer allowances, two sweeps of 30,132 fresh seeds each had one failure. Both are mended: seed 5204909 of `6274a57`, and
+[seed 6126064](a-late-ask-and-two-vouches.md) of `0c46151`.
