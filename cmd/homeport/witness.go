@@ -20,8 +20,9 @@ keeps one small file, which needs no backup. The regions call it, so it needs no
 		RunE: func(command *cobra.Command, _ []string) error { return node.RunWitness(command.Context(), c) },
 	}
 	processFlags(command, &c.Common, "witness")
-	// With this, a witness that restarts still refuses machines that a region has left. Off, since no folder can be assumed.
-	// Always set it. It costs one sync for each power loss of a region. See journal/decisions/who-confirms-a-directory.md.
+	// With this, a witness that restarts still refuses machines that a region has left. Off, since no folder can be
+	// assumed. Always set it. It costs one sync for each power loss of a region.
+	// See journal/decisions/who-confirms-a-directory.md.
 	command.Flags().StringVar(&c.Data, "data", "",
 		"the folder for its list of the regions' retired histories; without one, a restart forgets them")
 	return command

@@ -24,7 +24,9 @@ func (c *cluster) bootWitnessOn(disk *memfs.FS) *memfs.FS {
 func (c *cluster) awaitWitness() {
 	c.Helper()
 	c.Run(3 * time.Second)
-	c.eventually("the witness is up", func() bool { return c.status(east).Witness == "up" && c.status(west).Witness == "up" })
+	c.eventually("the witness is up", func() bool {
+		return c.status(east).Witness == "up" && c.status(west).Witness == "up"
+	})
 }
 
 func (c *cluster) giveTheWitnessADisk() *memfs.FS {
@@ -33,8 +35,8 @@ func (c *cluster) giveTheWitnessADisk() *memfs.FS {
 	return disk
 }
 
-// runElsewhereInACut has East write on copies of its disks, unknown to West, and leaves it stopped on its former machines.
-// Those were not powered off, whatever the operator said.
+// runElsewhereInACut has East write on copies of its disks, unknown to West, and leaves it stopped on its former
+// machines. Those were not powered off, whatever the operator said.
 func (c *cluster) runElsewhereInACut() (lost *pb.CommitResponse) {
 	c.cut()
 	c.crash(east)
@@ -144,9 +146,10 @@ func TestOnlyALongRestartThatNoWitnessKnowsOfListsALoss(t *testing.T) {
 	}{
 		"a short one between two sites": {twoSites, 0, nil, false},
 		"a long one between two sites":  {twoSites, long, nil, true},
-		"the witness has its file":      {withWitness, long, func(c *cluster, disk *memfs.FS) { c.bootWitnessOn(disk) }, false},
-		"it has lost that":              {withWitness, long, func(c *cluster, _ *memfs.FS) { c.bootWitnessAgain() }, true},
-		"it is dead":                    {withWitness, long, func(c *cluster, _ *memfs.FS) { c.witness.Kill() }, true},
+
+		"the witness has its file": {withWitness, long, func(c *cluster, disk *memfs.FS) { c.bootWitnessOn(disk) }, false},
+		"it has lost that":         {withWitness, long, func(c *cluster, _ *memfs.FS) { c.bootWitnessAgain() }, true},
+		"it is dead":               {withWitness, long, func(c *cluster, _ *memfs.FS) { c.witness.Kill() }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newClusterWithATenantEach(t, story.configure)

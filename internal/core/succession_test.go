@@ -38,8 +38,12 @@ func TestWithAWitnessTheseNeedNobody(t *testing.T) {
 		},
 		"a cut":        func(c *cluster, d time.Duration) { c.sever(); c.Run(d); c.heal() },
 		"a power loss": func(c *cluster, d time.Duration) { c.blackOut(d, east) },
-		"two in a row": func(c *cluster, d time.Duration) { c.blackOut(0, east); c.Run(2 * time.Second); c.blackOut(d, east) },
-		"empty disks":  func(c *cluster, d time.Duration) { c.kill(east); c.Run(d); c.restartWith(east, nil) },
+		"two in a row": func(c *cluster, d time.Duration) {
+			c.blackOut(0, east)
+			c.Run(2 * time.Second)
+			c.blackOut(d, east)
+		},
+		"empty disks": func(c *cluster, d time.Duration) { c.kill(east); c.Run(d); c.restartWith(east, nil) },
 		"old disks": func(c *cluster, d time.Duration) {
 			old := c.disks(east)
 			c.blackOut(0, east)
@@ -188,7 +192,8 @@ func TestAPredecessorIsNotWaitedOutUntilTheWitnessHasRetiredIt(t *testing.T) {
 	c.demandEveryTenantWritable()
 }
 
-// The first East is cut off from everyone and replaced, but keeps its continuous uptime. West forgets that, and meets it.
+// The first East is cut off from everyone and replaced, but keeps its continuous uptime. West forgets that,
+// and meets it.
 func TestADirectoryWithoutALeaseConfirmsNobody(t *testing.T) {
 	c := newClusterWithATenantEach(t, manualFailover)
 	oldWest, apart := c.disks(west), slices.Clone(c.nodes[east])
@@ -251,7 +256,9 @@ func TestTheWitnessRecordsTheOrderOfADirectoryThatWaits(t *testing.T) {
 	c.Run(10 * time.Second)
 	c.must(east, vouch("disks"))
 	c.Blocked = func(from, to machine.Peer) bool {
-		tookOver := slices.ContainsFunc(c.nodes[east], func(n *node) bool { return n.core.Vitals().Standing.Deposed == west })
+		tookOver := slices.ContainsFunc(c.nodes[east], func(n *node) bool {
+			return n.core.Vitals().Standing.Deposed == west
+		})
 		return tookOver && (from.Site == machine.East) != (to.Site == machine.East)
 	}
 	c.must(east, confirmDown(west))

@@ -21,7 +21,8 @@ func (s *state) beginHistory(r replica.Restart) {
 	s.counters.ProvedRestart = 0
 }
 
-// ProvedRestart returns the nonce of the directory's last restart, or zero if that began a history. Call it at the leader.
+// ProvedRestart returns the nonce of the directory's last restart, or zero if that began a history.
+// Call it at the leader.
 func (s *Service) ProvedRestart() uint64 { return s.state.counters.ProvedRestart }
 
 // MarkUptime is replica.Host.MarkUptime.

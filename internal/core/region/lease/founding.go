@@ -229,7 +229,8 @@ func (k *keeper) mayReplace(now machine.Instant) bool {
 		return false // If the named one is only cut off, it can go on when the link heals.
 	}
 	bothRun := k.namedHeard > k.answererSince
-	if k.answererStillWrites() || !bothRun && !k.isStranger() && displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) {
+	hasItsSeats := !k.isStranger() && displaces(k.answerer, k.leaseRecord.GetRemoteFounding())
+	if k.answererStillWrites() || hasItsSeats && !bothRun {
 		return true
 	}
 	return now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout && (!k.isStranger() || k.current() && k.isSurvivor() && now >= k.outstanding)
@@ -297,7 +298,10 @@ func (k *keeper) supplanted() bool {
 //  2. West comes back on disks from before the move, and cannot reach East's new machines.
 //  3. East's former machines start on empty disks. They have all the seats that West now knows of.
 func (k *keeper) confirmedDown() bool {
-	return k.order != nil && k.order.rehearsed && (k.order.word == WitnessStoppedToo || k.order.word == RegionDown && (k.twoSites() || k.witnessHasOrder()))
+	if k.order == nil || !k.order.rehearsed {
+		return false
+	}
+	return k.order.word == WitnessStoppedToo || k.order.word == RegionDown && (k.twoSites() || k.witnessHasOrder())
 }
 
 // namesakeWrites reports whether the witness has heard from a founding of this region on other machines that may still hold a lease.

@@ -170,7 +170,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 			Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(now), Waiting: k.waiting(), WordAge: k.wordAge(now),
 			Disowns: true, KnownSeats: slices.Concat(k.leaseRecord.GetRemoteFounding().GetSeats(), k.witnessedSeats()),
 			Supplanted: k.supplants(now, ask.GetFounding().GetIncarnation()),
-			Retired:    !k.waiting() && slices.Contains(k.leaseRecord.GetReplacedFoundings(), ask.GetFounding().GetIncarnation()),
+			Retired:    k.hasRetired(ask.GetFounding().GetIncarnation()),
 		}
 	}
 	concedes := k.concedes() && k.remoteIsSole(now) && k.mayGrantShards(now)
@@ -189,9 +189,10 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 		outstanding = k.outstanding.Sub(now)
 	}
 	return &leasepb.RegionAnswer{
-		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: concedes, OwnOutstanding: int64(outstanding), FreshWord: freshWord,
+		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: concedes,
+		OwnOutstanding: int64(outstanding), FreshWord: freshWord, PredecessorsOverIn: k.predecessorsOverIn(now),
 		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
-		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding, PredecessorsOverIn: k.predecessorsOverIn(now),
+		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding,
 		Settings: k.leaseRecord.GetSettings(), InEffectFor: int64(k.inEffectFor(now)),
 		Founding: k.ownFounding(now), Waiting: k.waiting(), WordAge: k.wordAge(now), KnownSeats: k.leaseRecord.GetRemoteFounding().GetSeats(),
 	}

@@ -156,7 +156,8 @@ func (l *leadership) receive(from machine.Sender, e *leasepb.Envelope) {
 	case fromRemote && e.GetAsk() != nil:
 		l.noteRemote(from.Peer, e.GetAsk().GetFounding().GetIncarnation())
 		if echo := e.GetAsk().GetRemoteEcho(); s.stamped(echo) {
-			k.hearFounding(machine.Instant(echo.GetInstant()), e.GetAsk().GetFounding(), e.GetAsk().GetWaiting(), e.GetAsk().WordAge, e.GetAsk().DeclarationAge)
+			ask, answered := e.GetAsk(), machine.Instant(echo.GetInstant())
+			k.hearFounding(answered, ask.GetFounding(), ask.GetWaiting(), ask.WordAge, ask.DeclarationAge)
 		}
 		l.afterBarrier(func() {
 			if k.leaseRecord.GetSettings() == nil {

@@ -106,7 +106,7 @@ func (l *leadership) answerOrder() {
 	case k.order == nil:
 	case k.orderFulfilled(l.s.m.Now()):
 		l.endOrder(nil)
-	case k.waiting() && !l.swapping && !k.confirmedDown() && k.order.rehearsed && l.s.m.Now().Sub(k.order.given) >= limits.VoteWait:
+	case k.waiting() && !l.swapping && k.witnessMissedOrder(l.s.m.Now()):
 		l.endOrder(needsWitnessStopped(k.region))
 	case k.waiting(): // for the witness, or for a founding on empty disks, which the order has let in, to confirm it
 	case l.swapping || k.order.word == WitnessStoppedToo || k.overridden(l.s.m.Now()) || k.mayYetRenew(l.s.m.Now()):

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
@@ -27,6 +28,11 @@ type retirement struct {
 	remoteSince machine.Instant
 	// witnessAnswered is when the latest ask was made that the witness answered in any way.
 	witnessAnswered machine.Instant
+}
+
+// hasRetired reports whether this region has replaced that history of the other's. One that waits speaks for nobody.
+func (k *keeper) hasRetired(history uint64) bool {
+	return !k.waiting() && slices.Contains(k.leaseRecord.GetReplacedFoundings(), history)
 }
 
 // awaitsVerdict reports whether the directory has been down, and the witness may yet say that it was retired meanwhile.

@@ -18,8 +18,8 @@ var (
 )
 
 // TestRandomFaults overlaps faults at random. The cluster's check holds throughout, and when the
-// faults end both regions must write again, with no words but those of answerWaits. In the second half of the seeds, every node
-// restarts with a lease of any length.
+// faults end both regions must write again, with no words but those of answerWaits. In the second half of the seeds,
+// every node restarts with a lease of any length.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	for name, config := range map[string]lease.Config{"witness": withWitness, "two sites": twoSites} {

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -15,8 +16,9 @@ import (
 // from the wait straight to a takeover, on two words that can be true: that its disks are current or are all that is left, and
 // that West is down. It also needs the word that its own former machines are off (predecessor.go).
 //
-// The witness reads no lease record of a directory that waits, so it casts no vote. But it records the order, and grants West nothing
-// until it has read what came of that. A witness that is not active may not be the boot that West has, and so must be declared stopped.
+// The witness reads no lease record of a directory that waits, so it casts no vote. But it records the order, and
+// grants West nothing until it has read what came of that. A witness that is not active may not be the boot that West
+// has, and so must be declared stopped.
 
 // refusesUnconfirmed returns why a directory that waits cannot take over on that word, or nil. If the other region has been founded
 // again on empty disks, the word lets that confirm this directory (see confirmedDown), so nobody need vouch for the disks.
@@ -47,9 +49,14 @@ func (k *keeper) isOrderedUnconfirmed(now machine.Instant) bool {
 	return k.waiting() && k.order != nil && k.order.rehearsed && k.refusesUnconfirmed(now, k.order.word) == nil
 }
 
-// witnessHasOrder reports whether it has.
+// witnessHasOrder reports whether the witness has recorded it.
 func (k *keeper) witnessHasOrder() bool {
 	return k.witness.GetOrderRecorded() && k.witnessHeard > k.order.given
+}
+
+// witnessMissedOrder reports whether the order needs that, and has waited for it long enough.
+func (k *keeper) witnessMissedOrder(now machine.Instant) bool {
+	return k.order.rehearsed && !k.confirmedDown() && now.Sub(k.order.given) >= limits.VoteWait
 }
 
 // takeOverUnconfirmed ends the wait and begins a failover term, in one amendment, so that nothing is written in between.

@@ -17,8 +17,9 @@ type lossSharing struct {
 	mergingLosses bool
 	// beforeRestart is the last that the peer shard had heard of the outbox, before this shard restarted.
 	beforeRestart lagProbe
-	// firstEnd is where the outbox ended when this leader first looked, and listedRestart the last doubted restart that it found listed.
-	firstEnd      *uint64
+	// firstEnd is where the outbox ended when this leader first looked.
+	firstEnd *uint64
+	// listedRestart is the last doubted restart that it found listed.
 	listedRestart uint64
 }
 
