@@ -210,8 +210,12 @@ func TestADirectoryWithoutALeaseConfirmsNobody(t *testing.T) {
 	equal(c, "that West says why it waits", c.waitsFor(west, pb.WaitBothForgot), true)
 
 	apart = first
-	c.recoverWithout(first, epoch)
+	for _, n := range first {
+		n.kill()
+	}
+	c.recoverKeeping(east)
 	c.demandEveryTenantWritable()
+	equal(c, "that the epoch has risen", c.epochOfAWrite(east, "acme") > epoch, true)
 }
 
 func standingWord(c *core.Config) { c.VouchAfter = 30 * time.Second }
