@@ -105,6 +105,25 @@ func (f *fault) startCopies() {
 			f.closeRift(rf, region, keepsOriginals)
 		}
 	})
+	if f.chance(0.3) {
+		f.silence(rf.originals)
+	}
+}
+
+// silence has the originals hang, or ends their processes, for a part of the rift. Their machines stay up, so they come
+// back with the proof of their disks.
+func (f *fault) silence(originals []*process) {
+	frozen, lasts := f.chance(0.5), between(f.rand, f.lasts/4, f.lasts+time.Second)
+	f.note("silence_originals", labels(originals), "frozen", frozen, "for", lasts)
+	for _, p := range originals {
+		if frozen {
+			f.pause(p)
+			f.later(lasts, func() { f.resume(p) })
+		} else {
+			f.kill(p, false)
+			f.later(lasts, func() { f.revive(p) })
+		}
+	}
 }
 
 // copyNodes adds some of the region's nodes to a rift. Their copies have yet to start.
