@@ -101,6 +101,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 ### How we know
 
 - [Checking a history](decisions/checking-histories.md): judging answers when writes can be taken back
+- [Copies of running nodes, and an operator who says only what is true](decisions/copies-and-a-truthful-operator.md): what the simulator could not see, and what it found once it could
 - [Checking every answer](decisions/checking-every-answer.md): the load generator's oracle, at 325,000 a second
 - [Reads between rivals](decisions/reads-between-rivals.md): when one region may answer for the other
 - [Taking things out](decisions/taking-things-out.md): Pebble, interfaces with one implementation and a cached clock went; what the router's queues are worth
@@ -382,6 +383,8 @@ what that cost, which test shows it and who found it.
 - [211. A creation of no tenant crashed a node](bugs/211-a-creation-of-no-tenant-crashed-a-node.md)
 - [220. Undone handovers shortened a tenant's history in one region](bugs/220-undone-handovers-shortened-a-history.md)
 - [221. The key of a stranded quota was noted differently in each region](bugs/221-a-stranded-quota-key-differed-between-the-regions.md)
+- [230. A copy reported a revocation for its original](bugs/230-a-copy-reported-a-revocation-for-its-original.md)
+- [231. Running nodes never found their directory again](bugs/231-running-nodes-never-found-their-directory-again.md)
 
 ## Old words and new
 
