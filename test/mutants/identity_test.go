@@ -10,16 +10,16 @@ var identityMutants = []mutant{
 	{
 		"identity: let the witness serve a founding that was replaced",
 		[]edit{{"region/witness/witness.go", "if retired || w.boot.disowned(region, ask)", "if false"}},
-		catcher{"internal/core", "TestOnlyOneFoundingOfARegionHoldsTheLease"},
+		catcher{"internal/core", "TestAWitnessThatRestartsStillRefusesARetiredHistory"},
 	},
 	{
 		"identity: confirm a second founding on other machines",
-		[]edit{{"region/lease/founding.go", "!k.isStranger() || k.current()", "true || k.current()"}},
+		presuming(edit{"region/lease/founding.go", "!k.isStranger() || k.current()", "true || k.current()"}),
 		catcher{"internal/core", "TestBetweenTwoSitesASecondFoundingWaitsForAWord"},
 	},
 	{
 		"identity: re-seed before the witness has heard of the new founding",
-		[]edit{{"region/lease/founding.go", "(k.witnessTold || k.twoSites()", "(true || k.twoSites()"}},
+		presuming(edit{"region/lease/founding.go", "(k.witnessTold || k.twoSites()", "(true || k.twoSites()"}),
 		catcher{"internal/core", "TestAReseedWaitsUntilTheWitnessHasHeardOfTheSecondFounding"},
 	},
 	{
@@ -44,37 +44,37 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let a region that has no lease confirm the other without the witness",
-		[]edit{{"region/lease/confirmation.go", "a.GetFounding().GetLeased()", "!a.GetWaiting()"}},
+		presuming(edit{"region/lease/confirmation.go", "a.GetFounding().GetLeased()", "!a.GetWaiting()"}),
 		catcher{"internal/core", "TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced"},
 	},
 	{
 		"identity: let a word of any age confirm the other region",
-		[]edit{{"region/lease/confirmation.go", "a.GetFreshWord()", "a.WordAge != nil"}},
+		presuming(edit{"region/lease/confirmation.go", "a.GetFreshWord()", "a.WordAge != nil"}),
 		catcher{"internal/core", "TestAnOldVouchDoesNotReviveAnEastThatWasReplaced"},
 	},
 	{
 		"identity: let a word of any age put a region in its successor's place",
-		[]edit{{"region/lease/founding.go", "k.answererWord > k.named", "k.answererWord != 0"}},
+		presuming(edit{"region/lease/founding.go", "k.answererWord > k.named", "k.answererWord != 0"}),
 		catcher{"internal/core", "TestAnOldVouchDoesNotPutAnEastInItsSuccessorsPlace"},
 	},
 	{
 		"identity: take a region that has only an old word for one that was confirmed and forgotten",
-		[]edit{{"region/lease/founding.go", " && (!k.answererOnWord || k.answerer.GetLeased())", ""}},
+		presuming(edit{"region/lease/founding.go", " && (!k.answererOnWord || k.answerer.GetLeased())", ""}),
 		catcher{"internal/core", "TestAnOldVouchDoesNotPutAnEastInItsSuccessorsPlaceAtARestartedWest"},
 	},
 	{
 		"identity: serve a replaced region on a word of any age",
-		[]edit{{"region/witness/boot.go", "hasWordSince(other.named, ask)", "hasWordSince(0, ask)"}},
+		presuming(edit{"region/witness/boot.go", "hasWordSince(other.named, ask)", "hasWordSince(0, ask)"}),
 		catcher{"internal/core", "TestTheWitnessServesNoReplacedEastOnAnOldVouch"},
 	},
 	{
 		"identity: date a word by the arrival of the ask that tells of it",
-		[]edit{{"region/witness/witness.go", "w.boot.noteWord(region, ask)", "late := ask.CloneVT()\nlate.Echo = w.boot.stamp(w.m.Now())\nw.boot.noteWord(region, late)"}},
+		presuming(edit{"region/witness/witness.go", "w.boot.noteWord(region, ask)", "late := ask.CloneVT()\nlate.Echo = w.boot.stamp(w.m.Now())\nw.boot.noteWord(region, late)"}),
 		catcher{"internal/core", "TestALateAskDoesNotMakeAnOldVouchFreshAtTheWitness"},
 	},
 	{
 		"identity: release a vote without reading which foundings it fenced",
-		[]edit{{"region/witness/boot.go", "s.readFoundings(now, t.GetRemoteFounding(), t.GetReplacedFoundings(), t.GetReplacements())", ""}},
+		presuming(edit{"region/witness/boot.go", "s.readFoundings(now, t.GetRemoteFounding(), t.GetReplacedFoundings(), t.GetReplacements())", ""}),
 		catcher{"internal/core", "TestASecondEastDoesNotReleaseTheVoteThatFencesTheFirst"},
 	},
 	{
@@ -149,7 +149,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: keep to copies that wait, though the region that writes answers",
-		[]edit{{"region/lease/founding.go", "return k.waiting() && k.remoteWaits &&", "return false &&"}},
+		presuming(edit{"region/lease/founding.go", "return k.waiting() && k.remoteWaits &&", "return false &&"}),
 		catcher{"internal/core", "TestOldDisksKeepToTheEastThatStillWrites"},
 	},
 	{
@@ -174,7 +174,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: overlook where a region sits until the witness grants it a lease",
-		[]edit{{"region/witness/boot.go", "case len(ask.GetSeats()) > 0 &&", "case false &&"}},
+		presuming(edit{"region/witness/boot.go", "case len(ask.GetSeats()) > 0 &&", "case false &&"}),
 		catcher{"internal/core", "TestASecondClusterWaitsForAnEastThatARestartedWitnessHasYetToServe"},
 	},
 	{
@@ -184,13 +184,13 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: have an unseen move recorded by a region that may have forgotten a successor",
-		[]edit{{"region/lease/founding.go", " || k.mayHaveSuccessor()", ""}},
+		presuming(edit{"region/lease/founding.go", " || k.mayHaveSuccessor()", ""}),
 		catcher{"internal/core", "TestAWestThatHasForgottenTheSecondEastDoesNotReviveTheFirst"},
 	},
 	{
 		"identity: re-seed a founding that the directory has not met",
 		[]edit{{"region/lease/founding.go", "b.GetRemoteFounding().GetIncarnation() == incarnation && !b.GetPredecessorLingers()", "b != nil"}},
-		catcher{"internal/core", "TestADirectoryThatMissedATakeoverLetsNoReseedPassTheWitness"},
+		catcher{"internal/core/region/lease", "TestOnlyTheNamedFoundingsPredecessorsExpire"},
 	},
 	{
 		"identity: let a shard surrender for whichever founding its node has heard from",
@@ -204,7 +204,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let the witness serve a founding that the other region has forgotten",
-		[]edit{{"region/witness/boot.go", "return forgotten ||", "return forgotten && false ||"}},
+		presuming(edit{"region/witness/boot.go", "return forgotten ||", "return forgotten && false ||"}),
 		catcher{"internal/core", "TestTheWitnessServesNoEastThatWestHasForgotten"},
 	},
 	{
@@ -225,7 +225,7 @@ var identityMutants = []mutant{
 	{
 		"identity: record a founding that has told of no seats",
 		[]edit{{"region/lease/founding.go", "len(f.GetSeats()) == 0 || asked", "f == nil || asked"}},
-		catcher{"internal/core", "TestAFoundingIsNotRecordedWithoutItsSeats"},
+		catcher{"internal/core/region/lease", "TestAMessageWithoutSeatsNamesNoFounding"},
 	},
 	{
 		"identity: end the wait while another founding of the region has a lease",
@@ -255,7 +255,7 @@ var identityMutants = []mutant{
 	{
 		"identity: trust the seats on disks that may be old",
 		[]edit{{"region/lease/founding.go", "return !witnessed && !k.confirmedDown()", "return witnessed && false"}},
-		catcher{"internal/core", "TestOldDisksDoNotTakeASecondFoundingForTheFirst"},
+		catcher{"internal/core/region/lease", "TestToOldDisksAnEmptyFoundingIsAStrangerUntilItsDeclaration"},
 	},
 	{
 		"identity: take any answer of the witness for proof of the seats",

@@ -76,4 +76,16 @@ var successionMutants = []mutant{
 	},
 }
 
+// presuming plants a bug in an older guard, which the rules above hide unless an operator's word is false. So it takes
+// those rules away too. Each catcher passes if only they are taken away.
+func presuming(bug edit) []edit {
+	return []edit{
+		bug,
+		{"region/lease/confirmation.go", "return (k.remoteInForce ||", "return (true ||"},
+		{"region/lease/predecessor.go", "return c != noClaim", "return true"},
+		{"region/lease/retired.go", "return !k.waiting() && slices", "return false && slices"},
+		{"region/witness/histories.go", "return slices.Contains(", "return false && slices.Contains("},
+	}
+}
+
 func init() { mutants = append(mutants, successionMutants...) }
