@@ -108,6 +108,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Splitting the largest types](decisions/splitting-the-largest-types.md): the router, the application of commands and a Raft replica, in parts that each have one responsibility
 - [Timeouts that depend on each other, and assertions in production](decisions/timeouts-and-assertions.md): relations that the compiler checks, and what may panic in a replicated state machine
 - [Shards that have forgotten or forked wait for an operator](decisions/forks-wait-for-a-choice.md): no calendar picks a history, and what the waits cost
+- [A lease is given to a history](decisions/a-lease-is-given-to-a-history.md): how a shard's former machines are stopped without guessing, and what the grants cost
 - [A fair PostgreSQL](decisions/postgresql-peer.md): how the system that we compare with is set up
 
 ## Findings

@@ -1,6 +1,6 @@
 # 03. A former data folder passed for current
 
-Still open in part.
+**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). The witness keeps the directories' retired histories in a file. A directory that it finds retired begins a history, and so does every shard that has restarted under it. That replaced the witness's record of disks, and the suspicion of a loss beside a missing voter, which only a directory with no witness in reach still has. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted` passes, with a witness that has its folder. One limit stays: where no witness can tell, a long restart lists a possible loss, but raises no epoch. The rest of this page is what came before.
 
 **How it showed.** A node ran on a copy of its folder, and it and one peer acknowledged a write. While that peer was down, the node was started on the original folder again. The shard went on without the write, and listed no loss.
 
@@ -51,10 +51,10 @@ So the node at once gives the witness, and nobody else, an ID above both disks'.
 A proved replica waits up to 1 s for that answer, so a restart takes a round trip to the witness longer, or a second if the witness is dead. Each node sends it a few bytes every 2 s.
 A false witness can cause a needless possible loss at a start, and so can a second founding under the same names.
 
-**What is still open.** If the answer comes later than 1 s, the shard may use a `seq` again until it does, and lists the loss only then. And there may be no witness, or it may have restarted since, or the region may be a survivor that it could not hear.
+**What that left open.** If the answer comes later than 1 s, the shard may use a `seq` again until it does, and lists the loss only then. And there may be no witness, or it may have restarted since, or the region may be a survivor that it could not hear.
 Every process is then, to the last byte, as after a restart of the three, and the other region heard nothing in the cut.
 The only way to tell the operator in every case would be to list a loss at every such restart, and in a cut to wait for a word.
-We did not do that: the watermark exists to spare just that alarm, which would soon be cleared unread. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted` is expected to fail. Rebooting a former machine before its node runs there again avoids it.
+We did not do that: the watermark exists to spare just that alarm, which would soon be cleared unread. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted` was expected to fail. Rebooting a former machine before its node runs there again avoids it.
 
 Neither waiting nor refusing would do instead. No wait brings news, since only the later disks have any, and they may be gone. To refuse the later machines' writes until someone else had recorded them
 would leave a region with no end to its wait, if the third voter and the other region were dead for good. And the alarm would break promise D14 at every restart of a whole region with no witness, or together with its witness.

@@ -1,6 +1,6 @@
 # 124. Processes that return seconds apart count as a possible loss
 
-Still open in part.
+**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). The directory knows whether a shard has had a successor, and the witness whether the directory has, so neither suspects a loss. `TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss` passes. A directory with no witness in reach still waits or suspects a loss, as below. The rest of this page is what came before.
 
 **How it showed.** In a cut, two processes of a shard were stopped on machines that stayed up, and started 5 s apart. The region listed a possible loss, and waited for `vouch region` or the heal.
 Promise D14 says that it goes on by itself, and lists no loss.
@@ -20,8 +20,8 @@ So it now waits too, unless the takeover was decided after its process started.
 **Cost.** While it waits, the group has no leader. If it is the directory, it records nothing, such as a change of credentials. The status names the missing node and `vouch disks`, after which it asks for `vouch region`; the latter alone does too.
 Nodes have one more question for each other.
 
-**What is still open.** With the link up, the shard goes on after 3 s, at the cost of a needless alarm and an epoch bump. A longer wait only moves the limit, and holds up every restart beside a machine that is really dead.
-`TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss` is expected to fail. A replica also waits no longer than `vouch-after`.
+**What that left open.** With the link up, the shard goes on after 3 s, at the cost of a needless alarm and an epoch bump. A longer wait only moves the limit, and holds up every restart beside a machine that is really dead.
+`TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss` was expected to fail. A replica also waits no longer than `vouch-after`.
 The wait must have that end. Until the second process returns, the first sees just what a former machine sees beside a dead one, which may lack a write. It must then go on with no operator, and raise its epochs before it writes.
 The latecomer's proof could withdraw the alarm afterwards, but not the bump, and only if it could be shown to cover every restart in between. That was not tried: a wrong withdrawal would hide a real loss.
 

@@ -1,6 +1,6 @@
 # 169. An ordered takeover did not happen
 
-Still open in part.
+**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). The witness no longer records disks, so no ID from a calendar is compared there. Both tests pass, and now hold up the directory's asks. The rest of this page is what came before.
 
 **How it showed.** In seed 53000341 of `24f85233`, East died and West's processes restarted, on current disks. West then waited for an operator instead of taking over. Nothing was lost.
 
@@ -13,9 +13,9 @@ A process heeds only the witness's first answer, so the false record stayed. The
 
 **Cost.** The witness records a new disk one round trip later, and only if the node can hear it.
 
-**What is still open.** A held-up claim is still taken if it arrives before the running process's own, or first after a restart of the witness.
+**What that left open.** A held-up claim is still taken if it arrives before the running process's own, or first after a restart of the witness.
 The witness cannot tell that from a true successor's, so the node may list a needless possible loss at its next start, and its region then waits for an operator to take over.
-`TestALateWordOfALostDiskToARestartedWitnessDoesNotStopATakeover` is expected to fail.
+`TestALateWordOfALostDiskToARestartedWitnessDoesNotStopATakeover` was expected to fail.
 
 **What was rejected.** A running node could raise its ID above any that the witness names. To do so silently could hide a true successor, and to list a loss would let a second founding stop the first.
 

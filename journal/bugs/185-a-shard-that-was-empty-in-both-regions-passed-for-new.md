@@ -1,7 +1,5 @@
 # 185. A shard that was empty in both regions passed for new
 
-Still open in part.
-
 **How it showed.** One shard lost its disks in both regions, while the directories stayed up. Its tenants vanished with no loss listed and no alarm. A tenant that was created again got epoch 1 and `seq` 1 a second time.
 
 **Cause.** A shard that formed from nothing listed no loss and asked for no epoch bump: either the cluster was new, or a re-seed would report it. But two such shards confirm each other, and no re-seed follows.
@@ -32,9 +30,8 @@ that they had not heard of at that verdict (`survivorMayBeOld`). To keep the nee
 That has a cost after a survivor's plain power loss, since the note can last until the next takeover. A tester saw that takeover answer `unavailable` to about a fifth of the repeats of keys that were a minute old, until the other region had rejoined.
 The same tester showed that an earlier binary applies such a takeover differently, which is one reason why [the formats rose again](../decisions/a-new-format-for-the-fixes.md).
 
-**Still open.** Nothing is listed if the disks are lost between the shard's first start and the note. That takes a heartbeat, or at most the rest of a lease if its nodes cannot reach the directory.
-`TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss` is expected to fail. To note a shard before it starts would list a loss in every first start. A fix would hold back its writes until the note is durable.
-That was not built: it would make every shard's writes depend on the note, to cover one moment in a cluster's life.
+**At a first start.** Nothing was listed if the disks were lost between the shard's first start and the note. That takes a heartbeat, or at most the rest of a lease if its nodes cannot reach the directory.
+The note is now in the shard's page of the lease record, and no write is granted until it is committed. See [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md), and `TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss`.
 
 **Old disks in turn, with no death.** West's shard returns on a copy from while its takeover was open, and does not meet East's. West's directory reboots, so a bump is agreed, and East's shard writes under it.
 East's then returns on its own copy and rejoins, which erases its need for a bump. West's finds no such need in its peer shard, and counts the bump that East has already written under.

@@ -1,5 +1,7 @@
 # 192. A shard's former machines wrote beside their successors
 
+**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). Former machines are in a retired history, whatever their addresses and disks, and get no grant. `directory/former.go` and the wait for a voter's disk are gone, with the stops and the alarm that they caused. Four marked tests pass unchanged. That of the alarm became `TestAShardGoesOnThoughOneOfItsNodesCannotReachTheDirectorysLeader`. The rest of this page is what came before.
+
 **How it showed.** Two or three of a shard's machines were cut off, and their nodes were started on others, on empty disks. The directory stayed up. The former machines then reached it, and wrote for as long as they did not reach the rest.
 With three replaced, they wrote under epoch 1 while West wrote under 2. With two, they gave out the same epoch and `seq` as their successors, and those writes were in no ledger and no loss window.
 
@@ -47,7 +49,7 @@ A former machine is not on record until it has taken its name back, and then has
 A replica whose shard had moved away did not wait for those answers. It asked the leader for the lossy restart within a second, so one voter that was down or slow still caused the stop. A tester found that too.
 Such a replica is in no quorum, and now withdraws on the word of a majority of the voters (`TestAMachineWhoseShardHasMovedAwayReturnsWithoutOneVoter`).
 
-Two such stops are left, and each has a test that is expected to fail. Neither loses a write.
+Two such stops are left, and each has a test that was expected to fail. Neither loses a write.
 
 - The replica has moved away, and for its first second reaches only the leader (`TestAMachineWhoseShardHasMovedAwayReturnsAndReachesOnlyTheLeader`). To wait for a second voter would put off the listing of a true fork too, and was not tried.
 - The process ends before the voters have answered (`TestAMachineReturnsFromRepairAndRestartsBeforeTheVotersAnswer`). The log's head has the fork, but not its reason, so the next process cannot tell it from one that must be listed.
@@ -55,10 +57,10 @@ Two such stops are left, and each has a test that is expected to fail. Neither l
 **A false alarm that they caused.** While a shard waited for a voter's disk to be recorded, the status blamed the other region, and advised a vouch that did nothing.
 That wait now has its own alarm in place of that one (`TestTheStatusNamesTheWaitForAVotersDisk`).
 
-**Still open.** The shard does not wait for a silent voter's disk, or a machine that died just after a reboot would stop it. So a former machine keeps the lease if its successor dies
-before it is recorded (`TestFormerMachinesDoNotWriteThoughASuccessorDiedUnrecorded`, expected to fail).
+**What that left open.** The shard does not wait for a silent voter's disk, or a machine that died just after a reboot would stop it. So a former machine keeps the lease if its successor dies
+before it is recorded (`TestFormerMachinesDoNotWriteThoughASuccessorDiedUnrecorded`).
 
-And a reboot gives a later disk. So former machines at their successors' addresses write if one or more of them reboot, and they still find each other (`TestFormerMachinesAtTheSameAddressesDoNotWriteThoughTheyHaveRebooted`, expected to fail).
+And a reboot gives a later disk. So former machines at their successors' addresses write if one or more of them reboot, and they still find each other (`TestFormerMachinesAtTheSameAddressesDoNotWriteThoughTheyHaveRebooted`).
 Two remedies were weighed, and neither was built. To give the lease only to the very disk on record would make every reboot wait for the directory, and would not help once the successors are down.
 To record when a disk was first used would not help against a successor that starts on a copy.
 
@@ -66,7 +68,7 @@ To record when a disk was first used would not help against a successor that sta
 A former machine at its successor's address that reached the directory in that moment could so write for the rest of one lease. The audit's story `vouch_disks` is the test. No tester has tried this fix.
 
 **The status can still mislead** about the wait for a voter's disk, as a last tester found. Its alarm depends on the node hearing the other region's directory. If that is dead, or the status is asked at the node that is cut off, the advice is a vouch.
-No fix was tried, for want of time. `TestTheStatusStillNamesTheWaitForAVotersDiskOnceWestIsDead` is expected to fail.
+No fix was tried, for want of time. `TestTheStatusStillNamesTheWaitForAVotersDiskOnceWestIsDead` was expected to fail.
 
 **Not covered,** by reading only. A former machine does not see where its name has been if it has lost its saved map, or if `homeport node add` gives the directory its address before it has called. It could then lead the other former machines.
 At its successor's address, it also passes for the later of the two if the successor's calendar is behind its own last boot, and neither the witness nor a peer remembers it.

@@ -1,6 +1,8 @@
 # 208. An erased replica lost its proof, and its shard waited for an operator
 
-**How it showed.** Still open. In seed 2000761097, two of West's nodes restarted while a third was cut off, and went on without it. The third then erased its replicas.
+**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). A restart of processes beside a missing voter begins no history, so that voter erases nothing. `TestAMachineMayDieWhileAReplicaThatMissedARestartIsRefilled` passes. After a real power loss the same story still waits for `vouch disks`, since only one voter then has anything. The rest of this page is what came before.
+
+**How it showed.** In seed 2000761097, two of West's nodes restarted while a third was cut off, and went on without it. The third then erased its replicas.
 Before they were refilled, one of the two was destroyed, and the other's process restarted. West waited for `homeport vouch disks`, as its alarm said, though no machine had rebooted. Nothing was lost.
 The seed fails in the same way on `ab67e848`, before any fix of bug 192.
 
@@ -9,7 +11,7 @@ The seed fails in the same way on `ab67e848`, before any fix of bug 192.
 **Attempt.** A replica that is erased only for a restart that it missed passed its proof on to the empty one. That mended the story, but in the seed one shard still had no leader.
 Nor would such a proof outlive the process. It widened the rule that keeps acknowledged writes, to end a wait that is safe, so it was not kept.
 
-**Tests.** `TestAMachineMayDieWhileAReplicaThatMissedARestartIsRefilled` is expected to fail. `TestAVouchEndsTheWaitOfAReplicaThatWasNotRefilled` shows the cure.
+**Tests.** `TestAMachineMayDieWhileAReplicaThatMissedARestartIsRefilled` was expected to fail. `TestAVouchEndsTheWaitOfAReplicaThatWasNotRefilled` shows the cure.
 
 **Cost.** None.
 
