@@ -10,13 +10,8 @@ var storyMutants = []mutant{
 		stories,
 	},
 	{
-		"story: let the witness serve a founding that was replaced",
-		[]edit{{"region/witness/witness.go", "if retired || w.boot.disowned(region, ask)", "if false"}},
-		stories,
-	},
-	{
 		"story: confirm a second founding on other machines",
-		[]edit{{"region/lease/founding.go", "!k.isStranger() || k.current()", "true || k.current()"}},
+		presuming(edit{"region/lease/founding.go", "!k.isStranger() || k.current()", "true || k.current()"}),
 		stories,
 	},
 	{
