@@ -144,7 +144,7 @@ func (f *fault) vouchForDoubted(doubted []replica.GroupID) bool {
 		return true
 	case f.anyNode(f.region.Other(), f.rules):
 		return false
-	case slices.Contains(doubted, replica.DirectoryGroup): // its list of histories may be old, so every shard is in doubt
+	case slices.Contains(doubted, replica.DirectoryGroup): // its list of histories may be old, so any shard may wait
 	case slices.ContainsFunc(waiting, func(id replica.GroupID) bool { return !slices.Contains(doubted, id) }):
 		f.failf("groups %v wait to be confirmed, though only %v lost the power of two machines", waiting, doubted)
 	}

@@ -55,8 +55,8 @@ func (r *run) tidyUp() {
 	}
 }
 
-// replaceDestroyed starts a destroyed node on an empty disk, if its region has lost other disks too. That is the runbook's
-// advice, and no word stands in for it: a group with no replica left is founded only by all its nodes.
+// replaceDestroyed starts a destroyed node on an empty disk, if its region has lost other disks too. The runbook says
+// so, and no word stands in for it: a group with no replica left is founded only by all its nodes.
 func (r *run) replaceDestroyed(region pb.Region) {
 	p := r.destroyed[region]
 	if p != nil && r.mayHaveForgotten(region) && slices.Contains(r.nodes[region], p) {
@@ -67,7 +67,7 @@ func (r *run) replaceDestroyed(region pb.Region) {
 	}
 }
 
-// correctAddresses restarts the nodes that are out of touch, and whose settings give a node an address that it has left.
+// correctAddresses restarts the nodes that are out of touch, and have a stale address in their settings.
 func (r *run) correctAddresses(region pb.Region) {
 	for _, p := range r.running(region) {
 		inTouch := p.core.Ready() && p.standing().LinkUp && p.core.Vitals().HoldsLease
@@ -135,7 +135,7 @@ func (f *fault) copyNodes(rf *rift) {
 	}
 	forgets := len(originals) > 1 || f.diskLost[f.region]
 	emptied := forgets && disks == "empty"
-	// With no disk left in either region there is nothing to recover. And whoever says that a region is down keeps it so.
+	// With no disk left in either region there is nothing to recover. And a region that is declared down stays so.
 	if len(originals) == 0 || emptied && f.regionLost == f.region.Other() || f.keptDown[f.region] > 0 {
 		return
 	}

@@ -37,7 +37,7 @@ func (r *run) mayNeedWord() bool {
 	})
 }
 
-// mayMissVoter reports whether a machine is gone for good, another cannot prove its disk, and no standing word covers it.
+// mayMissVoter reports whether a machine is gone, another cannot prove its disk, and no standing word covers it.
 func (r *run) mayMissVoter(region pb.Region) bool {
 	unproved := func(p *process) bool { return p != r.destroyed[region] && p.sinceRest.unproved }
 	return r.destroyed[region] != nil && r.vouchAfter == 0 && slices.ContainsFunc(r.nodes[region], unproved)
