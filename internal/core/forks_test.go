@@ -48,7 +48,8 @@ func (c *cluster) vouchForBothRegions() {
 	c.Run(2 * time.Second)
 }
 
-// fork gives the shard two histories, each with a `both` write. East owns the tenant in the former, and West in the later.
+// fork gives the shard two histories, each with a `both` write.
+// East owns the tenant in the former, and West in the later.
 // It returns the former's epoch, and what puts East's shard back on it. The directories stay up.
 func (c shardApart) fork(alsoInTheFormer func()) (formerEpoch uint64, putEastBack func()) {
 	oldEast, oldWest := c.copyDisks(east), c.copyDisks(west)
@@ -103,7 +104,8 @@ func TestTheSideOfAForkThatServesGoesOnUntilAnOperatorChooses(t *testing.T) {
 			})
 			putEastBack()
 			c.Run(2 * time.Minute)
-			equal(c.cluster, "that both list the fork", c.waitsFor(east, pb.WaitForked) && c.waitsFor(west, pb.WaitForked), true)
+			equal(c.cluster, "that East lists the fork", c.waitsFor(east, pb.WaitForked), true)
+			equal(c.cluster, "that West lists the fork", c.waitsFor(west, pb.WaitForked), true)
 			equal(c.cluster, "that East shows its side", c.inForce(east, c.name, "former"), false)
 			equal(c.cluster, "that West shows its side", c.inForce(west, c.name, "later"), true)
 
@@ -116,7 +118,8 @@ func TestTheSideOfAForkThatServesGoesOnUntilAnOperatorChooses(t *testing.T) {
 
 			laterEpoch := c.epochOfAWrite(west, c.name)
 			c.recoverKeeping(keep)
-			equal(c.cluster, "that the epoch passes both sides'", c.epochOfAWrite(keep, c.name) > max(formerEpoch, laterEpoch), true)
+			epoch := c.epochOfAWrite(keep, c.name)
+			equal(c.cluster, "that the epoch passes both sides'", epoch > max(formerEpoch, laterEpoch), true)
 			c.wantKept(writes[0], writes[1])
 		})
 	}
@@ -158,7 +161,8 @@ func TestOfTwoSidesOfAForkThatServeOneStopsAndStaysStoppedInACut(t *testing.T) {
 	c.wantKept("later", "former")
 }
 
-// West's machines have delivered nothing since the copies were made, so East lacks nothing that West knows both to have had.
+// West's machines have delivered nothing since the copies were made,
+// so East lacks nothing that West knows both to have had.
 func TestATakeoverByMachinesThatWereLeftRunningUndoesNoWriteThatBothRegionsHad(t *testing.T) {
 	c := newCluster(t, twoSites)
 	c.create("acme", east)
@@ -313,4 +317,16 @@ func TestAStandingWordCoversAShardsPowerLoss(t *testing.T) {
 			equal(c.cluster, "the answer to a repeat", c.must(east, write).GetCommit().Token, first.Token)
 		})
 	}
+}
+
+// West never had the second use, so its rejoin cannot tell the retry from a repeat.
+func TestAKeyThatASurvivorUsedAgainAndForgotIsRefusedAfterTheRejoin(t *testing.T) {
+	c := loseASecondUseInACut(t)
+	c.kill(west)
+	c.heal()
+	c.recover()
+	c.bringBack(west)
+	c.must(east, clearLosses(c.losses(east)...))
+	c.converge()
+	c.wantTheRetryRefused(east)
 }

@@ -77,6 +77,21 @@ var forkMutants = []mutant{
 		[]edit{{"shard/ownership/recovery.go", "r.GetEast().GetDisksCurrent() && ", "r.GetEast().GetDisksCurrent() || "}},
 		catcher{"internal/core", "TestEarlierKeysAreRefusedAfterARecovery"},
 	},
+	{
+		"forks: acknowledge a quota before its delivery is durable",
+		[]edit{{"frontdoor/router/write.go", "if delivered {", "if delivered && j.GetRequest().GetCommit() != nil {"}},
+		catcher{"internal/core", "TestAQuotaIsAcknowledgedOnlyOnceItsDeliveryIsDurable"},
+	},
+	{
+		"forks: take a loss of unknown length for a short one",
+		[]edit{{"shard/mirror/hello.go", "s.beforeRestart.at == 0 ||", "s.beforeRestart.at != 0 &&"}},
+		catcher{"internal/core", "TestAnOldKeyIsRefusedIfThePeerShardCannotSayHowMuchWasLost"},
+	},
+	{
+		"forks: end the refusal of a survivor's old keys at the rejoin",
+		[]edit{{"shard/words.go", "if word != nil && a.MayHaveForgotten() {", "if false {"}},
+		catcher{"internal/core", "TestAKeyThatASurvivorUsedAgainAndForgotIsRefusedAfterTheRejoin"},
+	},
 }
 
 func init() { mutants = append(mutants, forkMutants...) }

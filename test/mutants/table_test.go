@@ -936,12 +936,12 @@ var mutants = []mutant{
 	{
 		"let a forgotten takeover win when its disks come back",
 		[]edit{{"shard/ownership/reconcile.go", "putBack := (a.Waiting && ", "putBack := (false && "}},
-		catcher{"internal/core", "TestAForgottenTakeoverThatComesBackGivesWay"},
+		catcher{"internal/core/shard/ownership", "TestARestartedSurvivorGivesWayOnlyToAPeerShardThatWentOnWithoutItsTakeover"},
 	},
 	{
 		"put back: give way to former disks that have trimmed",
 		[]edit{{"shard/ownership/reconcile.go", "(b) && !peerPutBack", "(b)"}},
-		catcher{"internal/core", "TestTrimmedDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince"},
+		catcher{"internal/core/shard/ownership", "TestASurvivorDoesNotGiveWayToFormerDisksThatAbandonedTheirLog"},
 	},
 	{
 		"put back: switch banks though the leader has set nothing aside",

@@ -234,16 +234,17 @@ func errOldKeyAfterLoss() *pb.Error {
 		"Read the records, and use a new key if you still want the write; or try again once an operator has cleared the possible losses in /v1/losses")
 }
 
-// If both shards had forgotten, no process can say how much time was lost, and the calendars may be wrong too. Every key
-// from before then is refused until it expires, or until an operator has said of both regions that their disks were current.
+// If a shard that may have forgotten goes on by a word, no process can say how much time was lost, and the calendars
+// may be wrong too. Every key from before then is refused until it expires, or until an operator has said of both
+// regions that their disks were current.
 
 func (c *change) isFromBeforeRecovery(r *idempotencyRecord) bool {
 	return c.shardState.Recovery.MayHaveLostWritesAfter(c.shardState.Position(r.origin, r.offset))
 }
 
 func errKeyBeforeRecovery() *pb.Error {
-	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key is in force, but both regions "+
-		"have since restarted on disks that may be old, and another may have been made with it and lost. "+
+	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key is in force, but its shard "+
+		"has since been recovered from disks that may be old, and another may have been made with it and lost. "+
 		"Read the records, and use a new key if you still want the write. "+
 		"The key expires within about an hour, and a repeat is then a new write")
 }

@@ -241,8 +241,8 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 	if t.OldRecords {
 		a.PresumedCurrent = false // the operator has given up whatever only the peer shard has
 	}
+	c.noteRecoveryAlone(t.Word)
 	rc.takeOver(c, term, t.Reason, loss, rise{forgotten, t.EpochBumps, t.Recovers && !t.MayBeRepeated})
-	c.noteRecovery(t.Word)
 	a.GaveUpPeer = a.GaveUpPeer || t.Word != nil
 	// The new term stands in for an epoch bump, unless the shard may have written in this very term, and forgotten that.
 	a.NeedsEpochBump = a.NeedsEpochBump && t.MayBeRepeated && !t.OldRecords

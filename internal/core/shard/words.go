@@ -8,7 +8,8 @@ import (
 
 // What an operator's words change in a shard's state. Package mirror says which shards a word is for.
 
-// awaitChoice keeps a shard from serving beside another side of a fork. If it served until now, it has forgotten nothing.
+// awaitChoice keeps a shard from serving beside another side of a fork.
+// If it served until now, it has forgotten nothing.
 func (c *change) awaitChoice() {
 	a := c.shardState
 	a.Proved = a.Proved || !a.Waiting
@@ -22,8 +23,14 @@ func (c *change) keepFork(k *shardpb.KeepFork) {
 	a := c.shardState
 	a.KeptOver = k.Over
 	c.awaitBumpPast(k.Word)
-	c.noteRecovery(k.Word)
-	if a.MayHaveForgotten() {
+	c.noteRecoveryAlone(k.Word)
+}
+
+// noteRecoveryAlone is for a word that keeps this shard's records, though they may be old.
+func (c *change) noteRecoveryAlone(word *shardpb.Word) {
+	a := c.shardState
+	c.noteRecovery(word)
+	if word != nil && a.MayHaveForgotten() {
 		a.Recovery.NoteWhatIsLeft(a, a)
 	}
 }

@@ -97,7 +97,8 @@ func (pl *pipeline) proposeRestart() {
 	// then come back empty. The group goes on from c, and has forgotten as much as if all three were on old disks.
 	owed := pl.verifier.owed
 	flags := flagIf(owed.whole || owed.lossy, flagWhole) | flagIf(owed.lossy, flagLossy) | flagWide
-	data := []byte{kindRestart, byte(flags | flagIf(owed.presumed, flagPresumed) | flagIf(owed.partial, flagPartialRestart))}
+	flags |= flagIf(owed.presumed, flagPresumed) | flagIf(owed.partial, flagPartialRestart)
+	data := []byte{kindRestart, byte(flags)}
 	pl.lead.restarted = pl.node.Propose(binary.BigEndian.AppendUint64(data, pl.host.m.Random()|1)) == nil
 	pl.lead.branched = pl.lead.branched || pl.lead.restarted
 }

@@ -49,12 +49,13 @@ const (
 // A rejoin begins when the shard hears of the takeover from its peer shard, which package ownership judges.
 func Decide(f Facts) Decision {
 	a, due := f.Shard, f.takeoverDue()
+	needsNoPeer := f.mayGoOnAlone() || f.provedCurrent() || f.presumedCurrent()
 	switch {
 	case a.Phase == ownership.Phase_PHASE_UNDOING && f.UndoLost:
 		return Wait // The step would fail on every replica. The peer shard's next hello turns the rejoin into a re-seed.
 	case a.Phase == ownership.Phase_PHASE_UNDOING:
 		return Rejoin
-	case a.Waiting && (f.mayGoOnAlone() || f.provedCurrent() || f.presumedCurrent()) && a.Phase == ownership.Phase_PHASE_SOUND:
+	case a.Waiting && needsNoPeer && a.Phase == ownership.Phase_PHASE_SOUND:
 		return Resume
 	case due && !f.HoldsLease:
 		return Wait // The region may have been down since it decided, and the other truly told so.
@@ -120,8 +121,8 @@ func (f Facts) provedCurrent() bool {
 	return f.Shard.Proved && !f.Shard.Forked && f.PeerSilent && notDeposed
 }
 
-// presumedCurrent reports whether `vouch-after` stands in for a vouch. It says that the disks are current, and the lease
-// shows that the region was not taken over.
+// presumedCurrent reports whether `vouch-after` stands in for a vouch. It says that the disks are current,
+// and the lease shows that the region was not taken over.
 func (f Facts) presumedCurrent() bool {
 	a := f.Shard
 	return a.PresumedIntact && !a.Behind() && !a.Forked && f.peerGone() && f.HoldsLease

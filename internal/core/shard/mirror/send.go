@@ -42,8 +42,8 @@ type sender struct {
 	fetched  []*shardpb.Batch
 	// wanted is the size of a large batch that waits for room, and allotted is what is reserved for one that is being fetched. See largebatches.go.
 	wanted, allotted int
-	waiters         []waiter
-	counted         counted
+	waiters          []waiter
+	counted          counted
 }
 
 type flight struct {

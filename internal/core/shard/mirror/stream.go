@@ -158,7 +158,8 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	s.grantedAt = s.m.Now()
 	mayGiveWay := s.shard.CannotSeed() || s.shard.ShardState().HaltedBehind() // which only the answer to a hello can decide
 	shared := s.lossesShared() && s.recoveryShared()
-	if (!s.flowing() || !s.heardWithin(searchAfter) || !shared || mayGiveWay) && s.m.Now().Sub(s.greeted) >= helloPeriod {
+	mustGreet := !s.flowing() || !s.heardWithin(searchAfter) || !shared || mayGiveWay
+	if mustGreet && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet()
 	}
 	s.probeOutbox()

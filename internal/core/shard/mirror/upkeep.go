@@ -126,7 +126,8 @@ func (s *stream) tend(standing lease.Standing) {
 	case failover.TakeOverWithWhatIsLeft:
 		s.takeOver(standing, &shardpb.Takeover{OldRecords: true, Word: s.lastWord()})
 	case failover.TakeOverUnseeded:
-		s.takeOver(standing, &shardpb.Takeover{OldRecords: true, Word: s.lastWord(), VouchedIncarnation: s.m.Random() | 1})
+		incarnation := s.m.Random() | 1
+		s.takeOver(standing, &shardpb.Takeover{OldRecords: true, Word: s.lastWord(), VouchedIncarnation: incarnation})
 	case failover.CarryOn:
 		s.routine(standing)
 	}

@@ -41,7 +41,8 @@ func (s *stream) waits() []*pb.Wait {
 		return nil // no word ends that
 	case s.awaitsChoice():
 		return one(pb.WaitForked, "some shards have another history in HERE than in OTHER, "+
-			"and to keep either undoes writes of the other. If a region is on the wrong disks, start it on the right ones")
+			"and to keep either undoes writes of the other. "+
+			"If a region is on the wrong disks, start it on the right ones")
 	case s.awaitsRecovery():
 		return one(pb.WaitBothForgot, "some shards take no writes, because they restarted on disks that may be old, "+
 			"and their peer shards in OTHER cannot confirm them. If there are later disks, start the nodes on those")
@@ -64,8 +65,8 @@ func (s *stream) waits() []*pb.Wait {
 		return one(pb.WaitTakeoverHeldBack,
 			"some shards do not take over, since OTHER was re-seeding them, and has writes that they lack. Start OTHER again")
 	case a.Forked && facts.PeerSilent && !survivor:
-		return one(pb.WaitShardUnconfirmed, "some shards take no writes, because they have met another history in OTHER, "+
-			"which may still be serving. Start OTHER, or mend the link")
+		return one(pb.WaitShardUnconfirmed, "some shards take no writes, because they have met "+
+			"another history in OTHER, which may still be serving. Start OTHER, or mend the link")
 	case a.Waiting && !a.Proved && facts.PeerSilent && (!survivor || standing.OldLeaseExpired):
 		return one(pb.WaitShardUnconfirmed, "some shards take no writes, because they restarted on disks that may be old, "+
 			"and their peer shards in OTHER have not confirmed them. Start those, or mend the link")

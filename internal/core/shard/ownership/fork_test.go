@@ -57,3 +57,17 @@ func TestATakeoverThatLacksWhatBothRegionsHadNeedsAWord(t *testing.T) {
 		}
 	}
 }
+
+// West's disks lack an entry that both regions had. What they have trimmed was never delivered, so this is no fork.
+func TestASurvivorDoesNotGiveWayToFormerDisksThatAbandonedTheirLog(t *testing.T) {
+	east := Side{sound(pb.East, entries{1}, entries{2, 4}), 1}
+	west := Side{sound(pb.West, entries{2, 6, 6}, entries{1}), 1}
+	east.Term = uint64(TermOf(3, pb.East))
+	west.Outbox.Trimmed = 3
+	if east.ForkedFrom(west) || east.Reconcile(west.ShardState, true) != CarryOn {
+		t.Error("East does not carry on")
+	}
+	if verdict := west.Reconcile(east.ShardState, true); verdict != Reseed {
+		t.Errorf("West's verdict is %v, and it should be re-seeded", verdict)
+	}
+}
