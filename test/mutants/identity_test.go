@@ -290,12 +290,12 @@ var identityMutants = []mutant{
 	{
 		"identity: re-seed below an epoch bump that the lost disks had used",
 		[]edit{{"shard/judge.go", " || m.LacksEpochBump", ""}},
-		catcher{"internal/core", "TestAReseedPassesAnEpochBumpThatOnlyTheLostDisksHadUsed"},
+		catcher{"internal/core/shard", "TestASurrenderIsAnsweredOnlyPastTheOldLeaseAndTheLastEpochBump"},
 	},
 	{
 		"identity: re-seed while the last founding's lease may run",
 		[]edit{{"shard/judge.go", "m.OldLeaseMayRun || ", ""}},
-		catcher{"internal/core", "TestAReseedWaitsOutTheLeaseOfTheFoundingBefore"},
+		catcher{"internal/core/shard", "TestASurrenderIsAnsweredOnlyPastTheOldLeaseAndTheLastEpochBump"},
 	},
 }
 

@@ -34,3 +34,19 @@ func TestOnlyAPeerShardThatRemembersOrAWordConfirms(t *testing.T) {
 		}
 	}
 }
+
+func TestASurrenderIsAnsweredOnlyPastTheOldLeaseAndTheLastEpochBump(t *testing.T) {
+	for m, want := range map[*shardpb.Reconcile]ownership.Verdict{
+		{}:                     ownership.TakeOver,
+		{OldLeaseMayRun: true}: ownership.CarryOn,
+		{LacksEpochBump: true}: ownership.CarryOn,
+	} {
+		own, peer := ownership.NewShardState(pb.East), ownership.NewShardState(pb.West)
+		own.Hollow, own.Waiting = false, false
+		peer.Phase, peer.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, own.Term
+		m.PeerShard, m.PeerStanding = peer, &shardpb.PeerStanding{}
+		if got := Judge(&shardpb.State{ShardState: own}, m).Verdict; got != want {
+			t.Errorf("the verdict on %v is %v, and should be %v", m, got, want)
+		}
+	}
+}
