@@ -15,7 +15,7 @@ func TestTheNodeThatStayedUpNamesTheOneThatIsAwaited(t *testing.T) {
 	t.Parallel()
 	for stays := range 3 {
 		t.Run(fmt.Sprint(stays), func(t *testing.T) {
-			c := newCluster(t, manualFailover)
+			c := newCluster(t, twoSites) // With a witness the two would go on.
 			c.create("acme", east)
 			c.cut()
 			c.Run(3 * time.Second)
