@@ -836,7 +836,7 @@ var mutants = []mutant{
 	{
 		"let an empty shard start before it has heard its directory",
 		[]edit{{"shard/mirror/hello.go", " && shard.StartsAfresh", " && false && shard.StartsAfresh"}},
-		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
+		catcher{"internal/core", "TestAClusterIsFoundedOnlyWithEveryFounder"},
 	},
 	{
 		"take an empty shard for new though its peer shard had its entries",

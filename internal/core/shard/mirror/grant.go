@@ -119,6 +119,11 @@ func (s *stream) hasServed() bool {
 	return s.grant().Served || s.lagProbes.peerHasEntries || near != nil && near.Refounded
 }
 
+// knowsWhetherNew reports whether an empty shard may go by that. A directory that waits may be of a cluster that is never founded.
+func (s *stream) knowsWhetherNew() bool {
+	return s.grant().Confirmed && s.mirror.geography.Near() != nil
+}
+
 func (s *stream) grantAlarms() []string {
 	if s.m.Now().Sub(s.grantedAt) < grantAlarmAfter {
 		return nil

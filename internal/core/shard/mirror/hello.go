@@ -35,12 +35,11 @@ func (s *stream) greet() {
 }
 
 func (s *stream) hello(isReply bool) *mirrorpb.Hello {
-	known := s.mirror.geography.Near() != nil
 	return &mirrorpb.Hello{
 		Shard: s.shard.ID, RaftTerm: s.raftTerm, ShardState: s.shard.ShardState().CloneVT(), Echo: s.shard.ShardState().PeerIncarnation, IsReply: isReply, Expected: s.expected(),
 		Delivered: s.lagProbes.delivered.reached.encode(), Received: s.lagProbes.received.reached.encode(),
 		CannotSeed: s.shard.CannotSeed(), Founding: s.founding(), Disk: s.mirror.lease.Disk(),
-		LostItsDisks: s.lostItsDisks(), MayHaveLostItsDisks: !known && s.shard.ShardState().Hollow,
+		LostItsDisks: s.lostItsDisks(), MayHaveLostItsDisks: !s.knowsWhetherNew() && s.shard.ShardState().Hollow,
 		Standing: s.standing(),
 		Losses:   shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
 	}
@@ -87,7 +86,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	reconcile.KnownEpochBumps = max(s.mirror.lease.Standing().EpochBumps, s.mirror.lease.AgreedEpochBumps())
 	reconcile.PeerStanding, reconcile.Word = h.Standing, s.recoveryWord()
 	s.lagProbes.peerHasEntries = s.lagProbes.peerHasEntries || peerShard.Inbox.End > 0
-	served, known := s.hasServed(), s.mirror.geography.Near() != nil
+	served, known := s.hasServed(), s.knowsWhetherNew()
 	reconcile.HasServed = (served || h.LostItsDisks || peerShard.StartedAfresh) && a.Hollow
 	s.holdReseedForEpochBump(reconcile)
 	s.noteJudgement(shard.Judge(s.shard.State(), reconcile), peerShard)
