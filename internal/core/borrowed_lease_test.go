@@ -149,6 +149,7 @@ func TestAShardThatWasNotReplacedGoesOnWithoutWest(t *testing.T) {
 			}
 			c.Run(20 * time.Second)
 			c.expect(pb.Code_CODE_FENCED, east, put(tenant, "x", "1", ""))
+			equal(c, "that a read is unconfirmed meanwhile", c.do(east, get(tenant, "x", "")).GetUnconfirmed(), true)
 			c.kill(west)
 			c.Run(15 * time.Second)
 			if story == "vouched" {

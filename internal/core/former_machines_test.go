@@ -111,9 +111,11 @@ func TestTwoFormerMachinesThatHearTheWitnessLateListALoss(t *testing.T) {
 	c.Blocked = func(from, to machine.Peer) bool { return from.Site == machine.Witness && to.Site == machine.East }
 	start()
 	c.Run(20 * time.Second)
+	history := c.status(east).Shards[0].History
 	c.heal()
 	c.Run(10 * time.Second)
 	c.converge()
+	equal(c, "that the shard has begun a history", c.status(east).Shards[0].History != history, true)
 	equal(c, "that a possible loss is listed", len(c.losses(west)) > 0, true)
 	equal(c, "that the epoch has risen", c.epochOfAWrite(east, "acme") > first.Epoch, true)
 

@@ -134,6 +134,14 @@ func TestANewHistoryPassesAnEpochBumpThatItsPredecessorUsed(t *testing.T) {
 	c.demandHandOver()
 }
 
+func TestAHistoryThatIsBeingWaitedOutUsesNoNewEpochBump(t *testing.T) {
+	c := newTwinShard(t)
+	c.rebootCopies()
+	c.originalsReach, c.copiesReach = c.seats(), c.others()
+	c.After(time.Second, c.wantEpochBump)
+	c.demandHandOver()
+}
+
 // The copies were open when the word was given, but the originals wrote after it.
 func TestAWordDoesNotCoverAHistoryThatWasNotYetThePresentOne(t *testing.T) {
 	c := newTwinShard(t, manualFailover)

@@ -81,6 +81,7 @@ func TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors(t *testing.T) {
 						reached = link
 					}
 					c.demandOneHistory(tenant, former, 20*time.Second)
+					equal(c, "that the former machines have the lease", holdsLease(former), false)
 				})
 			}
 		}
@@ -323,6 +324,8 @@ func TestFormerMachinesGetNoLeaseOnceTheirNodesAreRemoved(t *testing.T) {
 	epoch := c.must(west, put(tenant, "x", "1", "")).GetCommit().GetEpoch()
 	reached = seats
 	c.demandNoEpochBelow(epoch, tenant, former)
+	withShards := slices.DeleteFunc(slices.Clone(former), func(n *node) bool { return !hasShard(n) })
+	equal(c, "that a former machine has a shard and the lease", holdsLease(withShards), false)
 }
 
 // demandNoEpochBelow writes through former machines, which may pass the writes on.

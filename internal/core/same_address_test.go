@@ -68,6 +68,9 @@ func TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses(t *testing.T
 						reached = link
 					}
 					c.demandOneHistory(tenant, former, 20*time.Second)
+					if allAlong {
+						equal(c, "that the former machines have the lease", holdsLease(former), false)
+					}
 				})
 			}
 		}

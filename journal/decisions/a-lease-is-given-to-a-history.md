@@ -47,7 +47,7 @@ directory is confirmed or has waited 5 s, so a death of the other region in thos
   restarted does, and a lease clears a restart only once the witness has answered.
 - **A restart beside a missing voter left no entry,** once it was no longer lossy. Between two sites the shard then passed for one that had run on, and no loss was listed.
 - **A grant alone seemed enough for a new history.** But its predecessor may write after the new replicas have opened. So an epoch bump, a takeover or a word from that time does not count.
-  The page keeps the highest term and count that any predecessor was allowed.
+  A grant names the term and count that its holder may use, so a history that is being waited out uses no later one. At first the page also kept the last of those (`584c5922`), which proved needless.
 - **Any new history could replace the present one.** With `vouch-after`, a retired history's machines then rebooted, listed no loss and wrote in a cut. Such a history must now descend from the present one.
 
 ## What stays of the old guards

@@ -19,8 +19,8 @@ var grantMutants = []mutant{
 	},
 	{
 		"grants: count an epoch bump that a retired history has used",
-		[]edit{{"region/lease/histories.go", "next.RetiredAllowance = allowance", ""}},
-		catcher{"internal/core", "TestANewHistoryPassesAnEpochBumpThatItsPredecessorUsed"},
+		[]edit{{"shard/mirror/upkeep.go", " && standing.EpochBumps <= s.grant().Allowance.GetEpochBumps()", ""}},
+		catcher{"internal/core", "TestAHistoryThatIsBeingWaitedOutUsesNoNewEpochBump"},
 	},
 	{
 		"grants: let a retired history speak to its peer shard",

@@ -118,14 +118,9 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses"},
 	},
 	{
-		"identity: take over for the surrender of former machines",
-		[]edit{{"shard/mirror/hello.go", " || from.isFormerMachine(h.Disk)", ""}},
-		catcher{"internal/core", "TestWestDoesNotTakeOverForFormerMachines"},
-	},
-	{
 		"identity: confirm the reads of a shard from before its directory's restart",
 		[]edit{{"frontdoor/router/fence.go", " && t.EpochBumps >= standing.RestartEpochBumps", ""}},
-		catcher{"internal/core", "TestAReplacedShardHasNoUseOfItsSuccessorsLease"},
+		catcher{"internal/core", "TestAShardThatWasNotReplacedGoesOnWithoutWest"},
 	},
 	{
 		"identity: take an old meeting with the peer shard for one since the directory's restart",

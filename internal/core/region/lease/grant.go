@@ -23,8 +23,8 @@ type Grant struct {
 	Confirmed bool
 	// Served says that the directory has noted that the shard is no longer new.
 	Served bool
-	// Allowance is this history's, and RetiredAllowance the most that any of its predecessors had. Either may be nil.
-	Allowance, RetiredAllowance *leasepb.Allowance
+	// Allowance may be nil.
+	Allowance *leasepb.Allowance
 }
 
 // Held reports whether the history is the shard's present one, and no other holds a grant. The region need have no lease.
@@ -131,7 +131,7 @@ func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnCl
 		g := &Grant{
 			history: given.GetPresent(), directory: a.GetDirectory(), asked: asked,
 			Confirmed: a.GetConfirmed(), Served: given.GetServed(),
-			Allowance: a.GetAllowance(), RetiredAllowance: given.GetRetiredAllowance(),
+			Allowance: a.GetAllowance(),
 		}
 		if given.GetDisplaces() {
 			g.SucceededAt = s.m.Now()

@@ -108,12 +108,11 @@ func (g *grantor) answer(name, address string, ask *leasepb.GrantAsk) *leasepb.G
 	for _, shard := range ask.GetShards() {
 		p := g.page(shard)
 		grants.Shards = append(grants.Shards, &leasepb.Grant{
-			Shard:            shard,
-			Present:          p.GetPresent(),
-			Withheld:         p.GetDirectory() != k.incarnation || p.GetPredecessorLingers() || p.retiring,
-			Served:           p.GetServed(),
-			RetiredAllowance: p.GetRetiredAllowance(),
-			Displaces:        p.GetDisplaces(),
+			Shard:     shard,
+			Present:   p.GetPresent(),
+			Withheld:  p.GetDirectory() != k.incarnation || p.GetPredecessorLingers() || p.retiring,
+			Served:    p.GetServed(),
+			Displaces: p.GetDisplaces(),
 		})
 	}
 	return grants
@@ -161,7 +160,7 @@ func (g *grantor) update(now machine.Instant, claim *leasepb.Claim, p *page) {
 
 func (g *grantor) replace(now machine.Instant, claim *leasepb.Claim, p *page) {
 	k := g.l.keeper
-	next := admit(p.Histories, claim.GetHistory(), k.incarnation, g.allowance())
+	next := admit(p.Histories, claim.GetHistory(), k.incarnation)
 	next.Served = next.Served || claim.GetServed() || servedBeforeGrants(k.leaseRecord, claim.GetShard())
 	if !p.GetPredecessorLingers() {
 		p.outstanding = max(p.outstanding, now.Add(k.config.Length.WaitOut()))

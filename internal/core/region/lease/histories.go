@@ -73,15 +73,14 @@ func judgePresumed(page *leasepb.Histories, claim *leasepb.Claim, pageIsCurrent 
 	}
 }
 
-// admit returns a page with another present history. The allowance is the most that the directory has granted so far.
+// admit returns a page with another present history.
 // What an earlier incarnation granted is waited out once for all shards, and passed by the directory's own epoch bump.
-func admit(page *leasepb.Histories, history, directory uint64, allowance *leasepb.Allowance) *leasepb.Histories {
+func admit(page *leasepb.Histories, history, directory uint64) *leasepb.Histories {
 	next := &leasepb.Histories{
-		Present:          history,
-		Retired:          page.GetRetired(),
-		Directory:        directory,
-		RetiredAllowance: page.GetRetiredAllowance(),
-		Served:           page.GetServed(),
+		Present:   history,
+		Retired:   page.GetRetired(),
+		Directory: directory,
+		Served:    page.GetServed(),
 	}
 	if page != nil && page.GetPresent() != history {
 		next.Retired = append(slices.Clip(next.Retired), page.GetPresent())
@@ -89,7 +88,6 @@ func admit(page *leasepb.Histories, history, directory uint64, allowance *leasep
 	if page.GetDirectory() == directory {
 		next.Displaces = true
 		next.PredecessorLingers = true
-		next.RetiredAllowance = allowance
 	}
 	return next
 }

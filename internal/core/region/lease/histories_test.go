@@ -10,7 +10,7 @@ import (
 
 func TestOnlyANewHistoryReplacesOneThatTheDirectoryTook(t *testing.T) {
 	const retired, present, unknown, directory, later = 11, 13, 15, 1, 3
-	page := admit(admit(nil, retired, directory, nil), present, directory, nil)
+	page := admit(admit(nil, retired, directory), present, directory)
 	for _, row := range []struct {
 		history, directory        uint64
 		running, restarted, isNew ruling

@@ -77,7 +77,7 @@ func (s *stream) claim() *leasepb.Claim {
 
 func (mr *Mirror) Granted(id uint32, g *lease.Grant) {
 	if k := mr.replicas[id]; k != nil {
-		// A word covers the replicas that were open by then, but not while another history could still write after it.
+		// A word, a takeover or an epoch bump counts for the replicas that were open by then, but not if another history could use it.
 		k.opened = max(k.opened, g.SucceededAt)
 	}
 	s := mr.stream(id)
@@ -104,7 +104,7 @@ func (s *stream) awaitGrant() {
 }
 
 // withinAllowance returns the standing, less a takeover that the shard's grant does not allow yet.
-// The directory can then tell the shard's successor which epochs it must pass.
+// A history that is being waited out must use no term or epoch bump that its successor will take for fresh.
 func (s *stream) withinAllowance(standing lease.Standing) lease.Standing {
 	if allowed := s.grant().Allowance; standing.Term > allowed.GetTerm() || standing.EpochBumps > allowed.GetEpochBumps() {
 		standing.OldLeaseExpired = false

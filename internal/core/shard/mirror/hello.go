@@ -38,7 +38,7 @@ func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 	return &mirrorpb.Hello{
 		Shard: s.shard.ID, RaftTerm: s.raftTerm, ShardState: s.shard.ShardState().CloneVT(), Echo: s.shard.ShardState().PeerIncarnation, IsReply: isReply, Expected: s.expected(),
 		Delivered: s.lagProbes.delivered.reached.encode(), Received: s.lagProbes.received.reached.encode(),
-		CannotSeed: s.shard.CannotSeed(), Founding: s.founding(), Disk: s.mirror.lease.Disk(),
+		CannotSeed: s.shard.CannotSeed(), Founding: s.founding(),
 		LostItsDisks: s.lostItsDisks(), MayHaveLostItsDisks: !s.knowsWhetherNew() && s.shard.ShardState().Hollow,
 		Standing: s.standing(),
 		Losses:   shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
@@ -80,7 +80,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	s.hearInboxKey(peerShard.InboxKey)
 	s.recordRestart(peerShard)
 	reconcile := &shardpb.Reconcile{PeerShard: peerShard, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
-	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding) || from.isFormerMachine(h.Disk) // whose surrender does not fence its successors
+	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding)
 	reconcile.LongBehind = s.beforeRestart.at == 0 || s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
 	reconcile.MayHaveTakenOver = s.mayHaveTakenOver(peerShard)
 	reconcile.KnownEpochBumps = max(s.mirror.lease.Standing().EpochBumps, s.mirror.lease.AgreedEpochBumps())
@@ -115,18 +115,16 @@ func (s *stream) keepsToPeer(from *peer, h *mirrorpb.Hello) bool {
 	if from == s.peer || s.peer == nil {
 		return false
 	}
-	if former := from.isFormerMachine(anyDisk); former != s.peer.isFormerMachine(anyDisk) {
+	if former := from.isFormerMachine(); former != s.peer.isFormerMachine() {
 		return former && s.heardWithin(limits.PeerShardLostAfter)
 	}
 	// A lower Raft term is a replaced leader's, unless it is the peer shard itself, back from lost disks.
 	return h.RaftTerm < s.peerShardRaftTerm && s.heardWithin(searchAfter)
 }
 
-// anyDisk judges a peer by its address alone. Machines that share an address are one peer.
-const anyDisk = math.MaxUint64
-
-func (p *peer) isFormerMachine(disk uint64) bool {
-	return p.mirror.geography.Remote().HasElsewhere(p.name, p.address.Address, disk)
+// isFormerMachine judges a peer by its address alone. Machines that share an address are one peer.
+func (p *peer) isFormerMachine() bool {
+	return p.mirror.geography.Remote().HasElsewhere(p.name, p.address.Address, math.MaxUint64)
 }
 
 // recordRestart commits the incarnation of a peer shard that waits to be confirmed, and only then answers it.

@@ -262,8 +262,7 @@ func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
 	if standing.Vouched && standing.VouchedAt > s.lagProbes.opened && !standing.RemoteDirectoryUp {
 		return true
 	}
-	// Its predecessor may have run on after these replicas opened, and written under a bump of that time.
-	used := max(s.shard.ShardState().EpochBumpsAtLoss, s.grant().RetiredAllowance.GetEpochBumps())
+	used := s.shard.ShardState().EpochBumpsAtLoss
 	count, proposed := s.mirror.lease.EpochBumpSince(max(s.lagProbes.opened, s.afreshSeen), used)
 	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count
 }
@@ -304,7 +303,7 @@ func (s *stream) leftOut() bool {
 func (s *stream) takeOver(standing lease.Standing, takeover *shardpb.Takeover) {
 	takeover.Term, takeover.Reason = uint64(ownership.TermOf(standing.Term, standing.Survivor)), standing.Reason
 	takeover.Id, takeover.CountedFrom, takeover.OnOneScale = standing.Skip.ID, standing.Skip.From, true
-	takeover.MayBeRepeated = standing.DecidedAt <= s.lagProbes.opened || standing.Term <= s.grant().RetiredAllowance.GetTerm()
+	takeover.MayBeRepeated = standing.DecidedAt <= s.lagProbes.opened
 	takeover.EpochBumps, takeover.Recovers = standing.EpochBumps, standing.Skip.Recovers
 	s.takingOver = true
 	s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})

@@ -84,8 +84,6 @@ type Histories struct {
 	Directory uint64 `protobuf:"fixed64,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	// The last of the retired may still hold a grant.
 	PredecessorLingers bool `protobuf:"varint,4,opt,name=predecessor_lingers,json=predecessorLingers,proto3" json:"predecessor_lingers,omitempty"`
-	// The most that a grant to any of the retired has allowed.
-	RetiredAllowance *Allowance `protobuf:"bytes,5,opt,name=retired_allowance,json=retiredAllowance,proto3" json:"retired_allowance,omitempty"`
 	// The shard has served, so if it is empty it has lost its disks.
 	Served bool `protobuf:"varint,6,opt,name=served,proto3" json:"served,omitempty"`
 	// That directory had granted another history before the present one.
@@ -150,13 +148,6 @@ func (x *Histories) GetPredecessorLingers() bool {
 		return x.PredecessorLingers
 	}
 	return false
-}
-
-func (x *Histories) GetRetiredAllowance() *Allowance {
-	if x != nil {
-		return x.RetiredAllowance
-	}
-	return nil
 }
 
 func (x *Histories) GetServed() bool {
@@ -487,12 +478,11 @@ type Grant struct {
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Present uint64                 `protobuf:"fixed64,2,opt,name=present,proto3" json:"present,omitempty"`
 	// It is given no time yet.
-	Withheld         bool       `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
-	Served           bool       `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`
-	RetiredAllowance *Allowance `protobuf:"bytes,5,opt,name=retired_allowance,json=retiredAllowance,proto3" json:"retired_allowance,omitempty"`
-	Displaces        bool       `protobuf:"varint,6,opt,name=displaces,proto3" json:"displaces,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Withheld      bool `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	Served        bool `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`
+	Displaces     bool `protobuf:"varint,6,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -553,13 +543,6 @@ func (x *Grant) GetServed() bool {
 	return false
 }
 
-func (x *Grant) GetRetiredAllowance() *Allowance {
-	if x != nil {
-		return x.RetiredAllowance
-	}
-	return nil
-}
-
 func (x *Grant) GetDisplaces() bool {
 	if x != nil {
 		return x.Displaces
@@ -571,13 +554,12 @@ var File_internal_core_region_lease_leasepb_grants_proto protoreflect.FileDescri
 
 const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\n" +
-	"/internal/core/region/lease/leasepb/grants.proto\x12\x0ehomeport.lease\"\x8c\x02\n" +
+	"/internal/core/region/lease/leasepb/grants.proto\x12\x0ehomeport.lease\"\xc4\x01\n" +
 	"\tHistories\x12\x18\n" +
 	"\apresent\x18\x01 \x01(\x06R\apresent\x12\x18\n" +
 	"\aretired\x18\x02 \x03(\x06R\aretired\x12\x1c\n" +
 	"\tdirectory\x18\x03 \x01(\x06R\tdirectory\x12/\n" +
-	"\x13predecessor_lingers\x18\x04 \x01(\bR\x12predecessorLingers\x12F\n" +
-	"\x11retired_allowance\x18\x05 \x01(\v2\x19.homeport.lease.AllowanceR\x10retiredAllowance\x12\x16\n" +
+	"\x13predecessor_lingers\x18\x04 \x01(\bR\x12predecessorLingers\x12\x16\n" +
 	"\x06served\x18\x06 \x01(\bR\x06served\x12\x1c\n" +
 	"\tdisplaces\x18\a \x01(\bR\tdisplaces\"@\n" +
 	"\tAllowance\x12\x12\n" +
@@ -607,13 +589,12 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\tallowance\x18\x05 \x01(\v2\x19.homeport.lease.AllowanceR\tallowance\x12-\n" +
 	"\x06shards\x18\x06 \x03(\v2\x15.homeport.lease.GrantR\x06shards\x12+\n" +
 	"\x05ended\x18\a \x03(\v2\x15.homeport.lease.ClaimR\x05ended\x12$\n" +
-	"\x0emay_be_retired\x18\b \x01(\bR\fmayBeRetired\"\xd1\x01\n" +
+	"\x0emay_be_retired\x18\b \x01(\bR\fmayBeRetired\"\x89\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\x06R\apresent\x12\x1a\n" +
 	"\bwithheld\x18\x03 \x01(\bR\bwithheld\x12\x16\n" +
-	"\x06served\x18\x04 \x01(\bR\x06served\x12F\n" +
-	"\x11retired_allowance\x18\x05 \x01(\v2\x19.homeport.lease.AllowanceR\x10retiredAllowance\x12\x1c\n" +
+	"\x06served\x18\x04 \x01(\bR\x06served\x12\x1c\n" +
 	"\tdisplaces\x18\x06 \x01(\bR\tdisplacesB:Z8tidewell.dev/homeport/internal/core/region/lease/leasepbb\x06proto3"
 
 var (
@@ -640,18 +621,16 @@ var file_internal_core_region_lease_leasepb_grants_proto_goTypes = []any{
 	(*Grant)(nil),     // 6: homeport.lease.Grant
 }
 var file_internal_core_region_lease_leasepb_grants_proto_depIdxs = []int32{
-	2, // 0: homeport.lease.Histories.retired_allowance:type_name -> homeport.lease.Allowance
-	4, // 1: homeport.lease.GrantAsk.claims:type_name -> homeport.lease.Claim
-	0, // 2: homeport.lease.Claim.kind:type_name -> homeport.lease.Claim.Kind
-	2, // 3: homeport.lease.Grants.allowance:type_name -> homeport.lease.Allowance
-	6, // 4: homeport.lease.Grants.shards:type_name -> homeport.lease.Grant
-	4, // 5: homeport.lease.Grants.ended:type_name -> homeport.lease.Claim
-	2, // 6: homeport.lease.Grant.retired_allowance:type_name -> homeport.lease.Allowance
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 0: homeport.lease.GrantAsk.claims:type_name -> homeport.lease.Claim
+	0, // 1: homeport.lease.Claim.kind:type_name -> homeport.lease.Claim.Kind
+	2, // 2: homeport.lease.Grants.allowance:type_name -> homeport.lease.Allowance
+	6, // 3: homeport.lease.Grants.shards:type_name -> homeport.lease.Grant
+	4, // 4: homeport.lease.Grants.ended:type_name -> homeport.lease.Claim
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_grants_proto_init() }

@@ -28,7 +28,6 @@ func (m *Histories) CloneVT() *Histories {
 	r.Present = m.Present
 	r.Directory = m.Directory
 	r.PredecessorLingers = m.PredecessorLingers
-	r.RetiredAllowance = m.RetiredAllowance.CloneVT()
 	r.Served = m.Served
 	r.Displaces = m.Displaces
 	if rhs := m.Retired; rhs != nil {
@@ -165,7 +164,6 @@ func (m *Grant) CloneVT() *Grant {
 	r.Present = m.Present
 	r.Withheld = m.Withheld
 	r.Served = m.Served
-	r.RetiredAllowance = m.RetiredAllowance.CloneVT()
 	r.Displaces = m.Displaces
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -227,16 +225,6 @@ func (m *Histories) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x30
-	}
-	if m.RetiredAllowance != nil {
-		size, err := m.RetiredAllowance.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2a
 	}
 	if m.PredecessorLingers {
 		i--
@@ -603,16 +591,6 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.RetiredAllowance != nil {
-		size, err := m.RetiredAllowance.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2a
-	}
 	if m.Served {
 		i--
 		if m.Served {
@@ -664,10 +642,6 @@ func (m *Histories) SizeVT() (n int) {
 	}
 	if m.PredecessorLingers {
 		n += 2
-	}
-	if m.RetiredAllowance != nil {
-		l = m.RetiredAllowance.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Served {
 		n += 2
@@ -808,10 +782,6 @@ func (m *Grant) SizeVT() (n int) {
 	if m.Served {
 		n += 2
 	}
-	if m.RetiredAllowance != nil {
-		l = m.RetiredAllowance.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.Displaces {
 		n += 2
 	}
@@ -940,42 +910,6 @@ func (m *Histories) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PredecessorLingers = bool(v != 0)
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredAllowance", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.RetiredAllowance == nil {
-				m.RetiredAllowance = &Allowance{}
-			}
-			if err := m.RetiredAllowance.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
@@ -1820,42 +1754,6 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Served = bool(v != 0)
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredAllowance", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.RetiredAllowance == nil {
-				m.RetiredAllowance = &Allowance{}
-			}
-			if err := m.RetiredAllowance.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Displaces", wireType)

@@ -237,8 +237,6 @@ type Hello struct {
 	CannotSeed bool `protobuf:"varint,60,opt,name=cannot_seed,json=cannotSeed,proto3" json:"cannot_seed,omitempty"`
 	// The incarnation of the directory that the sender follows, or zero if it has yet to hear from one.
 	Founding uint64 `protobuf:"fixed64,70,opt,name=founding,proto3" json:"founding,omitempty"`
-	// The generation of the ID of the sender's disk.
-	Disk uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The sender is hollow, and its directory knows that it has served.
 	LostItsDisks bool `protobuf:"varint,470,opt,name=lost_its_disks,json=lostItsDisks,proto3" json:"lost_its_disks,omitempty"`
 	// The sender is hollow, and has yet to hear its directory.
@@ -351,13 +349,6 @@ func (x *Hello) GetCannotSeed() bool {
 func (x *Hello) GetFounding() uint64 {
 	if x != nil {
 		return x.Founding
-	}
-	return 0
-}
-
-func (x *Hello) GetDisk() uint64 {
-	if x != nil {
-		return x.Disk
 	}
 	return 0
 }
@@ -1312,7 +1303,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\brescuing\x18\xcd\x03 \x03(\rR\brescuing\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xe1\x04\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xcc\x04\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x12?\n" +
@@ -1326,8 +1317,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x1f\n" +
 	"\vcannot_seed\x18< \x01(\bR\n" +
 	"cannotSeed\x12\x1a\n" +
-	"\bfounding\x18F \x01(\x06R\bfounding\x12\x13\n" +
-	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\x12%\n" +
+	"\bfounding\x18F \x01(\x06R\bfounding\x12%\n" +
 	"\x0elost_its_disks\x18\xd6\x03 \x01(\bR\flostItsDisks\x125\n" +
 	"\x17may_have_lost_its_disks\x18\xd7\x03 \x01(\bR\x13mayHaveLostItsDisks\x129\n" +
 	"\bstanding\x18\xb0\x04 \x01(\v2\x1c.homeport.shard.PeerStandingR\bstandingJ\x04\bG\x10HJ\x04\bH\x10I\"\xdc\x01\n" +

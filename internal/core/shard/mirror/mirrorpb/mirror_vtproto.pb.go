@@ -110,7 +110,6 @@ func (m *Hello) CloneVT() *Hello {
 	r.Received = m.Received.CloneVT()
 	r.CannotSeed = m.CannotSeed
 	r.Founding = m.Founding
-	r.Disk = m.Disk
 	r.LostItsDisks = m.LostItsDisks
 	r.MayHaveLostItsDisks = m.MayHaveLostItsDisks
 	if rhs := m.ShardState; rhs != nil {
@@ -747,13 +746,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1d
 		i--
 		dAtA[i] = 0xb0
-	}
-	if m.Disk != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.Founding != 0 {
 		i -= 8
@@ -1902,9 +1894,6 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.Founding != 0 {
 		n += 10
-	}
-	if m.Disk != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Disk))
 	}
 	if m.LostItsDisks {
 		n += 3
@@ -3106,25 +3095,6 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 192:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
-			}
-			m.Disk = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Disk |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 470:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostItsDisks", wireType)
@@ -5902,25 +5872,6 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 192:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
-			}
-			m.Disk = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Disk |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 470:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostItsDisks", wireType)
