@@ -176,8 +176,12 @@ func describeRecovery(plan recovery.Plan, date time.Time) shownPlan {
 	for _, assumption := range plan.Assumes() {
 		shown.Assumes = append(shown.Assumes, assumption.String())
 	}
-	shown.Assumes = append(shown.Assumes, "it is now "+date.UTC().Format("Monday 2 January 2006, 15:04 UTC"))
+	shown.Assumes = append(shown.Assumes, "it is now "+describeDate(date))
 	return shown
+}
+
+func describeDate(date time.Time) string {
+	return date.UTC().Format("Monday 2 January 2006, 15:04 UTC")
 }
 
 func (p shownPlan) String() string {

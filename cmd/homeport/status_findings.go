@@ -27,14 +27,12 @@ type finding struct {
 // findings has the gravest first, and a cause before what follows from it. Those after "does not answer"
 // are reached only if every region answered.
 var findings = []finding{
-	{"needs-a-human", "%[1]s has restarted with a node missing. Start that node, or vouch for the other disks.",
-		func(r, _ *status) bool { return hasAlarm(r, "replicas that restarted wait for ") }},
-	{"disk-lost", "%s has taken over, but has shards that %s was re-seeding. Bring %[2]s back, or vouch for the disks.",
-		func(r, other *status) bool { return survives(r, other) && r.State == "rejoining" }},
-	{"disk-lost", "%s has taken over from %s, but waits on disks that may be old. Bring %[2]s back, or do as the alarms say.",
-		func(r, other *status) bool { return survives(r, other) && doubtsDisks(r) }},
-	{"needs-a-human", "%s has taken over from %s, but is fenced. If that lasts, vouch for the region.",
-		func(r, other *status) bool { return survives(r, other) && r.State == "fenced" && r.ShardsSilent == 0 }},
+	{"needs-a-human", "%[1]s's disks are empty. If this is a new cluster, run `homeport init`.",
+		func(r, other *status) bool {
+			return waitsFor(r, pb.WaitNotFounded) && (other == nil || waitsFor(other, pb.WaitNotFounded))
+		}},
+	{"needs-a-human", "%[1]s waits for you. Mend what its alarms name, or run `homeport recover`.",
+		func(r, _ *status) bool { return len(r.GetWaits()) > 0 && !hasAlarm(r, release.MismatchAlarm) }},
 	{"region-died", "%s has taken over from %s, which has not come back.", survives},
 	{"release-mismatch", "%[1]s has met a process whose release it cannot work with. Do not fail over.",
 		func(r, _ *status) bool { return hasAlarm(r, release.MismatchAlarm) }},
@@ -88,10 +86,8 @@ var risks = []finding{
 		func(r, _ *status) bool { return r.Witness == "down" }},
 }
 
-// doubtsDisks reports whether a survivor's wait is one that a vouch for the region might end falsely.
-func doubtsDisks(r *status) bool {
-	return hasAlarm(r, "some shards do not take over") || hasAlarm(r, "if the disks of the shards that wait may be old") ||
-		hasAlarm(r, "if "+r.Region.Other().Name()+" may have taken over")
+func waitsFor(r *status, code string) bool {
+	return slices.ContainsFunc(r.GetWaits(), func(w *pb.Wait) bool { return w.Code == code })
 }
 
 func halted(r *status) bool {

@@ -27,20 +27,17 @@ func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
 		}},
 		{"only the directory waits for an absent node", "needs-a-human", false, func(east, west *status) {
 			east.State, west.State, east.NodesSilent = "fenced", "fenced", []string{"east-2"}
-			east.Alarms = []string{"replicas that restarted wait for east-2, which may have writes that they lack."}
+			east.Waits = []*pb.Wait{{Code: pb.WaitVotersMissing}}
 		}},
-		{"east died while it re-seeded west", "disk-lost", false, func(east, west *status) {
+		{"east died while it re-seeded west", "needs-a-human", false, func(east, west *status) {
 			east.Reset()
 			west.State, west.Deposed, west.Link.Up = "rejoining", pb.East, false
+			west.Waits = []*pb.Wait{{Code: pb.WaitTakeoverHeldBack}}
 		}},
 		{"west has taken over, and then lost power", "needs-a-human", false, func(east, west *status) {
 			east.Reset()
 			west.State, west.Deposed, west.Link.Up = "fenced", pb.East, false
-		}},
-		{"west lost power, and has then taken over", "disk-lost", false, func(east, west *status) {
-			east.Reset()
-			west.State, west.Deposed, west.Link.Up = "fenced", pb.East, false
-			west.Alarms = []string{"some shards do not take over, since they restarted and may lack writes that both regions had."}
+			west.Waits = []*pb.Wait{{Code: pb.WaitRegionUnconfirmed}}
 		}},
 		{"east is back, behind a cut", "region-back", false, func(east, west *status) {
 			takenOver(east, west)

@@ -1,6 +1,12 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
 
 // What an operator's word risks. %[1]s is the region, and %[2]s the other.
 var vouchRisks = map[string]string{
@@ -22,13 +28,18 @@ on all their replicas. Those shards will go on with %[2]s's older records, and r
 writes that only %[1]s has, even those that were acknowledged as both, will be out of force. What can be
 read of them goes to the ledger, record by record. That includes a shard that still serves. If %[2]s has
 nothing of a shard, all its tenants will be gone until their creations are replayed.`,
+	"recovery": `You are saying that what the running nodes of %[1]s and %[2]s have is all that is left, and that this
+machine's date is right. Writes that neither has are lost. If the date is too early, epochs may fall.`,
+	"fork": `You are choosing %[1]s's side of every shard that has forked. The writes that only %[2]s's side has
+will be out of force, and go to the ledger.`,
 }
 
 func vouchCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "vouch region|disks|replaced|damage --region REGION",
+		Use:   "vouch region|disks|replaced|damage|recovery|fork --region REGION",
 		Short: "Let a waiting region or waiting shards go on, on your word",
-		Long: `A last resort, for when what is awaited will not come. It says what is risked, and asks first.
+		Long: `Gives one word. It says what is risked, and asks first. Prefer "homeport recover", which works out
+the words that are needed, and their order.
 
   region   it cannot reach the other region, and either restarted as a whole on disks that it cannot
            prove current, or lost its lease and has no witness to renew it
@@ -37,19 +48,34 @@ func vouchCommand() *cobra.Command {
            or a region that lost power must take over before the other has confirmed it
   replaced a region was started again on other machines, and no change of credentials is acknowledged
            while its former ones may run
-  damage   a shard is damaged on all three replicas, and the other region lacks some of its writes`,
+  damage   a shard is damaged on all three replicas, and the other region lacks some of its writes
+  recovery both regions restarted on disks that may be old
+  fork     a shard has writes in each region that the other lacks, and this region's are to stay`,
 		Example:   "  homeport vouch region --region east\n  homeport vouch disks --region west",
-		ValidArgs: []string{"region", "disks", "replaced", "damage"},
+		ValidArgs: []string{"region", "disks", "replaced", "damage", "recovery", "fork"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}
+	// Off, since a false word gives two writers. Give it only once you have seen those machines off. Gain not measured. See
+	// journal/decisions/one-command-to-recover.md.
+	off := command.Flags().Bool("former-machines-off", false,
+		"your word too that every machine which the region has left is powered off")
+	histories := command.Flags().StringSlice("history", nil, "the word holds only for these, from the status's waits")
 	yes := yesFlag(command)
 	remote(command, func(s *session, args []string) error {
 		what, region := args[0], s.regions[0].Name()
 		s.note(vouchRisks[what], region, s.regions[0].Other().Name())
+		if *off {
+			s.note("You are also saying that every machine which %s has left is powered off. "+
+				"If some still run, its tenants may have two writers.", region)
+		}
+		s.note("The word is dated %s.", describeDate(time.Now()))
 		if err := s.confirm(*yes, "vouch for "+region); err != nil {
 			return err
 		}
-		if err := s.client.Vouch(s.ctx, what); err != nil {
+		word := &pb.VouchRequest{
+			For: what, AcceptRisk: true, Histories: *histories, FormerMachinesOff: *off, UnixMs: time.Now().UnixMilli(),
+		}
+		if _, err := s.client.Do(s.ctx, &pb.Request{Body: &pb.Request_Vouch{Vouch: word}}); err != nil {
 			return err
 		}
 		s.result(map[string]string{"region": region, "vouched_for": what}, "%s has your word, and has recorded it. Follow `homeport status`.", region)

@@ -26,7 +26,9 @@ func TestTheNodeThatStayedUpNamesTheOneThatIsAwaited(t *testing.T) {
 			c.Run(10 * time.Second)
 			for _, n := range []*node{back, stayed} {
 				alarms := c.doAt(n, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus().GetAlarms()
-				if !slices.ContainsFunc(alarms, func(a string) bool { return strings.HasPrefix(a, "replicas that restarted wait for "+missing.name) }) {
+				if !slices.ContainsFunc(alarms, func(a string) bool {
+					return strings.HasPrefix(a, "voters_missing: replicas that restarted wait for "+missing.name)
+				}) {
 					t.Errorf("%s stayed up, and the alarms of %s are %q", stayed.name, n.name, alarms)
 				}
 			}

@@ -76,7 +76,7 @@ func TestAPowerLossWithAMachineMissingWaitsForAWordAndAsksForIt(t *testing.T) {
 	reads := c.blackout((*node).kill)
 	c.Run(10 * time.Minute)
 	equal(c, "that East answers", c.do(east, reads[0]).GetError() == nil, false)
-	equal(c, "that East names the node and the command", c.hasAlarm(east, "east-0") && c.hasAlarm(east, "`homeport vouch disks --region east`"), true)
+	equal(c, "that East names the node and the command", c.hasAlarm(east, "east-0") && c.waitsFor(east, pb.WaitVotersMissing), true)
 	equal(c, "that East blames the witness", c.hasAlarm(east, "witness"), false)
 	c.must(east, vouch("disks"))
 	c.servesAgain(reads)

@@ -164,7 +164,7 @@ func TestAShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad(t *testing.T) {
 func TestAShardThatIsBehindTakesOverOnceItsDisksAreAllThatIsLeft(t *testing.T) {
 	c := newCluster(t)
 	c.dieBeforeSendingAgain()
-	equal(c, "that the status names the way out", c.hasAlarm(west, "`homeport vouch disks --region west`"), true)
+	equal(c, "that the status names the way out", c.waitsFor(west, pb.WaitTakeoverHeldBack), true)
 	c.must(west, vouch("disks"))
 	c.epochOfAWrite(west, "acme")
 }

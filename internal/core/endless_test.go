@@ -371,7 +371,7 @@ func TestAHaltedShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad(t *testin
 
 func TestAHaltedShardThatIsBehindTakesOverOnceItsDisksAreAllThatIsLeft(t *testing.T) {
 	c, _ := haltedWhileBehind(t)
-	equal(c, "that the status names the way out", c.hasAlarm(west, "`homeport vouch disks --region west`"), true)
+	equal(c, "that the status names the way out", c.waitsFor(west, pb.WaitTakeoverHeldBack), true)
 	c.must(west, vouch("disks"))
 	c.epochOfAWrite(west, "acme")
 }

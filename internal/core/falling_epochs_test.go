@@ -84,7 +84,7 @@ func TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp(t *testing.T) {
 	before := c.epochOfAWrite(west, "acme")
 
 	c.kill(west)
-	c.eventually("East asks for the word", func() bool { return c.hasAlarm(east, "vouch disks") })
+	c.eventually("East asks for the word", func() bool { return c.waitsFor(east, pb.WaitTakeoverHeldBack) })
 	c.vouchForDisks(east)
 	if epoch := c.epochOfAWrite(east, "acme"); epoch < before {
 		t.Fatalf("acme was written under epoch %d, and then under %d", before, epoch)
@@ -129,7 +129,7 @@ func TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords(t *testing.T)
 				c.witness.Kill()
 			}
 			c.must(east, confirmWitnessStoppedToo(west))
-			c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(east, "`homeport vouch disks --region east`") })
+			c.eventually("the shards ask for their word", func() bool { return c.waitsFor(east, pb.WaitTakeoverHeldBack) })
 			c.expect(pb.Code_CODE_FENCED, east, put("acme", "a", "1", ""))
 			c.must(east, vouch("disks"))
 			after := c.demandHigherEpochs(east, before)
@@ -319,7 +319,7 @@ func TestASurvivorsShardOnOldDisksGoesOnByTrueWords(t *testing.T) {
 			lost := c.must(east, put(tenant, "lost", "1", "")).GetCommit()
 			putBack()
 			c.Run(20 * time.Second)
-			equal(c, "that the status names the way out", c.hasAlarm(east, "see `homeport failover --confirm-down`"), true)
+			equal(c, "that the status names the way out", c.hasAlarm(east, "Or run `homeport recover`"), true)
 
 			c.must(east, confirmDown(west))
 			c.eventually("the shard asks for its word", func() bool { return c.hasAlarm(east, "some shards do not take over") })

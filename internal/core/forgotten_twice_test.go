@@ -27,7 +27,7 @@ func forgetATakeoverTwice(t *testing.T, failOverAgain bool) {
 			c.Run(10 * time.Second)
 		}
 		c.must(east, vouch("disks"))
-		if c.Run(20 * time.Second); !failOverAgain && c.hasAlarm(east, "repeat `homeport failover`") {
+		if c.Run(20 * time.Second); !failOverAgain && c.hasAlarm(east, "may have done so in this term already") {
 			c.expect(pb.Code_CODE_FENCED, east, put(tenant, "a", "1", ""))
 			c.must(east, confirmDown(west))
 			c.Run(10 * time.Second)

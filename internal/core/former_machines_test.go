@@ -386,7 +386,7 @@ func TestTheWaitForADeadMachineInACutEnds(t *testing.T) {
 			c.startNode(east, restarted, restarted.disk)
 			c.Run(time.Minute)
 			status := c.doAt(restarted, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus()
-			if alarms := strings.Join(status.GetAlarms(), "\n"); !strings.Contains(alarms, "homeport vouch disks") {
+			if alarms := strings.Join(status.GetAlarms(), "\n"); !strings.Contains(alarms, pb.WaitVotersMissing) {
 				t.Fatalf("the status names no word: %s", alarms)
 			}
 			end(c)

@@ -16,8 +16,6 @@ import (
 
 // In these stories a shard is damaged on all of East's replicas, and West lacks some of its writes.
 
-const asksForAWordOnDamage = "`homeport vouch damage --region east`"
-
 func vouchForDamage() *pb.Request {
 	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "damage", AcceptRisk: true}}}
 }
@@ -28,11 +26,11 @@ func (c *cluster) givesUpOnAWord(tenant string) {
 	c.must(east, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "disks", AcceptRisk: true}}})
 	c.must(west, vouchForDamage())
 	c.Run(time.Minute)
-	equal(c, "that the status names the word", c.hasAlarm(east, asksForAWordOnDamage), true)
+	equal(c, "that the status names the word", c.waitsFor(east, pb.WaitDamaged), true)
 	c.must(east, vouchForDamage())
 	c.Run(2 * time.Minute)
 	c.converge()
-	equal(c, "that the status still names the word", c.hasAlarm(east, asksForAWordOnDamage), false)
+	equal(c, "that the status still names the word", c.waitsFor(east, pb.WaitDamaged), false)
 	equal(c, "that some writes are yet to be filed", c.hasAlarm(east, "may have the only copy of writes to shard"), false)
 	equal(c, "that a possible loss is listed", len(c.losses(east)) > 0, true)
 	if tenant != "" {
@@ -245,7 +243,7 @@ func TestAShardThatIsStoppedInBothRegionsGivesTheLedgerWhatEitherCanRead(t *test
 			c.start(west)
 			c.Run(time.Minute)
 			for _, region := range []pb.Region{east, west} {
-				equal(c, "that the status names the word", c.hasAlarm(region, "`homeport vouch damage --region "+region.Name()+"`"), true)
+				equal(c, "that the status names the word", c.waitsFor(region, pb.WaitDamaged), true)
 				c.must(region, vouchForDamage())
 				c.Run(time.Minute)
 			}
@@ -266,7 +264,7 @@ func TestAWordOnDamageGivesUpNoShardWhosePeerShardIsCutOff(t *testing.T) {
 	c := damagedInBothRegions(t)
 	c.cut()
 	c.Run(time.Minute)
-	equal(c, "that the status names the word", c.hasAlarm(east, asksForAWordOnDamage), false)
+	equal(c, "that the status names the word", c.waitsFor(east, pb.WaitDamaged), false)
 }
 
 // The operator empties West's disks first. West never hears of East's logs, so no re-seed lists the loss.

@@ -64,7 +64,7 @@ func TestTheSurvivorGoesOnWithAVouchAfterTwoOfItsMachinesReboot(t *testing.T) {
 	}
 	c.Run(20 * time.Second)
 	equal(c, "that West takes a write", c.do(west, put("acme", "a", "1", "")).GetError() == nil, false)
-	equal(c, "that the status names the way out", c.hasAlarm(west, "`homeport vouch`"), true)
+	equal(c, "that the status names the way out", c.hasAlarm(west, "Or run `homeport recover`"), true)
 	c.must(west, vouch("region"))
 	c.epochOfAWrite(west, "acme")
 }

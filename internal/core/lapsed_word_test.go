@@ -8,7 +8,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-const repeatTheWord = "repeat `homeport vouch region --region east`"
+const repeatTheWord = "cannot tell that the word for this one is later"
 
 // movedAndVouchedFor has East move during a cut, lose power, and go on by a word. It has not been replaced, so the word stays true.
 func movedAndVouchedFor(c *cluster) *cluster {

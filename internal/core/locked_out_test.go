@@ -24,7 +24,7 @@ func TestATakeoverOnVouchedDisksLetsApplicationsIn(t *testing.T) {
 	c.Run(10 * time.Second)
 	ask := &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: order.Id}}}
 	namesTheWord := func() bool {
-		return strings.Contains(c.must(east, ask).GetOperation().Detail, "`homeport vouch disks`")
+		return strings.Contains(c.must(east, ask).GetOperation().Detail, "`homeport recover`")
 	}
 	if !namesTheWord() {
 		t.Error("the failover does not say what it waits for")

@@ -150,7 +150,7 @@ func TestAShardThatLostItsTakeoverAndGetsNoEpochBumpGoesOnInANewTerm(t *testing.
 		if epoch := c.do(west, put(c.tenant, "a", "1", "")).GetCommit().GetEpoch(); epoch != 0 {
 			t.Fatalf("the tenant was written under epoch %d, and without that write under %d", last, epoch)
 		}
-		return c.hasAlarm(west, "if it is down, see `homeport failover`")
+		return c.hasAlarm(west, "has agreed to raise their epochs. Mend the link. Or run `homeport recover`")
 	})
 	c.crash(east)
 	c.Run(10 * time.Second)

@@ -46,8 +46,8 @@ func (c *cluster) orphanReseed(after time.Duration) (early, late string) {
 	c.Run(10 * time.Second)
 	c.expect(pb.Code_CODE_FENCED, east, put("acme", "a", "2", ""))
 	failover = c.must(east, &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: failover.Id}}}).GetOperation()
-	equal(c, "that the failover says what it waits for", strings.Contains(failover.Detail, "homeport vouch disks"), true)
-	equal(c, "that the status says so too", c.hasAlarm(east, "`homeport vouch disks --region east`"), true)
+	equal(c, "that the failover says what it waits for", strings.Contains(failover.Detail, "homeport recover"), true)
+	equal(c, "that the status says so too", c.waitsFor(east, pb.WaitTakeoverHeldBack), true)
 	return early, late
 }
 

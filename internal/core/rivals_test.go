@@ -140,7 +140,7 @@ func TestASurvivorThatLostItsLeaseSaysSoAndGoesOnWhenVouchedFor(t *testing.T) {
 	c.Run(10 * time.Second)
 	c.thaw(west)
 	c.Run(20 * time.Second)
-	advised := func() bool { return strings.Contains(strings.Join(c.status(west).Alarms, "\n"), "homeport vouch") }
+	advised := func() bool { return strings.Contains(strings.Join(c.status(west).Alarms, "\n"), "homeport recover") }
 	equal(c, "the owner", c.tenant(west, "acme").Owner, east)
 	equal(c, "that a vouch is advised", advised(), true)
 	c.must(west, vouch("region"))

@@ -71,7 +71,7 @@ func TestAnOustedFoundingIsRememberedThoughItsOusterLosesItsDisks(t *testing.T) 
 	c.foundBeside(founders, later)
 	c.Blocked = apart
 	c.Run(40 * time.Second)
-	alarmedAtFirst := c.hasAlarm(west, "vouch replaced --region west")
+	alarmedAtFirst := c.waitsFor(west, pb.WaitCredentialsFrozen)
 
 	c.kill(west)
 	for _, n := range c.nodes[west] {
@@ -84,7 +84,7 @@ func TestAnOustedFoundingIsRememberedThoughItsOusterLosesItsDisks(t *testing.T) 
 			t.Fatalf("%s answers %v, and at the first East the secret is %s", region.Name(), answer, later[0].verdict("stolen"))
 		}
 	}
-	equal(c, "that each status named the wait", alarmedAtFirst && c.hasAlarm(east, "vouch replaced --region east"), true)
+	equal(c, "that each status named the wait", alarmedAtFirst && c.waitsFor(east, pb.WaitCredentialsFrozen), true)
 
 	for _, n := range later {
 		n.kill()
@@ -93,7 +93,7 @@ func TestAnOustedFoundingIsRememberedThoughItsOusterLosesItsDisks(t *testing.T) 
 	c.Run(2 * time.Second)
 	c.restartWith(east, c.disks(east)) // West has heard the word too, so it has nothing to take over.
 	c.poll(west, revokeCredential("stolen"), isFinal)
-	equal(c, "that an alarm is left", c.hasAlarm(east, "vouch replaced") || c.hasAlarm(west, "vouch replaced"), false)
+	equal(c, "that an alarm is left", c.hasAlarm(east, pb.WaitCredentialsFrozen) || c.hasAlarm(west, pb.WaitCredentialsFrozen), false)
 }
 
 // The first East is taken over, and hears nothing of it. It serves reads, as any isolated region does.

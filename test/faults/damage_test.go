@@ -321,13 +321,13 @@ func TestAShardThatNeitherRegionCanMendGivesItsRecordsToTheLedgerAtAWord(t *test
 	}
 	s.Must(errors.Join(s.Start("east"), s.Start("west")))
 	harness.Eventually(t, "every node waits for the word", func() error {
-		if answer := s.Do("east-0", http.MethodGet, "/v1/status", ""); !strings.Contains(answer.Body, "homeport vouch damage --region east") {
+		if answer := s.Do("east-0", http.MethodGet, "/v1/status", ""); !strings.Contains(answer.Body, "is damaged on all its replicas in east") {
 			return errors.New(answer.Body)
 		}
 		return nil
 	})
 	harness.Eventually(t, "the records reach the ledger", func() error {
-		if strings.Contains(s.Do("east-0", http.MethodGet, "/v1/status", "").Body, "homeport vouch damage --region east") { // A node may not have been ready for it.
+		if strings.Contains(s.Do("east-0", http.MethodGet, "/v1/status", "").Body, "is damaged on all its replicas in east") { // A node may not have been ready for it.
 			if said, err := harness.Run(t, "vouch", "damage", "--region", "east", "--yes", "--cluster", s.LayoutPath()); err != nil {
 				return fmt.Errorf("%w: %s", err, said)
 			}

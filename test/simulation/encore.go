@@ -149,7 +149,7 @@ func (f *fault) vouchForDoubted(doubted []replica.GroupID) bool {
 		f.failf("groups %v wait to be confirmed, though only %v lost the power of two machines", waiting, doubted)
 	}
 	status := f.clients.ask(f.region, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}})
-	if !strings.Contains(strings.Join(status.Response.GetStatus().GetAlarms(), "\n"), "see `homeport vouch`") {
+	if !strings.Contains(strings.Join(status.Response.GetStatus().GetAlarms(), "\n"), "Or run `homeport recover`") {
 		f.failf("groups %v wait for a word that the status does not ask for: %v", waiting, status)
 	}
 	word := f.clients.record(f.clients.ask(f.region, vouchFor("region")))

@@ -58,12 +58,12 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		}
 		status.Link.LagSeconds = pb.LagSecondsOf(s.shards)
 		status.Link.LagUnknown = !pb.LagKnown(status.Link.LagSeconds)
+		status.Waits = s.waits
 		status.State = r.state(standing, s, status, states)
 		status.Alarms = append(append(r.alarms(standing, status, states, awaitsOther), status.Alarms...), s.alarms...)
 		status.History = pb.HistoryName(r.lease.History())
 		status.WitnessAnswers = standing.WitnessAnswers
 		status.WitnessKeepsNoFile = standing.WitnessKeepsNoFile
-		status.Waits = s.waits
 		status.Alarms = append(waitAlarms(s.waits), status.Alarms...)
 		reply(&pb.Response{Body: &pb.Response_Status{Status: status}})
 	})
@@ -143,35 +143,15 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 			alarms = append(alarms, fmt.Sprintf(format, args...))
 		}
 	}
-	raise(awaitsOther, "%s restarted and waits for %s to confirm it; if that cannot come, see `homeport vouch`", here, other)
-	raise(standing.Waiting && !standing.LinkUp, "if %[2]s may have taken over, do not vouch for the region %[1]s; if %[2]s is down, "+
-		"see `homeport vouch disks` and then `homeport failover --confirm-down`", here, other)
-	raise(!standing.Waiting && shards["waiting"] > 0 && standing.Deposed == r.region.Other() && !standing.LinkUp,
-		"if the disks of the shards that wait may be old, do not vouch for the region %s; if %s is down, see `homeport failover --confirm-down`", here, other)
-	raise(standing.Stranger, "%[2]s has been founded again, and %[1]s ignores that while the earlier machines may still be running; "+
-		"if it has only moved and lost power, see `homeport vouch`; otherwise start the earlier ones, or if they are down and no witness votes, see `homeport failover --confirm-down`", here, other)
-	raise(standing.Disowned && standing.Vouched, "%[2]s or the witness knows another directory of %[1]s than this one, and cannot tell that the vouch for this one is later, so it gets no lease. "+
-		"If %[1]s has only moved and lost power, and was neither founded again elsewhere nor taken over, repeat `homeport vouch region --region %[1]s`. "+
-		"Otherwise do not vouch, and keep the disks of both", here, other)
+	listsWaits := len(status.Waits) > 0
+	raise(awaitsOther && !listsWaits, "%s restarted, and waits for %s to confirm it", here, other)
 	raise(standing.Disowned && !standing.Vouched, "%[2]s or the witness knows another directory of %[1]s than this one, so this one gets no lease; "+
 		"do not vouch for %[1]s unless that directory's machines are stopped for good. If both have held a lease, keep the disks of both", here, other)
-	raise(standing.AwaitsWitness, "%s has started on disks that may be old or empty, and %s has no lease, so both wait for the witness: it is silent, or last saw one of them on other machines. "+
-		"Start it. If it answers, stop the machines that are not to be kept for good, and restart it. If either region's disks are current and it was not taken over or replaced, see `homeport vouch region`", here, other)
 	raise(standing.AfterBlackout && status.LossesOpen > 0, "%s and %s restarted together; if either had moved to other machines since these disks were written, "+
 		"and those still run, they may be writing the same tenants. Stop them, and keep their disks", here, other)
 	raise(standing.HasMoved && !standing.LinkUp, "%[1]s once ran on other machines, and now renews its own lease; if those and %[2]s have been started on old or empty disks, "+
 		"they may be writing the same tenants. Start no such disks while %[1]s runs here", here, other)
-	raise(standing.MovedUnseen && !standing.RemoteDirectoryUp, "%[1]s has moved its directory off the machines that %[2]s knows, and takes no writes until %[2]s has heard of that; "+
-		"mend the link; if %[2]s is down or has restarted, and the former machines are not started on empty or older disks before the two meet, see `homeport vouch`", here, other)
-	raise(standing.NamesakeMayRun, "a region was started again on other machines, and no change of credentials is acknowledged while its former ones may run; "+
-		"stop those, and see `homeport vouch replaced --region %s`", here)
 	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
-	raise(standing.Deposed == r.region.Other() && !standing.Waiting && !standing.LinkUp && r.fence.unconfirmed(),
-		"%s has lost its lease since it took over, and no witness renews it; if %s is still down and has not taken over in turn, see `homeport vouch`; "+
-			"if it may have, see `homeport failover --confirm-down`, or start it again, with empty disks if its own are gone", here, other)
-	raise(standing.Absent && !standing.Waiting && !standing.Deposed.Valid() && !standing.LinkUp,
-		"%s was down for some seconds, and takes no writes until it learns from %s or the witness that it was not taken over; "+
-			"if %[2]s is down, see `homeport failover --confirm-down`, and otherwise `homeport vouch`", here, other)
 	raise(standing.Deposed == r.region.Other() && !standing.Elected && !standing.LinkUp,
 		"%s took over on an operator's word, without the witness's vote; if %s has in fact kept running, "+
 			"both regions may write the same tenants until they meet. If %[2]s has taken over too, even on a true word, only one of the two takeovers will stand: "+
@@ -188,6 +168,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(standing.WitnessUnsettled, "the settings of %s and %s have yet to agree on whether there is a witness, so a cut would stop both; "+
 		"give every node of both the same", here, other)
 	raise(!standing.LinkUp, "%s cannot be reached", other)
+	raise(!standing.LinkUp && standing.Deposed != r.region.Other() && !listsWaits,
+		"if %s is down, and %s does not take over by itself, run `homeport recover`", other, here)
 	raise(status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+
 		"Mend the link, or see `homeport failover --from %[2]s --dry-run`", status.TenantsInTransit, other, namesInTransit(status))
 	_, led := r.directory.Leader() // only the directory's leader talks to the witness
@@ -197,8 +179,6 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
 	raise(status.ShardsStalled > 0, "%d of %d shards cannot commit writes, for want of a second replica that keeps up", status.ShardsStalled, status.ShardCount)
 	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
-	raise(shards["reseeding"] > 0 && standing.Deposed == r.region.Other() && !standing.LinkUp,
-		"only %s can finish those re-seeds; if it is gone for good, see `homeport vouch disks --region %s`", other, here)
 	raise(status.StrandedOpen > 0 && status.StrandedComplete, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.CreationsOpen > 0, "%d stranded creations of tenants await a decision; see `homeport stranded`", status.CreationsOpen)

@@ -142,18 +142,13 @@ func (v *surveys) report() *routerpb.Answer {
 	if v.mismatches != nil {
 		a.Alarms = append(a.Alarms, v.mismatches()...)
 	}
-	if v.directory.AwaitsCredentials() {
+	if v.directory.AwaitsCredentials() && standing.RemoteDirectoryUp {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("%s refuses every token but the bootstrap one until it has recorded what %s revoked. "+
-			"Mend the link, or its directory's disks. If it has taken over and %[2]s is down, see `homeport vouch disks`; "+
-			"or, if it was not taken over, `homeport vouch region`", v.region.Name(), v.region.Other().Name()))
+			"If that lasts, mend its directory's disks", v.region.Name(), v.region.Other().Name()))
 	}
 	if v.directory.ReseatHeld() && !v.lease.Standing().RemoteDirectoryUp {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("%[1]s drains or replaces no further machine of its directory until %[2]s has heard of the last, "+
 			"since that would cost it its lease. Mend the link, or start %[2]s", v.region.Name(), v.region.Other().Name()))
-	}
-	for _, node := range v.host.Awaited() {
-		a.Alarms = append(a.Alarms, fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. Start it, on an empty disk "+
-			"if its own is gone. Or, if each has only one of three missing, see `homeport vouch disks --region %s`", node, v.region.Name()))
 	}
 	for _, node := range v.host.BrokenLinks() {
 		self := v.m.Self().Name // both ends use the same words, so that the link is listed once

@@ -40,9 +40,9 @@ func (v *surveys) standingWaits() (waits []*pb.Wait) {
 			waits = append(waits, &pb.Wait{Code: code, History: history, Detail: names.Replace(detail)})
 		}
 	}
-	alone := !standing.Waiting && !standing.Absent && !standing.LinkUp
+	alone := !standing.Waiting && !standing.LinkUp
 	list(standing.AwaitsWitness, pb.WaitWitnessAwaited,
-		"HERE and OTHER take no writes, because only the witness knows whether either still runs on other machines. "+
+		"HERE and OTHER take no writes, and wait for the witness: only it knows whether either runs on other machines. "+
 			"Start it. If it runs, power those machines off and restart it")
 	list(alone && standing.Deposed == v.region.Other() && !v.lease.Holds(standing.Term), pb.WaitLeaseLapsed,
 		"HERE has lost its lease since it took over, and OTHER may have taken over in turn. "+

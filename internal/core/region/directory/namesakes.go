@@ -56,7 +56,7 @@ func (st *controller) cannotEndSecrets() error {
 	f, region := st.foundings(), st.m.Self().Site.Region()
 	switch {
 	case !f.Speaks:
-		return errors.New("the other region has not confirmed that this directory speaks for its region; mend the link, or see `homeport vouch`")
+		return errors.New("the other region has not confirmed that this directory speaks for its region; mend the link, or run `homeport recover`")
 	case f.NamesakeMayRun:
 	case st.link.founding.namesakeMayRun && st.remoteSpeaks():
 		region = region.Other()
@@ -64,5 +64,5 @@ func (st *controller) cannotEndSecrets() error {
 		return nil
 	}
 	return fmt.Errorf("a region was started again on other machines, and its former ones may still honour old secrets; "+
-		"stop those, and run `homeport vouch replaced --region %s`", region.Name())
+		"power those off, and run `homeport recover` or `homeport vouch replaced --region %s`", region.Name())
 }

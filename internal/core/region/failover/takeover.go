@@ -24,10 +24,10 @@ const cutSurveyEvery = 2 * time.Second
 const leaderlessWait = 30 * time.Second
 
 // reseedHint ends the detail of a takeover that cannot finish without an operator.
-const reseedHint = "; waiting for shards that the other region was re-seeding: if it will not return, see `homeport vouch disks`"
+const reseedHint = "; waiting for shards that the other region was re-seeding: if it will not return, run `homeport recover`"
 
 // restartHint ends it if the shards wait for a region that is silent to confirm them.
-const restartHint = "; waiting for shards that restarted: if the other region will not return, see `homeport status` and `homeport vouch disks`"
+const restartHint = "; waiting for shards that restarted: if the other region will not return, run `homeport recover`"
 
 // watch is what a leader knows of takeovers. Package lease decides them (lease/takeover.go) and each shard commits its
 // own (decide.go), so there is only their progress to record and their end to notice.

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -71,16 +70,4 @@ func (mr *Mirror) hearStuck(ids []uint32) {
 			k.peerStuckHeard = mr.m.Now()
 		}
 	}
-}
-
-func (mr *Mirror) damageAlarms() (alarms []string) {
-	for _, id := range mr.awaitingDisks() {
-		trouble := "lacks some of its writes"
-		if !mr.hasSeeder(mr.replicas[id]) {
-			trouble = "has it damaged too"
-		}
-		alarms = append(alarms, fmt.Sprintf("shard %d is damaged on all its replicas in %s, and %s %s. Start either region on sounder disks; "+
-			"if there are none, see `homeport vouch damage --region %[2]s`", id, mr.region.Name(), mr.region.Other().Name(), trouble))
-	}
-	return alarms
 }

@@ -131,12 +131,12 @@ func (mr *Mirror) Handicap(id replica.GroupID) uint32 {
 
 // Alarms names the stalled shards that this node leads, and the remote node that each cannot exchange entries with.
 // It also names the records for which those that it leads have only stand-ins.
-func (mr *Mirror) Alarms() []string {
-	alarms, stalled := mr.damageAlarms(), map[string][]uint32{}
+func (mr *Mirror) Alarms() (alarms []string) {
+	stalled := map[string][]uint32{}
 	for _, s := range mr.streams {
 		alarms = append(alarms, s.standInAlarms()...)
 		alarms = append(alarms, s.grantAlarms()...)
-		alarms = append(alarms, s.takeoverAlarms()...)
+		alarms = append(alarms, s.emptyAlarms()...)
 		if s.setAsideFailedAt != 0 && s.needsSeed() {
 			alarms = append(alarms, fmt.Sprintf("shard %d waits for its re-seed, since %s cannot set aside the writes that only this region has; "+
 				"make room on its disk, and see its log", s.shard.ID, mr.m.Self().Name))
@@ -147,7 +147,7 @@ func (mr *Mirror) Alarms() []string {
 		}
 		if s.leftOut() && !s.flowing() {
 			alarms = append(alarms, fmt.Sprintf("shard %d takes no writes until it hears whether its peer shard has taken it over; "+
-				"start the missing nodes of %s, or see `homeport failover --from %[2]s`", s.shard.ID, mr.region.Other().Name()))
+				"start the missing nodes of %s, or run `homeport recover`", s.shard.ID, mr.region.Other().Name()))
 		}
 		if mr.m.Now().Sub(s.movedAt) >= stallAlarmAfter {
 			stalled[s.peerName()] = append(stalled[s.peerName()], s.shard.ID)

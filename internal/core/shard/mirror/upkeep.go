@@ -146,30 +146,14 @@ func (s *stream) facts(standing lease.Standing) failover.Facts {
 	}
 }
 
-// takeoverAlarms says what keeps the shard from following its region's takeover or raising its epochs, if only the peer shard or an operator can end that.
-func (s *stream) takeoverAlarms() []string {
-	standing, here, other := s.mirror.lease.Standing(), s.mirror.region.Name(), s.mirror.region.Other().Name()
-	if a := s.shard.ShardState(); a.Writable() && a.NeedsEpochBump && !standing.RemoteDirectoryUp {
-		return []string{fmt.Sprintf("some shards restarted, and take no writes until %s has agreed to raise their epochs; "+
-			"if it is down, see `homeport failover`, and otherwise `homeport vouch region`", other)}
-	}
-	if s.emptyAndAlone(standing) {
-		return []string{fmt.Sprintf("some shards have empty disks, and wait for their peer shards in %[1]s. `homeport failover` and `homeport vouch disks` do not end that. "+
-			"Mend the link, or start %[1]s's nodes, on empty disks if their own are gone for good; in that case run `homeport restore` afterwards", other)}
-	}
-	if s.awaitsFounding(standing) && !s.heardWithin(limits.PeerShardLostAfter) {
-		return []string{fmt.Sprintf("a directory restarted, and some shards take no writes until they have met their peer shards in %s; "+
-			"start those or mend the link, or see `homeport vouch region` or `homeport failover`", other)}
-	}
-	if s.facts(standing).NeedsNewTerm() {
-		return []string{fmt.Sprintf("some shards do not take over, since they may have done so in this term already, and forgotten it. Start %[1]s again; "+
-			"or repeat `homeport failover`, with `--confirm-down` if %[1]s is down, and then see `homeport vouch disks --region %[2]s`", other, here)}
-	}
-	if !s.facts(standing).HeldBack() {
+// emptyAlarms tells of the one wait for the peer shard that no word ends.
+func (s *stream) emptyAlarms() []string {
+	if !s.emptyAndAlone(s.mirror.lease.Standing()) {
 		return nil
 	}
-	return []string{fmt.Sprintf("some shards do not take over, since they restarted and may lack writes that both regions had. Start %s again; "+
-		"if these disks are current, or are all that is left, see `homeport vouch disks --region %s`", other, here)}
+	return []string{fmt.Sprintf("some shards have empty disks, and wait for their peer shards in %[1]s. "+
+		"No word ends that. Mend the link, or start %[1]s's nodes, on empty disks if their own are gone for good; "+
+		"in that case run `homeport restore` afterwards", s.mirror.region.Other().Name())}
 }
 
 // emptyAndAlone reports whether a shard with no records waits for a silent peer shard, in a region that is not new. It does not take
