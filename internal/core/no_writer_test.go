@@ -68,7 +68,7 @@ func TestAShardThatMissedItsRegionsTakeoverGoesOnOnceItHasALeader(t *testing.T) 
 	c.stall(east)
 	c.Run(time.Minute)
 	c.expect(pb.Code_CODE_FENCED, east, put(tenant, "a", "2", ""))
-	equal(c, "that East names the way out", c.hasAlarm(east, "homeport failover --from west"), true)
+	equal(c, "that East names the way out", c.hasAlarm(east, "start the missing nodes of west, or run `homeport recover`"), true)
 
 	for _, n := range down {
 		c.startNode(west, n, n.disk)

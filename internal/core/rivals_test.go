@@ -217,7 +217,7 @@ func TestARegionSaysWhenItRestsOnAnOperatorsWord(t *testing.T) {
 	c.thaw(east)
 	c.Run(3 * time.Second)
 	equal(c, "that West warns of the word", warns(west, "took over on an operator's word"), true)
-	equal(c, "that East says why it waits", warns(east, "was down for some seconds"), true)
+	equal(c, "that East says why it waits", c.waitsFor(east, pb.WaitRegionUnconfirmed), true)
 	c.must(east, vouch("region"))
 	c.Run(time.Second)
 	equal(c, "that East warns of the word", warns(east, "an operator vouched"), true)

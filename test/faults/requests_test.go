@@ -42,8 +42,10 @@ func confirmWitnessStoppedToo(from pb.Region) *pb.Request {
 	return request
 }
 
+// vouch also says that former machines are off, which is true of a region that has left none.
 func vouch(what string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: what, AcceptRisk: true}}}
+	word := &pb.VouchRequest{For: what, AcceptRisk: true, FormerMachinesOff: true}
+	return &pb.Request{Body: &pb.Request_Vouch{Vouch: word}}
 }
 
 func operationRequest(id string) *pb.Request {

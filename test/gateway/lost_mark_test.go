@@ -35,7 +35,7 @@ func TestEveryKindOfReaderIsToldThatItsMarkWasLost(t *testing.T) {
 		harness.Eventually(t, "East writes", func() error {
 			err := c.Do("east-0", "PUT", s.record("a"), "1").OK()
 			if err != nil {
-				c.Do("east-0", "POST", "/v1/vouch", `{"for": "region", "accept_risk": true}`)
+				c.Do("east-0", "POST", "/v1/vouch", `{"for": "region", "accept_risk": true, "former_machines_off": true}`)
 			}
 			return err
 		})

@@ -169,10 +169,18 @@ func strands(survivor pb.Region) string {
 	return about(survivor, "writes that %[2]s had not sent to %[1]s; they go to the ledger if its disks come back")
 }
 
+// peerIsComing reports whether the other region is within reach, and is to get a word first. It can then confirm this
+// one, which is safer than any word for doing without it. A word cannot spare two of a group's three machines.
+func (p planner) peerIsComing(region pb.Region) bool {
+	other := region.Other()
+	spared := p.lists(other, pb.WaitVotersMissing) && len(p.Statuses[other].NodesSilent) <= 1
+	return p.Statuses[region].GetLink().GetUp() && (spared || p.lists(other, pb.WaitBothForgot, pb.WaitPredecessorMayRun))
+}
+
 func (p planner) isHeldBack(region pb.Region) bool {
 	survivor := p.Statuses[region].Deposed == region.Other()
 	held := p.lists(region, pb.WaitTakeoverHeldBack) || survivor && p.lists(region, pb.WaitTokensRefused)
-	return held && !p.deposed(region)
+	return held && !p.deposed(region) && !p.peerIsComing(region)
 }
 
 func (p planner) takeOverWithWhatIsLeft(region pb.Region) Step {
@@ -191,7 +199,7 @@ func (p planner) mustGoOnUnconfirmed(region pb.Region) bool {
 		return false
 	}
 	other := p.Statuses[region.Other()]
-	unheard := !p.Statuses[region].GetLink().GetUp() || len(other.GetNodesSilent()) > 0
+	unheard := !p.Statuses[region].GetLink().GetUp() || len(other.GetNodesSilent()) > 0 && !p.peerIsComing(region)
 	return p.lists(region, pb.WaitWitnessAwaited, pb.WaitLeaseLapsed) ||
 		unheard && p.lists(region, pb.WaitRegionUnconfirmed, pb.WaitShardUnconfirmed, pb.WaitTokensRefused)
 }
