@@ -333,7 +333,7 @@ func TestASurvivorThatWasTakenOverByALostRegionGoesOnOnceThatIsStartedEmpty(t *t
 	c.kill(west)
 	c.thaw(east)
 	c.Run(3 * time.Second)
-	equal(c, "that East names the way out", c.hasAlarm(east, "with empty disks"), true)
+	equal(c, "that East names the way out", c.hasAlarm(east, "on empty disks"), true)
 	c.heal()
 	c.restartWith(west, nil)
 	c.demandHigherEpochs(east, second)
