@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -89,7 +90,9 @@ func localUpCommand(dir *string) *cobra.Command {
 				options.RTT = time.Nanosecond // zero would mean the default
 			}
 			cluster, err := local.Up(command.Context(), options)
-			if err != nil {
+			if errors.Is(err, local.ErrNeedsOperator) && !detach {
+				fmt.Fprintln(command.ErrOrStderr(), err)
+			} else if err != nil {
 				return err
 			}
 			if err := printLocal(command.OutOrStdout(), cluster); err != nil || detach {

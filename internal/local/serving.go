@@ -21,6 +21,12 @@ const servingTimeout = 2 * time.Minute
 // probeTimeout is how long it gives one answer.
 const probeTimeout = 5 * time.Second
 
+// operatorWait is how long a region must have listed a wait before Up leaves it to the operator.
+const operatorWait = 10 * time.Second
+
+// ErrNeedsOperator says that the cluster runs, but takes no writes, as after a reboot of this machine.
+var ErrNeedsOperator = errors.New("the cluster is up, and waits for your word")
+
 // statusesAsked is how many nodes of a region are asked for its status. Each answer is a survey of
 // every node, so in a large cluster asking them all would be most of the work of starting.
 const statusesAsked = 12
@@ -45,6 +51,7 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 		asked = append(asked, nodes[:min(len(nodes), statusesAsked)]...)
 	}
 	for _, p := range processes {
+		unattended := time.Now()
 		for deadline := time.Now().Add(servingTimeout); allMustRun || c.Running(p.Name); time.Sleep(50 * time.Millisecond) {
 			reason := c.initialize(ctx, client, layout)
 			if reason == nil {
@@ -52,6 +59,12 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 			}
 			if reason == nil {
 				break
+			}
+			if !errors.Is(reason, ErrNeedsOperator) {
+				unattended = time.Now()
+			}
+			if allMustRun && time.Since(unattended) > operatorWait {
+				return reason
 			}
 			if ctx.Err() != nil || time.Now().After(deadline) {
 				return fmt.Errorf("gave up waiting for %s: %w; its log is %s", p.Name, reason, c.LogPath(p.Name))
@@ -84,12 +97,16 @@ func probe(ctx context.Context, client *http.Client, token string, p clusterfile
 		ShardsSilent int `json:"shards_silent"`
 		Shards       []shard
 		Alarms       []string
+		Waits        []struct{}
 	}
 	if err := json.Unmarshal(body, &status); err != nil {
 		return err
 	}
 	settled := status.ShardsSilent == 0 && !slices.Contains(status.Shards, shard{Settled: false})
 	if status.State != "serving" || !status.Link.Up || !settled {
+		if len(status.Waits) > 0 {
+			return fmt.Errorf("%w:\n  %s", ErrNeedsOperator, strings.Join(status.Alarms, "\n  "))
+		}
 		return fmt.Errorf("its region is %s; link up: %v; shards settled: %v; alarms: %q", status.State, status.Link.Up, settled, status.Alarms)
 	}
 	// The admin's token needs no directory. A node can judge the others once it calls a stranger's bad.

@@ -53,7 +53,7 @@ type Options struct {
 }
 
 // Up starts a cluster, with whatever data the folder has, and returns once both regions serve.
-// If it fails, or its caller dies first, nothing is left running.
+// If it fails, or its caller dies first, nothing is left running. But with ErrNeedsOperator the cluster runs, and is returned.
 func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if o.Dir == "" {
 		return nil, errors.New("a cluster needs a folder")
@@ -75,13 +75,17 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if err == nil {
 		err = c.waitServing(ctx, true)
 	}
+	var waits error
+	if errors.Is(err, ErrNeedsOperator) {
+		waits, err = err, nil
+	}
 	if err == nil && !o.Tethered {
 		err = c.untether()
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Down())
 	}
-	return c, nil
+	return c, waits
 }
 
 func (c *Cluster) launchAll(o Options) error {
@@ -128,7 +132,8 @@ func (c *Cluster) plan(o Options) (*state, error) {
 		o.Binary, err = os.Executable()
 	}
 	s.Options, s.Blocks, s.nameIsNew = o, nil, s.Name == ""
-	s.Unfounded = s.Unfounded || s.nameIsNew
+	folders, _ := os.ReadDir(c.path("data")) // A wipe leaves a node's folder, so without any this is a first start.
+	s.Unfounded = s.Unfounded || len(folders) == 0
 	s.Name = cmp.Or(s.Name, "local-"+strings.ToLower(rand.Text()[:8]))
 	return &s, err
 }

@@ -81,16 +81,22 @@ type group struct {
 	directory bool
 }
 
-// histories returns that of each group which has begun one. A shard with no leader may be about to begin another.
+// histories returns that of each group which writes, or waits for a word. Any other may be about to begin a new one,
+// as a word for missing voters makes it do.
 func (s Statuses) histories() map[group]string {
 	histories := map[group]string{}
 	for region, status := range s {
-		if status.GetHistory() != "" {
+		if status.GetState() == "serving" && status.History != "" {
 			histories[group{region: region, directory: true}] = status.History
 		}
 		for _, shard := range status.GetShards() {
-			if shard.History != "" && shard.Leader != "" {
+			if shard.Writable && shard.History != "" {
 				histories[group{region: region, shard: shard.Shard}] = shard.History
+			}
+		}
+		for _, wait := range status.GetWaits() {
+			if wait.History != "" && (wait.Shard != nil || !s.lists(region, pb.WaitVotersMissing)) {
+				histories[group{region, wait.GetShard(), wait.Shard == nil}] = wait.History
 			}
 		}
 	}
