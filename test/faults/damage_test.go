@@ -320,6 +320,7 @@ func TestAShardThatNeitherRegionCanMendGivesItsRecordsToTheLedgerAtAWord(t *test
 		s.Must(s.Wipe(node))
 	}
 	s.Must(errors.Join(s.Start("east"), s.Start("west")))
+	attend(t, s.Cluster)
 	harness.Eventually(t, "every node waits for the word", func() error {
 		if answer := s.Do("east-0", http.MethodGet, "/v1/status", ""); !strings.Contains(answer.Body, "is damaged on all its replicas in east") {
 			return errors.New(answer.Body)

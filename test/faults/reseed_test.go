@@ -54,6 +54,10 @@ func TestReseedARegionThatLostItsDisks(t *testing.T) {
 			}
 			heal()
 			restart()
+			if c.options.NoWitness {
+				r.waits(east, pb.WaitPredecessorMayRun)
+				mustRecover(t, r.cluster)
+			}
 			r.must(east, read(eastShop, "note", safe.Token))
 			r.settled()
 			whole()
@@ -278,6 +282,8 @@ func TestTheSurvivorLosesItsDisks(t *testing.T) {
 	r.writesAll(west, allTenants(east)...)
 	whole := together(r.loseDisks(west), r.Fault(history.FalseWord, ""))
 	together(r.wipe("west"), restartEast)()
+	r.waits(west, pb.WaitBothForgot)
+	mustRecover(t, r.cluster)
 	r.must(west, read(westShop, "note", safe.Token))
 	r.settled()
 	whole()

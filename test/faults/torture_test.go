@@ -86,6 +86,7 @@ func tortureRound(t *testing.T, mode string, seed uint64) {
 			})
 		}
 		running.Wait()
+		attend(t, r.cluster) // a directory may have lost one disk as another of its nodes restarted
 		if report := r.finish(); report.Lost > 0 {
 			t.Errorf("no majority of disks was lost: %v", report)
 		}

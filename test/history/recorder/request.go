@@ -127,7 +127,10 @@ func operatorRoute(request *pb.Request) *route {
 	case *pb.Request_Failback:
 		return post("/failbacks", "operation", object{"to": body.Failback.To.Name()})
 	case *pb.Request_Vouch:
-		return post("/vouch", "done", object{"for": body.Vouch.For, "accept_risk": body.Vouch.AcceptRisk})
+		return post("/vouch", "done", object{
+			"for": body.Vouch.For, "accept_risk": body.Vouch.AcceptRisk, "unix_ms": body.Vouch.UnixMs,
+			"histories": append([]string{}, body.Vouch.Histories...), "former_machines_off": body.Vouch.FormerMachinesOff,
+		})
 	case *pb.Request_GetOperation:
 		return get("/operations/"+url.PathEscape(body.GetOperation.Id), "operation")
 	}
