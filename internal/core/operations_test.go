@@ -159,7 +159,7 @@ func TestTakeoverReinstatementAndFailback(t *testing.T) {
 	for _, record := range slices.Backward(audit.GetListAudit().GetItems()) {
 		actions = append(actions, record.GetActor()+" "+record.GetAction())
 	}
-	want := []string{"homeport takeover", "test failover", "test move", "homeport reinstatement", "test failback"}
+	want := []string{"test init", "homeport takeover", "test failover", "test move", "homeport reinstatement", "test failback"}
 	if !slices.Equal(actions, want) {
 		t.Errorf("the audit trail has %q, want %q", actions, want)
 	}
