@@ -168,4 +168,8 @@ func TestTheRetryOfAWriteThatIsLostInABlackoutIsNotAnsweredFromAnOlderUseOfItsKe
 	if retry := c.do(east, hourlyJob()).GetCommit(); retry != nil && c.document("acme", "a") != "1" {
 		t.Fatalf("the retry was answered with seq %d, and a=%s", retry.Seq, c.document("acme", "a"))
 	}
+	c.wantTheRetryRefused(east)
+	c.Run(80 * time.Minute)
+	c.must(east, hourlyJob())
+	equal(c, "the record, once the key has expired", c.document("acme", "a"), "1")
 }

@@ -400,6 +400,7 @@ func TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween(t *test
 
 // dieBeforeTheEpochBump has two shards that have both forgotten go on by an operator's word, while the directories can agree nothing.
 func (c shardApart) dieBeforeTheEpochBump(region pb.Region) {
+	before := c.nodes[east][0].core.Vitals().Standing.EpochBumps
 	c.eventually("the shards wait for a word", func() bool {
 		return c.waitsFor(east, pb.WaitBothForgot) || c.waitsFor(west, pb.WaitBothForgot)
 	})
@@ -408,6 +409,9 @@ func (c shardApart) dieBeforeTheEpochBump(region pb.Region) {
 	c.must(east, vouch("recovery"))
 	c.must(west, vouch("recovery"))
 	c.Run(5 * time.Second)
+	for _, n := range c.everyNode() {
+		equal(c.cluster, "the epoch bumps before the region dies", n.core.Vitals().Standing.EpochBumps, before)
+	}
 	c.kill(region)
 	c.heal()
 }

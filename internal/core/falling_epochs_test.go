@@ -396,7 +396,7 @@ func TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump(t *testing
 	c.must(east, c.dated(confirmDown(west)))
 	c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(east, "some shards do not take over") })
 	c.must(east, vouch("disks"))
-	if epoch := c.epochOfAWrite(east, "acme"); epoch < before {
+	if epoch := c.epochOfAWrite(east, "acme"); epoch <= before {
 		t.Fatalf("acme was written under epoch %d, and after the takeover under %d", before, epoch)
 	}
 }

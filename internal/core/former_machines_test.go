@@ -14,6 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // moveAway starts a node on a copy of its disk on another machine, and returns a function that starts it on its former one.
@@ -239,6 +240,31 @@ func TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted(t *testi
 			moveBack()
 		}
 	})
+}
+
+// With no file, the new boot cannot tell the former machines from the present ones.
+func TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasLostItsFile(t *testing.T) {
+	knownissue.Expect(t, 3, "without it")
+	writeOnAFormerMachine(t, func(c *cluster, n *node) func() {
+		moveBack := c.moveAway(east, n)
+		return func() {
+			c.bootWitnessAgain()
+			c.attend()
+			moveBack()
+		}
+	})
+}
+
+func TestTwoFormerMachinesListALossThoughTheWitnessHasLostItsFile(t *testing.T) {
+	c, start, first := writeOnTwoSuccessors(t)
+	c.bootWitnessAgain()
+	start()
+	c.Run(20 * time.Second)
+	c.heal()
+	c.epochOfAWrite(east, "acme")
+	c.converge()
+	equal(c, "that a possible loss is listed", len(c.losses(west)) > 0, true)
+	c.expect(pb.Code_CODE_LOST, east, get("acme", "x", first.Token))
 }
 
 func TestARestartBesideADeadMachineNeedsNoOperator(t *testing.T) {

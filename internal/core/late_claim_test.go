@@ -26,6 +26,7 @@ func TestALateWordOfALostDiskToARestartedWitnessDoesNotStopATakeover(t *testing.
 		}
 	}
 	c.takeOverAfterALateWordOfALostDisk(func() {
+		equal(c, "that a message was held up", len(late) > 0, true)
 		c.witness.Kill()
 		c.witness = c.Start("witness", c.witness.Self().Peer, 0)
 		witness.New(c.witness)

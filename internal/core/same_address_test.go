@@ -3,6 +3,7 @@ package core_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,6 +76,50 @@ func TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses(t *testing.T
 			}
 		}
 	}
+}
+
+// By wrong calendars the former machines may have the later disks, and keep the shard. Only one set may write.
+func TestOneSetOfMachinesAtTheSameAddressesWritesThoughTheCalendarsAreWrong(t *testing.T) {
+	for _, replaced := range []int{2, 3} {
+		for seat := range 3 {
+			t.Run(fmt.Sprint(replaced, seat), func(t *testing.T) {
+				c := newClusterOf(t, 6)
+				tenant, machines := c.tenantApartFromTheDirectory(east)
+				c.create(tenant, east)
+				c.Run(5 * time.Second)
+				reached, former := without(c.nodes[east], machines)[seat:][:1], machines[:replaced]
+				successors := c.replaceAtTheSameAddresses(former, &reached)
+				c.demandRisingWrites(tenant, slices.Concat(c.nodes[west][:1], former, successors), 20*time.Second)
+				for _, n := range former {
+					n.kill()
+				}
+				equal(c, "that the epoch has risen", c.epochOfAWrite(west, tenant) > 1, true)
+				c.converge()
+			})
+		}
+	}
+}
+
+// demandRisingWrites writes through those nodes. Each write must follow all that were acknowledged before it was sent.
+func (c *cluster) demandRisingWrites(tenant string, nodes []*node, d time.Duration) {
+	c.Helper()
+	var highest []uint64
+	for end := c.Now() + d; c.Now() < end; c.Run(100 * time.Millisecond) {
+		for _, n := range nodes {
+			before := highest
+			n.core.Submit("test", []*pb.Request{put(tenant, "x", "1", "")}, func(r *pb.Response) {
+				place := []uint64{r.GetCommit().GetEpoch(), r.GetCommit().GetSeq()}
+				switch {
+				case r.GetCommit() == nil:
+				case slices.Compare(place, before) <= 0:
+					c.Errorf("%s acknowledged epoch and seq %v, after %v", n.name, place, before)
+				case slices.Compare(place, highest) > 0:
+					highest = place
+				}
+			})
+		}
+	}
+	equal(c, "that a write was acknowledged", highest != nil, true)
 }
 
 // replaceUnrecorded starts successors on copies of their disks. They reach the directory's followers, but not its leader, until reachLeader.
@@ -170,22 +215,31 @@ func TestMachinesAtTheSameAddressesThatReturnInTurnDoNotWrite(t *testing.T) {
 
 	reached = slices.Concat(seats, c.nodes[west])
 	c.Run(30 * time.Second)
-	epoch := c.must(west, put(tenant, "x", `"newer"`, "")).GetCommit().GetEpoch()
+	c.must(west, put(tenant, "x", `"newer"`, ""))
 	equal(c, "that the former machines have the lease", holdsLease(former), true)
 	for _, n := range successors {
 		n.machine.Resume()
 	}
-	var acknowledged, confirmed bool
+	var tokens []string
+	var confirmed bool
 	for end := c.Now() + 20*time.Second; c.Now() < end; c.Run(50 * time.Millisecond) {
 		for _, n := range successors {
 			n.core.Submit("test", []*pb.Request{put(tenant, "y", "2", ""), get(tenant, "x", "")}, func(r *pb.Response) {
-				acknowledged = acknowledged || r.GetCommit() != nil && r.GetCommit().GetEpoch() < epoch
+				if commit := r.GetCommit(); commit != nil {
+					tokens = append(tokens, strings.Clone(commit.Token))
+				}
 				confirmed = confirmed || r.GetGet() != nil && string(r.GetGet().GetValue()) != `"newer"` && !r.GetUnconfirmed()
 			})
 		}
 	}
-	equal(c, "that their successors acknowledged a write under an older epoch", acknowledged, false)
-	equal(c, "that they gave a confirmed read of their old history", confirmed, false)
+	equal(c, "that their successors gave a confirmed read of their old history", confirmed, false)
+	for _, n := range successors {
+		n.kill()
+	}
+	c.epochOfAWrite(west, tenant)
+	for _, token := range tokens { // They may pass a write on, but make none in their own history.
+		c.must(west, get(tenant, "y", token))
+	}
 }
 
 // Only the former machines reach West. They surrender, while their successors have the tenant and the witness's lease.

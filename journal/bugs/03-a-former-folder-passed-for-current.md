@@ -1,6 +1,6 @@
 # 03. A former data folder passed for current
 
-**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). The witness keeps the directories' retired histories in a file. A directory that it finds retired begins a history, and so does every shard that has restarted under it. That replaced the witness's record of disks, and the suspicion of a loss beside a missing voter, which only a directory with no witness in reach still has. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted` passes, with a witness that has its folder. One limit stays: where no witness can tell, a long restart lists a possible loss, but raises no epoch. The rest of this page is what came before.
+**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). The witness keeps the directories' retired histories in a file. A directory that it finds retired begins a history, and so does every shard that has restarted under it. That replaced the witness's record of disks, and the suspicion of a loss beside a missing voter, which only a directory with no witness in reach still has. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted` passes, with a witness that has its folder. **One form is open:** where no witness can tell, a long restart lists a possible loss, but raises no epoch, so an epoch and a `seq` are given out twice. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasLostItsFile` is that story, and is expected to fail. The rest of this page is what came before.
 
 **How it showed.** A node ran on a copy of its folder, and it and one peer acknowledged a write. While that peer was down, the node was started on the original folder again. The shard went on without the write, and listed no loss.
 

@@ -94,7 +94,7 @@ func startCluster(t *testing.T, seed uint64, config lease.Config) *cluster {
 	c.start(c.nodes...)
 	c.startWitness()
 	c.initialize()
-	c.within(20*time.Second, "the new cluster is whole", c.whole)
+	c.within(20*time.Second-c.world.Now(), "the new cluster is whole", c.whole)
 	return c
 }
 

@@ -38,8 +38,12 @@ func TestRandomFaults(t *testing.T) {
 				}
 				s.calm()
 				c.wait(longestDelay)
+				calmed := c.world.Now()
 				c.initialize() // in case the storm has taken every disk
 				c.recoverWith(c.answerWaits)
+				if took := c.world.Now() - calmed; took > time.Minute {
+					c.fail("the recovery took %v", took)
+				}
 				c.throughout(15*time.Second, "the cluster stays whole", c.whole)
 			})
 		}
