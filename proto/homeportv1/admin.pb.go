@@ -1182,7 +1182,7 @@ type Loss struct {
 	// "restart": most of the shard's replicas restarted, and could not prove that their disks were current.
 	// "reseed": the shard found that its disks were old or empty.
 	Cause string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
-	// Its to_unix_ms is zero for a moment after the restart.
+	// Its to_unix_ms is zero until the region is confirmed after the restart.
 	Window        *LossWindow `protobuf:"bytes,4,opt,name=window,proto3" json:"window,omitempty"`
 	Cleared       bool        `protobuf:"varint,5,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	ClearedBy     string      `protobuf:"bytes,6,opt,name=cleared_by,json=clearedBy,proto3" json:"cleared_by,omitempty"`

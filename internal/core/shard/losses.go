@@ -138,6 +138,16 @@ func EndWindow(window *pb.LossWindow, toUnixMs int64) {
 	}
 }
 
+// Relisted returns an open copy of a loss that was cleared before its window had an end.
+// Whoever cleared it could not have looked at all of that window.
+func Relisted(record *shardpb.LossRecord) *shardpb.LossRecord {
+	was := record.Loss
+	shard, _ := OfLoss(was.Id)
+	id := fmt.Sprintf(lossIDFormat, shard, xxh3.HashString(was.Id))
+	loss := &pb.Loss{Id: id, Region: was.Region, Cause: was.Cause, Window: was.Window.CloneVT()}
+	return &shardpb.LossRecord{Loss: loss, Serial: record.Serial}
+}
+
 func (l *lossLog) mergeLosses(c *change, records []*shardpb.LossRecord) {
 	c.state.Losses, c.restated = MergeLosses(c.state.Losses, records), true
 }

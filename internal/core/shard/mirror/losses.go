@@ -49,6 +49,9 @@ func (s *stream) mergeLosses() {
 	for i, record := range merged {
 		if s.mayDate(record) {
 			merged[i] = s.dated(record)
+			if record.Loss.Cleared {
+				merged = append(merged, shard.Relisted(merged[i]))
+			}
 		}
 	}
 	if !sameLosses(merged, ours) {
@@ -76,7 +79,18 @@ func (s *stream) unlistedDowntime() []*shardpb.LossRecord {
 }
 
 // mayDate reports whether a record is this shard's to date, and there is no more to learn by waiting.
+//
+// A window does not end while the shard's predecessor may be writing:
+//
+//  1. East's machines are cut off between two sites, and write on. Their nodes are started on copies of their disks.
+//  2. An hour later an operator powers the former machines off, and says so.
+//  3. That hour's writes are lost too, though they came after the restart.
+//
+// Only a grant from a confirmed directory shows that the predecessor has stopped.
 func (s *stream) mayDate(record *shardpb.LossRecord) bool {
+	if !s.granted() || !s.grant().Confirmed {
+		return false
+	}
 	heardAll := s.beforeRestart.at != 0 || !s.shard.ShardState().Waiting || s.m.Now().Sub(s.began) >= aloneAfter
 	return record.Loss.Region == s.mirror.region && record.Loss.Window.ToUnixMs == 0 && heardAll
 }
