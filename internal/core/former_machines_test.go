@@ -391,9 +391,9 @@ func TestTheWaitForADeadMachineInACutEnds(t *testing.T) {
 		equal(c, "the refusal of the word", c.doAt(c.nodes[east][2], vouch(what)).GetError(), nil)
 	}
 	for name, end := range map[string]func(*cluster){
-		"with the cut": func(c *cluster) {
+		"on a recovery after the cut": func(c *cluster) {
 			c.heal()
-			c.attend()
+			c.recover()
 		},
 		"on a word for the region": func(c *cluster) { word(c, "region") },
 		"on a word for the disks, and then the region": func(c *cluster) {

@@ -54,8 +54,16 @@ func (vf *verifier) mayHaveHadSuccessor(voters []string) bool {
 // they wait for longer, so that nodes which are started together need not start in the same second.
 const latecomersWait, lossyLatecomersWait = second, 3 * second
 
+// awaitsWitness reports whether only the witness's silence would make a Restart Lossy, and it has had no time to answer.
+// Replicas that open together hear each other sooner than they hear it.
+func (vf *verifier) awaitsWitness(voters []string) bool {
+	early := vf.host.config.WitnessAnswers != nil && vf.host.now-vf.suspectSince < latecomersWait
+	return early && vf.mayHaveHadSuccessor(voters) && !vf.mayHaveLost(voters) && !vf.successorsAreRecorded()
+}
+
 // shouldLinger reports whether a replica that has just opened does better to wait for a silent voter, however long that takes.
-// To go on without it is a Lossy Restart. In a cut the group would then wait for an operator, whereas the voter may yet return with its proof.
+// To go on without it is a Lossy Restart. In a cut, between two sites, or if both regions are starting, the group
+// would then wait for an operator, whereas the voter may yet return with its proof.
 // This only ever delays a comparison, and proves nothing.
 func (vf *verifier) shouldLinger() bool {
 	if vf.successorsAreRecorded() {

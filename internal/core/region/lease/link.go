@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -23,6 +24,8 @@ type link struct {
 	leased, leasedElsewhere machine.Instant
 	// witnessPinged is when the latest ping that the witness answered was sent.
 	witnessPinged machine.Instant
+	// couldWaitOut is when the latest probe was sent whose answerer's region could have waited this one's directory out.
+	couldWaitOut machine.Instant
 }
 
 func (l *link) witnessAnswers(now machine.Instant) bool {
@@ -35,6 +38,10 @@ func (l *link) up(now machine.Instant) bool {
 
 func (l *link) remoteHoldsLease(now machine.Instant) bool {
 	return l.leased != 0 && now.Sub(l.leased) < limits.LinkTimeout
+}
+
+func (l *link) remoteCanWaitOut(now machine.Instant) bool {
+	return l.couldWaitOut != 0 && now.Sub(l.couldWaitOut) < limits.LinkTimeout
 }
 
 // targets returns whom the node of that rank in its region should probe.
@@ -57,8 +64,11 @@ func (l *link) targets(now machine.Instant, rank int, remote *directory.Topology
 	return peers
 }
 
-func (l *link) answered(from machine.Peer, probed machine.Instant, holdsLease bool) {
-	if holdsLease {
+func (l *link) answered(from machine.Peer, probed machine.Instant, pong *leasepb.Envelope) {
+	if pong.GetCanWaitOut() {
+		l.couldWaitOut = max(l.couldWaitOut, probed)
+	}
+	if pong.GetHoldsLease() {
 		l.leased = max(l.leased, probed)
 	}
 	if probed > l.probed {

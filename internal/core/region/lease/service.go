@@ -29,7 +29,6 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -68,8 +67,6 @@ type Service struct {
 	proposals proposals
 	// witnessUnanswered counts the pings to the witness since it last answered one.
 	witnessUnanswered int
-	// remoteHeard is when any node of the other region was last heard, which may be one that the map does not have yet.
-	remoteHeard machine.Instant
 	// refusal is the one that was last logged.
 	refusal string
 
@@ -137,12 +134,11 @@ func (s *Service) Standing() Standing {
 }
 
 // Isolated reports whether nothing suggests that the other region could confirm a restart, and this one has decided on no takeover
-// since this process started. Call it on the loop.
+// since this process started. That the other answers is not enough: see predecessor.go. Call it on the loop.
 func (s *Service) Isolated() bool {
 	standing := s.Standing()
-	heard := s.remoteHeard != 0 && s.m.Now().Sub(s.remoteHeard) < limits.LinkTimeout
 	takingOver := standing.Deposed == s.view.share.region.Other() && standing.DecidedAt > s.started
-	return s.directory.Remote() != nil && !heard && !standing.LinkUp && !standing.RemoteDirectoryUp && !takingOver
+	return s.directory.Remote() != nil && !s.view.link.remoteCanWaitOut(s.m.Now()) && !takingOver
 }
 
 // Lapses implements Holder.
@@ -278,24 +274,31 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 
 func (s *Service) receiveRemote(from machine.Sender, e *leasepb.Envelope) {
 	defer s.publish()
-	if from.Site != machine.Witness {
-		s.remoteHeard = s.m.Now()
-	}
 	switch body := e.GetBody().(type) {
 	case *leasepb.Envelope_Ping:
-		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: body.Ping}, HoldsLease: s.m.Now() < s.view.share.expires})
+		s.send(from.Peer, s.pong(body.Ping))
 	case *leasepb.Envelope_Pong:
 		if from.Site == machine.Witness {
 			if s.witnessUnanswered = 0; s.stamped(body.Pong) {
 				s.view.link.witnessPinged = max(s.view.link.witnessPinged, machine.Instant(body.Pong.GetInstant()))
 			}
 		} else if s.stamped(body.Pong) {
-			s.view.link.answered(from.Peer, machine.Instant(body.Pong.GetInstant()), e.GetHoldsLease())
+			s.view.link.answered(from.Peer, machine.Instant(body.Pong.GetInstant()), e)
 		}
 	default:
 		if l := s.leadership(); l != nil {
 			l.receive(from, e)
 		}
+	}
+}
+
+func (s *Service) pong(ping *leasepb.Stamp) *leasepb.Envelope {
+	share := &s.view.share
+	holdsLease := s.m.Now() < share.expires
+	return &leasepb.Envelope{
+		Body:       &leasepb.Envelope_Pong{Pong: ping},
+		HoldsLease: holdsLease,
+		CanWaitOut: holdsLease && (share.failoverTerm.IsSurvivor(share.region) || share.bulletin.GetWitnessUp()),
 	}
 }
 

@@ -1216,7 +1216,9 @@ type Envelope struct {
 	//	*Envelope_Pong
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// With a node's pong: it holds a lease.
-	HoldsLease    bool `protobuf:"varint,9,opt,name=holds_lease,json=holdsLease,proto3" json:"holds_lease,omitempty"`
+	HoldsLease bool `protobuf:"varint,9,opt,name=holds_lease,json=holdsLease,proto3" json:"holds_lease,omitempty"`
+	// With a node's pong: its region could wait out a predecessor of the other's directory, with no operator.
+	CanWaitOut    bool `protobuf:"varint,10,opt,name=can_wait_out,json=canWaitOut,proto3" json:"can_wait_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1342,6 +1344,13 @@ func (x *Envelope) GetPong() *Stamp {
 func (x *Envelope) GetHoldsLease() bool {
 	if x != nil {
 		return x.HoldsLease
+	}
+	return false
+}
+
+func (x *Envelope) GetCanWaitOut() bool {
+	if x != nil {
+		return x.CanWaitOut
 	}
 	return false
 }
@@ -2861,7 +2870,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x06behind\x18\x02 \x01(\bR\x06behind\":\n" +
 	"\x05Stamp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x18\n" +
-	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\x8a\x04\n" +
+	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xac\x04\n" +
 	"\bEnvelope\x12'\n" +
 	"\x03ask\x18\x01 \x01(\v2\x13.homeport.lease.AskH\x00R\x03ask\x12C\n" +
 	"\rregion_answer\x18\x02 \x01(\v2\x1c.homeport.lease.RegionAnswerH\x00R\fregionAnswer\x12F\n" +
@@ -2873,7 +2882,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x04ping\x18\a \x01(\v2\x15.homeport.lease.StampH\x00R\x04ping\x12+\n" +
 	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pong\x12\x1f\n" +
 	"\vholds_lease\x18\t \x01(\bR\n" +
-	"holdsLeaseB\x06\n" +
+	"holdsLease\x12 \n" +
+	"\fcan_wait_out\x18\n" +
+	" \x01(\bR\n" +
+	"canWaitOutB\x06\n" +
 	"\x04body\"\xdd\x04\n" +
 	"\x03Ask\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12>\n" +

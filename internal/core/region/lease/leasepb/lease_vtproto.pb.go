@@ -333,6 +333,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	}
 	r := new(Envelope)
 	r.HoldsLease = m.HoldsLease
+	r.CanWaitOut = m.CanWaitOut
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isEnvelope_Body }).CloneVT()
 	}
@@ -1844,6 +1845,16 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.CanWaitOut {
+		i--
+		if m.CanWaitOut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.HoldsLease {
 		i--
@@ -3892,6 +3903,9 @@ func (m *Envelope) SizeVT() (n int) {
 		n += vtmsg.SizeVT()
 	}
 	if m.HoldsLease {
+		n += 2
+	}
+	if m.CanWaitOut {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7485,6 +7499,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldsLease = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanWaitOut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanWaitOut = bool(v != 0)
 		case 520:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Relay", wireType)
