@@ -78,8 +78,13 @@ func (s *stream) lastWord() *shardpb.Word {
 	return &shardpb.Word{}
 }
 
-// mustNoteDisksCurrent reports whether the shard's last recovery lacks that word.
+// mustNoteDisksCurrent reports whether the shard's last recovery lacks that word. A restart ends the time for it:
+//
+//  1. Both regions are recovered from old disks, which lack the second use of a key.
+//  2. They lose power in a cut, and each is truly vouched for: it has lost nothing since step 1.
+//  3. If that counted for step 1, the retry of the second use would be answered from the first, and never made.
 func (s *stream) mustNoteDisksCurrent() bool {
 	left := s.shard.ShardState().Recovery.Log(s.mirror.region)
-	return left != nil && !left.DisksCurrent && s.holds(s.lagProbes.words.disksCurrent)
+	notRestarted := left != nil && left.Incarnation == s.shard.ShardState().Incarnation
+	return notRestarted && !left.DisksCurrent && s.holds(s.lagProbes.words.disksCurrent)
 }

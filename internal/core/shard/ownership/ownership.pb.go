@@ -835,7 +835,9 @@ type RecoveredLog struct {
 	// That of its last entry.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// An operator has since said that the region's disks had lost nothing.
-	DisksCurrent  bool `protobuf:"varint,3,opt,name=disks_current,json=disksCurrent,proto3" json:"disks_current,omitempty"`
+	DisksCurrent bool `protobuf:"varint,3,opt,name=disks_current,json=disksCurrent,proto3" json:"disks_current,omitempty"`
+	// That of the region's shard at the recovery. A word that it hears in another is about a later restart.
+	Incarnation   uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,13 @@ func (x *RecoveredLog) GetDisksCurrent() bool {
 		return x.DisksCurrent
 	}
 	return false
+}
+
+func (x *RecoveredLog) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 type Entrusted struct {
@@ -1057,11 +1066,12 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
 	"\x04east\x18\x03 \x01(\v2 .homeport.ownership.RecoveredLogR\x04east\x124\n" +
-	"\x04west\x18\x04 \x01(\v2 .homeport.ownership.RecoveredLogR\x04west\"Y\n" +
+	"\x04west\x18\x04 \x01(\v2 .homeport.ownership.RecoveredLogR\x04west\"{\n" +
 	"\fRecoveredLog\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
-	"\rdisks_current\x18\x03 \x01(\bR\fdisksCurrent\"\xd1\x01\n" +
+	"\rdisks_current\x18\x03 \x01(\bR\fdisksCurrent\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\xd1\x01\n" +
 	"\tEntrusted\x12#\n" +
 	"\routbox_offset\x18\x01 \x01(\x04R\foutboxOffset\x12-\n" +
 	"\x12outbox_incarnation\x18\x02 \x01(\x06R\x11outboxIncarnation\x12!\n" +

@@ -194,6 +194,7 @@ func (m *RecoveredLog) CloneVT() *RecoveredLog {
 	r.End = m.End
 	r.Term = m.Term
 	r.DisksCurrent = m.DisksCurrent
+	r.Incarnation = m.Incarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -928,6 +929,12 @@ func (m *RecoveredLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.DisksCurrent {
 		i--
 		if m.DisksCurrent {
@@ -1290,6 +1297,9 @@ func (m *RecoveredLog) SizeVT() (n int) {
 	}
 	if m.DisksCurrent {
 		n += 2
+	}
+	if m.Incarnation != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2963,6 +2973,16 @@ func (m *RecoveredLog) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DisksCurrent = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4758,6 +4778,16 @@ func (m *RecoveredLog) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DisksCurrent = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,7 @@ func (l *RecoveredLog) merged(other *RecoveredLog) *RecoveredLog {
 		End:          max(l.GetEnd(), other.GetEnd()),
 		Term:         max(l.GetTerm(), other.GetTerm()),
 		DisksCurrent: l.GetDisksCurrent() || other.GetDisksCurrent(),
+		Incarnation:  max(l.GetIncarnation(), other.GetIncarnation()),
 	}
 }
 
@@ -64,6 +65,8 @@ func (r *Recovery) NoteWhatIsLeft(a, b *ShardState) {
 	}
 	r.East = left(pb.East)
 	r.West = left(pb.West)
+	r.Log(a.Region).Incarnation = a.Incarnation
+	r.Log(b.Region).Incarnation = b.Incarnation
 }
 
 // MayHaveLostWritesAfter reports whether an entry is from before a time that neither region may remember.
