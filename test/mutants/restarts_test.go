@@ -1,0 +1,32 @@
+package mutants
+
+// restartMutants are the bugs that end some part of a restart too soon.
+var restartMutants = []mutant{
+	{
+		"restarts: end a loss window while the predecessor may be writing",
+		[]edit{{"shard/mirror/losses.go", "!s.granted() || !s.grant().Confirmed", "!s.granted()"}},
+		catcher{"internal/core", "TestALossWindowLastsAsLongAsTheFormerMachinesWrite"},
+	},
+	{
+		"restarts: leave a loss cleared that had no end yet",
+		[]edit{{"shard/mirror/losses.go", "if record.Loss.Cleared {", "if false {"}},
+		catcher{"internal/core", "TestALossThatWasClearedBeforeItsEndIsListedAgain"},
+	},
+	{
+		"restarts: go on without a late voter beside a region that could not confirm that",
+		[]edit{{"region/lease/link.go", "if pong.GetCanWaitOut() {", "if true {"}},
+		catcher{"internal/core", "TestAProcessThatStartsLateBeginsNoHistory"},
+	},
+	{
+		"restarts: give the witness no time to answer",
+		[]edit{{"raft/replica/compare.go", "if vf.awaitsWitness(p.voters) {", "if false {"}},
+		catcher{"internal/core", "TestOneRebootDuringARestartOfProcessesListsNoLoss"},
+	},
+	{
+		"restarts: take a word for a later restart as one for the recovery's disks",
+		[]edit{{"shard/mirror/words.go", " && left.Incarnation == s.shard.ShardState().Incarnation", ""}},
+		catcher{"internal/core", "TestAWordForALaterRestartLeavesEarlierKeysRefused"},
+	},
+}
+
+func init() { mutants = append(mutants, restartMutants...) }
