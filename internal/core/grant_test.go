@@ -46,11 +46,12 @@ type twinShard struct {
 	originalsReach, copiesReach []*node
 }
 
-// newTwinShard starts the copies out of everybody's reach. The originals have rebooted since, and so are on the later disks.
+// newTwinShard starts the copies out of everybody's reach, and cuts the originals off from West, so that no re-seed
+// need follow. The originals have rebooted since, and so are on the later disks.
 func newTwinShard(t *testing.T, configure ...func(*core.Config)) *twinShard {
 	c := &twinShard{shardApart: newShardApart(t, configure...)}
 	c.useRightCalendar()
-	c.originals, c.originalsReach = c.machines[east], c.others()
+	c.originals, c.originalsReach = c.machines[east], c.seats()
 	c.copies = c.replaceAtTheSameAddressesOn((*node).synced, c.originals, &c.originalsReach)
 	runsOn := func(nodes []*node, m *sim.Machine) bool {
 		return slices.ContainsFunc(nodes, func(n *node) bool { return n.machine == m })
@@ -110,7 +111,7 @@ func TestANewHistoryWaitsOutItsPredecessorsGrant(t *testing.T) {
 		t.Run(fmt.Sprint("the directory's leader dies meanwhile: ", leaderDies), func(t *testing.T) {
 			c := newTwinShard(t)
 			c.rebootCopies()
-			c.originalsReach, c.copiesReach = c.seats(), c.others()
+			c.copiesReach = c.others()
 			if leaderDies {
 				c.After(700*time.Millisecond, c.directoryLeader().kill)
 			}
@@ -123,8 +124,6 @@ func TestANewHistoryWaitsOutItsPredecessorsGrant(t *testing.T) {
 func TestANewHistoryPassesAnEpochBumpThatItsPredecessorUsed(t *testing.T) {
 	c := newTwinShard(t)
 	c.rebootCopies()
-	c.originalsReach = c.seats()
-	c.Run(time.Second)
 	before := c.doAt(c.originals[0], put(c.name, "x", "1", "")).GetCommit().GetEpoch()
 	c.wantEpochBump()
 	c.eventually("the originals write under the bump", func() bool {
@@ -135,11 +134,15 @@ func TestANewHistoryPassesAnEpochBumpThatItsPredecessorUsed(t *testing.T) {
 }
 
 func TestAHistoryThatIsBeingWaitedOutUsesNoNewEpochBump(t *testing.T) {
-	c := newTwinShard(t)
-	c.rebootCopies()
-	c.originalsReach, c.copiesReach = c.seats(), c.others()
-	c.After(time.Second, c.wantEpochBump)
-	c.demandHandOver()
+	for delay := 250 * time.Millisecond; delay < 5*time.Second; delay *= 2 {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := newTwinShard(t)
+			c.rebootCopies()
+			c.copiesReach = c.others()
+			c.After(delay, c.wantEpochBump)
+			c.demandHandOver()
+		})
+	}
 }
 
 // The copies were open when the word was given, but the originals wrote after it.
@@ -170,6 +173,8 @@ func (c shardApart) wantEpochBump() {
 // Only the originals reach West. If they acknowledged its entry, a takeover by the copies would strand that.
 func TestARetiredHistoryDoesNotStandForItsRegionInAWriteToBoth(t *testing.T) {
 	c := newTwinShard(t)
+	c.originalsReach = c.others()
+	c.converge()
 	c.must(east, move(west, c.name))
 	c.awaitOwner(c.name, west)
 	c.rebootCopies()

@@ -322,10 +322,11 @@ func TestFormerMachinesGetNoLeaseOnceTheirNodesAreRemoved(t *testing.T) {
 		n.kill()
 	}
 	epoch := c.must(west, put(tenant, "x", "1", "")).GetCommit().GetEpoch()
+	reached = slices.DeleteFunc(slices.Clone(seats), leadsDirectory)
+	c.demandNoEpochBelow(epoch, tenant, former)
+	equal(c, "that the directory's followers give them the lease", holdsLease(former), false)
 	reached = seats
 	c.demandNoEpochBelow(epoch, tenant, former)
-	withShards := slices.DeleteFunc(slices.Clone(former), func(n *node) bool { return !hasShard(n) })
-	equal(c, "that a former machine has a shard and the lease", holdsLease(withShards), false)
 }
 
 // demandNoEpochBelow writes through former machines, which may pass the writes on.
