@@ -143,8 +143,11 @@ func (r *recoverer) stopped(why error) error {
 func (r *recoverer) report(regions recovery.Statuses) {
 	text := "Every tenant is writable."
 	if writers := regions.Writers(); len(writers) == 1 {
-		text = fmt.Sprintf("Every tenant is writable, in %s. Send all clients there, and do not wipe %s's disks.",
-			writers[0].Name(), writers[0].Other().Name())
+		advice := "Send all clients there, and do not wipe %s's disks."
+		if regions[writers[0]].GetLink().GetUp() {
+			advice = "%s is rejoining."
+		}
+		text = fmt.Sprintf("Every tenant is writable, in %s. "+advice, writers[0].Name(), writers[0].Other().Name())
 	}
 	if len(r.given) == 0 {
 		text += " No word was needed."

@@ -173,3 +173,43 @@ func TestOneRecoverEndsEachOutage(t *testing.T) {
 		}
 	}
 }
+
+// East is restored from snapshots at other addresses. Its disks are old, so a word that they are current would be false.
+func TestARegionThatWasRestoredElsewhereIsRecoveredOnTrueWords(t *testing.T) {
+	t.Parallel()
+	for _, story := range []string{"two sites", "a witness", "a survivor"} {
+		t.Run(story, func(t *testing.T) {
+			c := newCluster(t, func(config *core.Config) {
+				if story == "two sites" {
+					twoSites(config)
+				}
+			})
+			c.create("acme", east)
+			c.create("zenith", west)
+			if story == "a survivor" {
+				c.crash(west)
+				c.awaitOwner("zenith", east)
+			}
+			snapshots := c.disks(east)
+			last := c.epochOfAWrite(east, "acme")
+			c.kill(east)
+			for _, n := range c.nodes[east] {
+				n.peer.Address = "later-" + n.peer.Address
+			}
+			c.restartWith(east, snapshots)
+			if story == "a survivor" {
+				c.start(west)
+			}
+			c.Run(30 * time.Second)
+			t.Log(c.status(east).Waits, c.status(west).Waits)
+			plan, err := recovery.Make(c.statuses(), recovery.Options{Date: c.today()})
+			equal(c, "the planner's error", err, nil)
+			assumed, err := c.runRecover(0)
+			equal(c, "the error", err, nil)
+			isFalse := func(a recovery.Assumption) bool { return a.Fact == recovery.DisksCurrent }
+			equal(c, "that a false word is asked for", slices.ContainsFunc(append(assumed, plan.Assumes()...), isFalse), false)
+			c.converge()
+			equal(c, "that the epoch has risen", c.epochOfAWrite(east, "acme") > last, true)
+		})
+	}
+}

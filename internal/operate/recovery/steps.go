@@ -198,6 +198,11 @@ func (p planner) mustGoOnUnconfirmed(region pb.Region) bool {
 	if p.alone(region) || p.deposed(region) || p.Statuses[region].Deposed == region {
 		return false
 	}
+	// Regions that reach each other can be given words that are true of old disks too, so they are not offered this one.
+	meeting := p.listing(pb.WaitBothForgot, pb.WaitPredecessorMayRun, pb.WaitRivalFounding)
+	if p.Statuses[region].GetLink().GetUp() && len(meeting) > 0 && p.Statuses[region.Other()].GetShardsSilent() == 0 {
+		return false
+	}
 	other := p.Statuses[region.Other()]
 	unheard := !p.Statuses[region].GetLink().GetUp() || len(other.GetNodesSilent()) > 0 && !p.peerIsComing(region)
 	return p.lists(region, pb.WaitWitnessAwaited, pb.WaitLeaseLapsed) ||
