@@ -133,16 +133,18 @@ func TestANewHistoryPassesAnEpochBumpThatItsPredecessorUsed(t *testing.T) {
 	c.demandHandOver()
 }
 
+// Any node may pass the new count on to the originals.
 func TestAHistoryThatIsBeingWaitedOutUsesNoNewEpochBump(t *testing.T) {
-	for delay := 250 * time.Millisecond; delay < 5*time.Second; delay *= 2 {
-		t.Run(delay.String(), func(t *testing.T) {
-			c := newTwinShard(t)
-			c.rebootCopies()
-			c.copiesReach = c.others()
-			c.After(delay, c.wantEpochBump)
-			c.demandHandOver()
-		})
-	}
+	c := newTwinShard(t)
+	c.rebootCopies()
+	c.copiesReach = c.others()
+	c.After(time.Second, c.wantEpochBump)
+	c.After(2*time.Second, func() {
+		standing := c.directoryLeader().core.Vitals().Standing
+		term := &leasepb.FailoverTerm{Term: standing.Term, EpochBumps: standing.EpochBumps}
+		c.askForShare(c.shardLeader(), &leasepb.ShareAsk{FailoverTerm: term})
+	})
+	c.demandHandOver()
 }
 
 // The copies were open when the word was given, but the originals wrote after it.
@@ -164,10 +166,14 @@ func TestAWordDoesNotCoverAHistoryThatWasNotYetThePresentOne(t *testing.T) {
 // wantEpochBump asks for one, as the node of another shard would after a power loss.
 func (c shardApart) wantEpochBump() {
 	leader := c.directoryLeader()
-	ask := &leasepb.ShareAsk{WantedEpochBumps: leader.core.Vitals().Standing.EpochBumps + 1}
+	c.askForShare(leader, &leasepb.ShareAsk{WantedEpochBumps: leader.core.Vitals().Standing.EpochBumps + 1})
+}
+
+// askForShare sends an ask from one of the directory's followers.
+func (c shardApart) askForShare(to *node, ask *leasepb.ShareAsk) {
 	message, err := (&leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}}).MarshalVT()
 	equal(c.cluster, "the error", err, nil)
-	without(c.seats(), []*node{leader})[0].machine.Send(leader.peer, machine.TopicLease, message)
+	without(c.seats(), []*node{c.directoryLeader()})[0].machine.Send(to.peer, machine.TopicLease, message)
 }
 
 // Only the originals reach West. If they acknowledged its entry, a takeover by the copies would strand that.
