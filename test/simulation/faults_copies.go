@@ -50,6 +50,9 @@ func (r *run) sufferCopiesAlone() {
 
 func (r *run) tidyUp() {
 	for _, region := range regions {
+		for _, p := range r.nodes[region] {
+			p.founders = nil // an earlier story's may be machines that have since been replaced
+		}
 		r.replaceDestroyed(region)
 		r.correctAddresses(region)
 	}
