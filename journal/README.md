@@ -12,6 +12,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 ### The protocol
 
 - [Why Raft for each shard](decisions/why-raft-for-each-shard.md): consensus inside a region and none across the link, in many small groups
+- [One command to recover](decisions/one-command-to-recover.md): how `homeport recover` plans its words, and where `homeport init` is enforced
 - [A new format for the fixes](decisions/a-new-format-for-the-fixes.md): why folders of disk format 10 are refused, and not converted
 - [Why a witness with no disk](decisions/why-a-witness-with-no-disk.md): a third site that only breaks ties, and why forgetting is its safest state
 - [Mirroring a log](decisions/log-mirroring.md): order, loop prevention and lag, with the receiver as the only judge (*partly superseded*)
@@ -389,6 +390,7 @@ what that cost, which test shows it and who found it.
 - [240. A loss window ended before the former machines had stopped](bugs/240-a-loss-window-ended-before-the-former-machines-stopped.md)
 - [241. A late process made a restart need an operator](bugs/241-a-late-process-made-a-restart-need-an-operator.md)
 - [242. A word for a later restart ended the refusal of earlier keys](bugs/242-a-word-for-a-later-restart-cleared-an-earlier-recovery.md)
+- [260. `homeport recover` asked for a false word](bugs/260-recover-asked-for-a-false-word.md)
 
 ## Old words and new
 

@@ -148,10 +148,17 @@ func (regions statuses) timeLeft() string {
 	return fmt.Sprintf(" Lag should be normal in %v.", time.Duration(math.Ceil(seconds))*time.Second)
 }
 
-func (regions statuses) next() string {
+func (regions statuses) next() (advice string) {
 	if _, runbook := regions.first(slices.Concat(findings, risks)); runbook != "" {
-		return "What to do: docs/runbooks/" + runbook + ".md"
+		advice = "What to do: docs/runbooks/" + runbook + ".md"
 	}
+	if regions.well() {
+		advice += "\n" + regions.failbackAdvice()
+	}
+	return strings.TrimSpace(advice)
+}
+
+func (regions statuses) failbackAdvice() string {
 	for _, r := range regions {
 		var away uint64
 		for _, shard := range r.value.Shards {

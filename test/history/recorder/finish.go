@@ -24,7 +24,8 @@ func (r *Recorder) Finish(ctx context.Context) (*history.History, error) {
 		return r.History(), fmt.Errorf("the cluster did not recover: %w", err)
 	}
 	h := r.History()
-	return h, poll(ctx, func() error {
+	err := poll(ctx, func() error {
+		h = r.History()
 		before := r.digests()
 		if err := atRest(); err != nil {
 			return err
@@ -38,6 +39,7 @@ func (r *Recorder) Finish(ctx context.Context) (*history.History, error) {
 		}
 		return nil
 	})
+	return h, err
 }
 
 func (r *Recorder) digests() (digests [2]string) {
