@@ -213,7 +213,7 @@ func TestADirectoryWithoutALeaseConfirmsNobody(t *testing.T) {
 	for _, n := range first {
 		n.kill()
 	}
-	c.recoverKeeping(east)
+	c.recover()
 	c.demandEveryTenantWritable()
 	equal(c, "that the epoch has risen", c.epochOfAWrite(east, "acme") > epoch, true)
 }

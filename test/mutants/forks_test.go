@@ -92,6 +92,11 @@ var forkMutants = []mutant{
 		[]edit{{"shard/words.go", "if word != nil && a.MayHaveForgotten() {", "if false {"}},
 		catcher{"internal/core", "TestAKeyThatASurvivorUsedAgainAndForgotIsRefusedAfterTheRejoin"},
 	},
+	{
+		"forks: let the shards of a replaced region confirm others",
+		[]edit{{"shard/mirror/meeting.go", "s.holdsLease() || deposed", "true || deposed"}},
+		catcher{"internal/core", "TestADirectoryWithoutALeaseConfirmsNobody"},
+	},
 }
 
 func init() { mutants = append(mutants, forkMutants...) }

@@ -84,7 +84,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	reconcile.LongBehind = s.beforeRestart.at == 0 || s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
 	reconcile.MayHaveTakenOver = s.mayHaveTakenOver(peerShard)
 	reconcile.KnownEpochBumps = max(s.mirror.lease.Standing().EpochBumps, s.mirror.lease.AgreedEpochBumps())
-	reconcile.PeerStanding, reconcile.Word = h.Standing, s.recoveryWord()
+	reconcile.PeerStanding, reconcile.Word = s.weigh(h.Standing), s.recoveryWord()
 	s.lagProbes.peerHasEntries = s.lagProbes.peerHasEntries || peerShard.Inbox.End > 0
 	served, known := s.hasServed(), s.knowsWhetherNew()
 	reconcile.HasServed = (served || h.LostItsDisks || peerShard.StartedAfresh) && a.Hollow

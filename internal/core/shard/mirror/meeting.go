@@ -23,11 +23,26 @@ type meeting struct {
 }
 
 func (s *stream) standing() *shardpb.PeerStanding {
-	holder := s.mirror.lease
 	return &shardpb.PeerStanding{
 		Delivered:  s.shard.KnownDelivered(),
 		Granted:    s.granted() && s.grant().Confirmed,
-		HoldsLease: holder.Holds(holder.Standing().Term),
+		HoldsLease: s.holdsLease(),
+	}
+}
+
+func (s *stream) holdsLease() bool { return s.mirror.lease.Holds(s.mirror.lease.Standing().Term) }
+
+// weigh counts the peer shard's grant only while either region holds a lease, or the other is deposed and so cannot:
+//
+//  1. East is cut off from everyone, and goes on elsewhere. Its former directory is still confirmed, and grants.
+//  2. West returns on disks from before that, and reaches only the former East. Neither gets a lease.
+//  3. West's shards would be confirmed without the writes that they have shared with the later East.
+func (s *stream) weigh(peer *shardpb.PeerStanding) *shardpb.PeerStanding {
+	deposed := s.mirror.lease.Standing().Deposed == s.mirror.region.Other()
+	return &shardpb.PeerStanding{
+		Delivered:  peer.GetDelivered(),
+		Granted:    peer.GetGranted() && (peer.GetHoldsLease() || s.holdsLease() || deposed),
+		HoldsLease: peer.GetHoldsLease(),
 	}
 }
 
