@@ -120,7 +120,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		Resolve: d.Resolve, Handicap: handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
 		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel,
 		RemoteReplicas: link.RemoteReplicas, Recall: shard.Recall, Rebuild: shard.Rebuild, Scavenge: shard.Scavenge, Splice: shard.Splice, Adjoins: shard.Adjoins, Unsent: link.Unsent,
-		Labelled: shard.NeedsLabel, Isolated: l.Isolated,
+		Labelled: shard.NeedsLabel, Isolated: l.Isolated, HasWitness: c.Witness != "",
 		WitnessAnswers: func() bool { return l.Standing().WitnessAnswers },
 		CanReseed: func(id replica.GroupID, summary []byte) bool {
 			if id == replica.DirectoryGroup {

@@ -47,7 +47,8 @@ func TestRecoverEndsTheWaitForAProcessThatNeverStarts(t *testing.T) {
 	c.startOnTheirDisks(c.nodes[east][:2]...)
 	c.Run(10 * time.Second)
 	equal(c, "that East says why it waits", c.waitsFor(east, pb.WaitVotersMissing), true)
-	c.recover()
+	_, err := c.runRecover(0)
+	equal(c, "the command's error", err, nil)
 	c.demandEveryTenantWritable()
 }
 
@@ -73,4 +74,29 @@ func TestOneRebootDuringARestartOfProcessesListsNoLoss(t *testing.T) {
 			equal(c, "the possible losses", len(c.losses(east)), 0)
 		})
 	}
+}
+
+func TestOneRebootInAWholeRestartWaitsAWhileForTheWitness(t *testing.T) {
+	t.Parallel()
+	restart := func(t *testing.T) *cluster {
+		c := newClusterWithATenantEach(t)
+		c.rebootWitnessOnItsDisk()
+		c.awaitWitness()
+		c.witness.Kill()
+		c.nodes[east][0].kill()
+		c.stopFor(7*time.Second, c.crash, east, west)
+		c.Run(10 * time.Second)
+		return c
+	}
+	t.Run("it starts", func(t *testing.T) {
+		c := restart(t)
+		c.rebootWitnessOnItsDisk()
+		c.demandEveryTenantWritable()
+		equal(c, "the possible losses", len(c.losses(east)), 0)
+	})
+	t.Run("it stays down", func(t *testing.T) {
+		c := restart(t)
+		c.recover()
+		c.demandEveryTenantWritable()
+	})
 }

@@ -11,9 +11,9 @@
 2. Its replicas heard each other before the witness's first answer could arrive.
 
 **The fix.** It waits for the voter unless a witness answers, or the other region says that it could wait out a predecessor (`Isolated` in `lease/service.go`).
-And it gives the witness a second (`awaitsWitness` in `replica/absent.go`).
+And it gives the witness a second, or 30 s if it would otherwise need an operator (`awaitsWitness` in `replica/absent.go`).
 
-**What it cost.** If that voter never returns, the wait is `voters_missing`. `homeport recover` may then have to be run twice, since its first word begins a history that the operator was not shown.
+**What it cost.** If that voter never returns, the wait is `voters_missing`.
 With no witness, a reboot of one machine during a restart of the others still needs the command.
 
 **The tests** are in `internal/core/latecomer_test.go`.

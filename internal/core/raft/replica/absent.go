@@ -54,10 +54,14 @@ func (vf *verifier) mayHaveHadSuccessor(voters []string) bool {
 // they wait for longer, so that nodes which are started together need not start in the same second.
 const latecomersWait, lossyLatecomersWait = second, 3 * second
 
+// lateWitnessWait is for a witness that is started after the nodes, where to go on without it would need an operator.
+const lateWitnessWait = 30 * second
+
 // awaitsWitness reports whether only the witness's silence would make a Restart Lossy, and it has had no time to answer.
 // Replicas that open together hear each other sooner than they hear it.
 func (vf *verifier) awaitsWitness(voters []string) bool {
-	early := vf.host.config.WitnessAnswers != nil && vf.host.now-vf.suspectSince < latecomersWait
+	waited := vf.host.now - vf.suspectSince
+	early := vf.host.config.HasWitness && (waited < latecomersWait || vf.lingering && waited < lateWitnessWait)
 	return early && vf.mayHaveHadSuccessor(voters) && !vf.mayHaveLost(voters) && !vf.successorsAreRecorded()
 }
 

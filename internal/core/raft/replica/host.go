@@ -68,6 +68,8 @@ type Config struct {
 	Isolated func() bool
 	// WitnessAnswers, if set, reports whether a witness is in reach, which would tell a retired directory so. See absent.go.
 	WitnessAnswers func() bool
+	// HasWitness says that one may yet answer.
+	HasWitness bool
 }
 
 // Host holds all of a node's replicas. Its methods run on the loop unless they say otherwise.
