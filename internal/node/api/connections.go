@@ -32,10 +32,10 @@ type connections struct {
 }
 
 type pool struct {
-	kind  gate.Kind
-	limit int64
-	// surcharge is added to what each connection holds, if file descriptors would run out before memory.
-	surcharge int
+	kind      gate.Kind
+	limit     int64
+	slotBytes int64        // the part of the limit that one connection's file descriptor stands for
+	count     atomic.Int64 // of connections
 	held      atomic.Int64
 	owners    map[string]*owner // guarded by the table's lock
 }
@@ -99,7 +99,7 @@ func (c *connection) usedBy(credential string) (changed bool) {
 		t.transfer(c, to.ownerNamed(credential))
 	}
 	t.mu.Unlock()
-	if to.held.Load() > to.limit {
+	if to.used() > to.limit {
 		t.evict(to)
 	}
 	return true
@@ -127,7 +127,8 @@ func (t *connections) transfer(c *connection, to *owner) {
 	}
 	c.yieldLocked()
 	if from != nil {
-		from.pool.held.Add(-int64(c.held + from.pool.surcharge))
+		from.pool.held.Add(-int64(c.held))
+		from.pool.count.Add(-1)
 		from.inbound.Add(-int64(c.inbound))
 		if delete(from.connections, c); len(from.connections) == 0 {
 			delete(from.pool.owners, from.name)
@@ -137,7 +138,8 @@ func (t *connections) transfer(c *connection, to *owner) {
 		close(c.closed)
 		return
 	}
-	to.pool.held.Add(int64(c.held + to.pool.surcharge))
+	to.pool.held.Add(int64(c.held))
+	to.pool.count.Add(1)
 	to.inbound.Add(int64(c.inbound))
 	to.connections[c] = struct{}{}
 }
@@ -150,8 +152,9 @@ func (t *connections) evict(p *pool) {
 	t.mu.Lock()
 	// What is held is read once, before the connections are weighed. A flood goes on growing meanwhile, and to
 	// make room for that as well would go through the whole list, down to the operator's connection.
-	if held := p.held.Load(); held > p.limit {
-		for owners := t.weigh(p); len(owners) > 0 && held > p.limit-p.limit/8; {
+	held, slots := p.held.Load(), p.count.Load()*p.slotBytes
+	if max(held, slots) > p.limit {
+		for owners := t.weigh(p); len(owners) > 0 && max(held, slots) > p.limit-p.limit/8; {
 			o := slices.MaxFunc(owners, func(a, b *weighedOwner) int { return cmp.Compare(a.held, b.held) })
 			if len(o.connections) == 0 || p == &t.strangers && sizeOf(o.connections[0].bytes) == 0 {
 				owners = slices.DeleteFunc(owners, func(other *weighedOwner) bool { return other == o })
@@ -159,8 +162,9 @@ func (t *connections) evict(p *pool) {
 			}
 			worst := o.connections[0]
 			t.transfer(worst.connection, nil)
-			held -= int64(worst.bytes + p.surcharge)
-			o.held -= worst.bytes + p.surcharge
+			held -= int64(worst.bytes)
+			slots -= p.slotBytes
+			o.held -= worst.bytes
 			doomed, o.connections = append(doomed, worst.connection), o.connections[1:]
 		}
 	}
@@ -192,7 +196,7 @@ func (t *connections) weigh(p *pool) (owners []*weighedOwner) {
 		w := &weighedOwner{}
 		for c := range o.connections {
 			c.mu.Lock()
-			w.held, w.connections = w.held+c.held+p.surcharge, append(w.connections, weighed{c, c.held})
+			w.held, w.connections = w.held+c.held, append(w.connections, weighed{c, c.held})
 			c.mu.Unlock()
 		}
 		slices.SortFunc(w.connections, func(a, b weighed) int {

@@ -39,6 +39,9 @@ func newcomerCounts(files int) connectionCounts {
 func newPool(kind gate.Kind, bytes, connections int) pool {
 	return pool{
 		kind: kind, limit: int64(bytes), owners: map[string]*owner{},
-		surcharge: max(0, bytes/connections-connectionBytes),
+		slotBytes: int64(max(connectionBytes, bytes/connections)),
 	}
 }
+
+// used is how much of its limit the pool has taken: by memory or by connections, whichever is more.
+func (p *pool) used() int64 { return max(p.held.Load(), p.count.Load()*p.slotBytes) }

@@ -105,7 +105,7 @@ func (l *listener) Close() error {
 
 // arrive lets a newcomer straight into a pool that is nearly empty. Otherwise it waits for as long as the lobby is full.
 func (l *lobby) arrive(n *newcomer) {
-	if pool := &l.table.strangers; pool.held.Load() < pool.limit/4 {
+	if pool := &l.table.strangers; pool.used() < pool.limit/4 {
 		l.admit(n)
 		return
 	}
@@ -203,7 +203,7 @@ func (l *lobby) check() bool {
 	// The last eighth of the pool is for the headers of those who are let in.
 	room := func() int {
 		pool := &l.table.strangers
-		return max(0, int(pool.limit*7/8-pool.held.Load())/(connectionBytes+pool.surcharge))
+		return max(0, int((pool.limit*7/8-pool.used())/pool.slotBytes))
 	}
 	free := room()
 	l.table.evictStalled(len(ready)-free, (len(ready)+longStall-1)/longStall-free)
@@ -266,7 +266,7 @@ func (t *connections) evictStalled(needed, urgent int) {
 			if !c.stalling() {
 				continue
 			}
-			excess += c.bytes + t.strangers.surcharge
+			excess += max(c.bytes, int(t.strangers.slotBytes))
 			// One that has not said a word came in while the pool was nearly empty. In the lobby it would have been left alone too,
 			// and its silence would not have been held against it once it spoke.
 			if !c.heard.Load() {
@@ -293,7 +293,7 @@ func (t *connections) evictStranger(c *connection) (freed int) {
 	t.mu.Lock()
 	c.mu.Lock()
 	if c.owner != nil && c.owner.pool == &t.strangers {
-		freed = c.held + t.strangers.surcharge
+		freed = max(c.held, int(t.strangers.slotBytes))
 	}
 	c.mu.Unlock()
 	if freed > 0 {
