@@ -98,6 +98,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Backups from outside](decisions/backups-from-outside.md): a tenant at one moment, with nothing held open for it
 - [A cluster on one machine](decisions/local-cluster.md): a link that can be cut without root, and no process left behind
 - [Feature levels and rolling upgrades](decisions/feature-levels.md): one number for the wire and the disk, raised by an operator in two steps
+- [Upgrading from the first release](decisions/upgrading-from-the-first-release.md): both regions stop, and nothing is rewritten
+- [A process and its surroundings](decisions/a-process-and-its-surroundings.md): planned stops, file descriptors, and a region that answers only pings
 
 ### How we know
 

@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,8 +16,8 @@ import (
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
 const previousRelease = "59cbc9ed3738f69bafd8e5649c5775566acdbc15"
 
-// buildPrevious builds the previous release from the repository's history.
-func buildPrevious(t *testing.T) string {
+// checkOutPrevious returns a folder with the previous release, from the repository's history.
+func checkOutPrevious(t *testing.T) string {
 	t.Helper()
 	facts, err := exec.Command("git", "rev-parse", "--show-toplevel", "--is-shallow-repository").CombinedOutput()
 	root, shallow, _ := strings.Cut(strings.TrimSpace(string(facts)), "\n")
@@ -28,41 +27,61 @@ func buildPrevious(t *testing.T) string {
 	if shallow == "true" && exec.Command("git", "cat-file", "-e", previousRelease).Run() != nil {
 		t.Skip("the previous release is built from git's history, and this clone is shallow: run git fetch --unshallow")
 	}
-	clone, binary := t.TempDir(), filepath.Join(t.TempDir(), "homeport")
-	for _, words := range [][]string{
-		{"git", "clone", "--quiet", "--shared", "--no-checkout", root, "."},
-		{"git", "checkout", "--quiet", previousRelease},
-		{"go", "build", "-buildvcs=true", "-o", binary, "./cmd/homeport"},
-	} {
-		command := exec.Command(words[0], words[1:]...)
-		command.Dir = clone
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v\n%s", words, err, output)
-		}
+	clone := t.TempDir()
+	runIn(t, clone, "git", "clone", "--quiet", "--shared", "--no-checkout", root, ".")
+	runIn(t, clone, "git", "checkout", "--quiet", previousRelease)
+	return clone
+}
+
+func runIn(t *testing.T, dir string, words ...string) string {
+	t.Helper()
+	command := exec.Command(words[0], words[1:]...)
+	command.Dir = dir
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", words, err, output[max(0, len(output)-4000):])
 	}
+	return string(output)
+}
+
+func buildPrevious(t *testing.T) string {
+	t.Helper()
+	binary := filepath.Join(t.TempDir(), "homeport")
+	runIn(t, checkOutPrevious(t), "go", "build", "-trimpath", "-buildvcs=true", "-o", binary, "./cmd/homeport")
 	return binary
+}
+
+// overlay returns a flag that has go read one of this tree's files from elsewhere.
+func overlay(t *testing.T, file, from string) string {
+	file, _ = filepath.Abs("../../" + file)
+	from, _ = filepath.Abs(from)
+	path := filepath.Join(t.TempDir(), "overlay.json")
+	if err := os.WriteFile(path, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, file, from), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return "-overlay=" + path
+}
+
+// rewrite copies a file, with each match of a pattern replaced.
+func rewrite(t *testing.T, from, to, pattern, replacement string) {
+	text, err := os.ReadFile(from)
+	if err == nil {
+		err = os.WriteFile(to, regexp.MustCompile("(?m)"+pattern).ReplaceAll(text, []byte(replacement)), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 // buildNext builds this tree as the release after it would be, with one more feature level.
 func buildNext(t *testing.T) string {
 	t.Helper()
-	source, _ := filepath.Abs("../../internal/release/release.go")
-	text, err := os.ReadFile(source)
-	if err != nil {
-		t.Fatal(err)
-	}
-	text = regexp.MustCompile(`(?m)^const Name = ".*"$`).ReplaceAll(text, []byte(`$0 + "-next"`))
-	text = regexp.MustCompile(`(?m)^\tNewest = \w+$`).ReplaceAll(text, []byte(`$0 + 1`))
+	const file = "internal/release/release.go"
 	dir := t.TempDir()
-	overlay := fmt.Appendf(nil, `{"Replace": {%q: %q}}`, source, dir+"/release.go")
-	err = errors.Join(os.WriteFile(dir+"/release.go", text, 0o600), os.WriteFile(dir+"/overlay", overlay, 0o600))
-	if err != nil {
-		t.Fatal(err)
-	}
-	build := exec.Command("go", "build", "-buildvcs=false", "-overlay", dir+"/overlay", "-o", dir, "../../cmd/homeport")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %v\n%s", build, err, output)
-	}
+	next := dir + "/release.go"
+	rewrite(t, "../../"+file, next, `^const Name = ".*"$`, `$0 + "-next"`)
+	rewrite(t, next, next, `^\tNewest = \w+$`, `$0 + 1`)
+	runIn(t, "../..", "go", "build", "-buildvcs=false", overlay(t, file, next), "-o", dir, "./cmd/homeport")
 	return dir + "/homeport"
 }
 

@@ -1,0 +1,51 @@
+package upgrade
+
+import (
+	"flag"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewell.dev/homeport/internal/core/shard/schema"
+)
+
+var stories = flag.String("stories", "Replay|Epoch",
+	`the previous release's stories whose logs are applied again; "." for all`)
+
+// A start applies the Raft log again from the last checkpoint, which is at another place on each replica. A command
+// that now had another outcome would undo an acknowledged write, and make the replicas differ.
+func TestThePreviousReleasesLogsApplyAsTheyDid(t *testing.T) {
+	const shard = "internal/core/shard"
+	old, logs := checkOutPrevious(t), "LOGS="+t.TempDir()
+	runIn(t, "testdata", "cp", "reapply_test.go", filepath.Join(old, shard))
+	reapply := func(dir string, flags ...string) (lines []string) {
+		words := append([]string{"env", logs, "go", "test", "./" + shard, "-count=1", "-v", "-run=^TestReapply$"}, flags...)
+		return regexp.MustCompile(`(?m)^LOG .*`).FindAllString(runIn(t, dir, words...), -1)
+	}
+
+	recording := checkOutPrevious(t)
+	runIn(t, "testdata", "cp", "record.go", filepath.Join(recording, shard))
+	apply := filepath.Join(recording, shard, "apply.go")
+	rewrite(t, apply, apply, `^(func \(s \*Shard\)) Apply\(`, "$1 applyUnrecorded(")
+	runIn(t, recording, "env", logs, "go", "test", "./internal/core",
+		"-trimpath", "-count=1", "-timeout=0", "-run", *stories)
+
+	was := reapply(old, "-trimpath")
+	is := reapply("../..", "-vet=off", overlay(t, shard+"/reapply_test.go", "testdata/reapply_test.go"))
+	ledgerTable := fmt.Sprintf("%q:", []byte{byte(schema.Ledger)})
+	if !slices.ContainsFunc(was, func(line string) bool { return strings.Contains(line, ledgerTable) }) {
+		t.Fatal("no recorded entry reached the ledger")
+	}
+	for i := range min(len(was), len(is)) {
+		if was[i] != is[i] {
+			t.Fatalf("the tables' checksums differ:\nwas %s\nis  %s", was[i], is[i])
+		}
+	}
+	if len(is) != len(was) {
+		t.Fatalf("%d entries of %d were applied", len(is), len(was))
+	}
+	t.Logf("%d entries left the same bytes", len(was))
+}

@@ -1,0 +1,108 @@
+package shard
+
+// test/upgrade adds this file to both releases, and compares what they print.
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/vfs/memfs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestReapply(t *testing.T) {
+	paths, _ := filepath.Glob(os.Getenv("LOGS") + "/*")
+	for _, path := range paths {
+		reapply(t, path)
+	}
+}
+
+func reapply(t *testing.T, path string) {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	log, err := os.ReadFile(path)
+	check(err)
+	region, err := pb.ParseRegion(filepath.Ext(path)[1:])
+	check(err)
+
+	// Its peers never start, so the replica applies nothing of its own.
+	var s *Shard
+	world := sim.NewWorld(1)
+	m := world.Start("a", machine.Peer{Site: machine.Site(region), Address: "a"}, 0)
+	host, err := replica.Open(m, replica.Config{
+		FS: memfs.New(), Dir: "data", Cluster: "test", MemoryBytes: 16 << 20,
+		Resolve: func(string) (machine.Peer, bool) { return machine.Peer{}, false },
+		NewStateMachine: func(g *replica.Group) replica.StateMachine {
+			s = New(m, g, unobserved{}, &compression.Library{}, &TenantMemory{})
+			return s
+		},
+	})
+	check(err)
+	defer host.Close()
+	host.Place(0, []string{"a", "b", "c"})
+	world.Run(time.Second)
+
+	entries := json.NewDecoder(bytes.NewReader(log))
+	for n := 1; entries.More(); n++ {
+		var e replica.Entry
+		check(entries.Decode(&e))
+		if e.Reassembled != 0 || e.Superseded { // These are for a state with holes.
+			return
+		}
+		b := s.group.Store().Batch()
+		if s.Apply(b, slices.Values([]replica.Entry{e})) != nil { // The recorded replica was sent a snapshot.
+			fmt.Printf("LOG %s entry %d fails\n", path, n)
+			return
+		}
+		s.Applied(b)
+		sums := map[string]uint32{}
+		check(s.group.Store().Scan(append(s.keys.stateKey(), 0), past(s.prefix), func(key, value []byte) bool {
+			table := fmt.Sprintf("%q", key[len(s.prefix):min(len(key), len(s.prefix)+1)])
+			sums[table] = crc32.Update(crc32.Update(sums[table], crc32.IEEETable, key), crc32.IEEETable, value)
+			return true
+		}))
+		fmt.Printf("LOG %s entry %d, %.100x, leaves %v%s\n", path, n, e.Data, sums, fieldsOf("", s.State().ProtoReflect()))
+	}
+}
+
+// fieldsOf spells out the shard's state, less the fields that 0.2.0 no longer has.
+func fieldsOf(path string, message protoreflect.Message) string {
+	retired := []protoreflect.Name{"bumped_unix_ms", "met_unix_ms", "proved_before"}
+	var fields []string
+	for field, value := range message.Range {
+		name := path + "." + string(field.Name())
+		values := []protoreflect.Value{value}
+		if field.IsList() {
+			values = nil
+			for i := range value.List().Len() {
+				values = append(values, value.List().Get(i))
+			}
+		}
+		for i, v := range values {
+			if field.Message() != nil {
+				fields = append(fields, fieldsOf(fmt.Sprint(name, i), v.Message()))
+			} else if !slices.Contains(retired, field.Name()) {
+				fields = append(fields, fmt.Sprintf(" %s=%v", name, v))
+			}
+		}
+	}
+	slices.Sort(fields)
+	return strings.Join(fields, "")
+}
