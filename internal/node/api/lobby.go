@@ -53,6 +53,9 @@ const (
 	weighEvery = 8
 )
 
+// usualKernelQueue is how many connections Linux holds for a listener.
+const usualKernelQueue = 4096
+
 // smallRequestBytes is more than the start of a handshake, or a usual request.
 const smallRequestBytes = 8 << 10
 
@@ -223,7 +226,8 @@ func (l *lobby) check() bool {
 func (l *lobby) listenTo(waiting []*newcomer) (ready []*newcomer, closed map[*newcomer]bool) {
 	timeout := longestSilence
 	if len(waiting) >= l.most {
-		timeout = longStall
+		// A lobby that has few files turns over faster, or a peer would wait for too long in the kernel's queue behind it.
+		timeout = min(max(longStall*l.most/usualKernelQueue, shortStall), longStall)
 	}
 	closed = map[*newcomer]bool{}
 	for _, n := range waiting {
