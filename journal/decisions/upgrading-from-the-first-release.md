@@ -19,6 +19,9 @@ The binary works only at level 2, so the handshake and the folder's check of [fe
 `TestThePreviousReleasesLogsApplyAsTheyDid` records shards' logs in 0.1.0's own stories, applies them under both releases, and compares every table after every entry. It does not cover the directory's log,
 a replica that has been reassembled, or more than 256 KiB of one log. `TestWhatThePreviousReleaseStoredOpensWhole` covers the whole on real processes.
 
-**A wrong guess.** That test first healed the link just after killing East, and found two of three stranded writes in the ledger. The third had waited in the link's buffer and was in force. It now heals after the takeover.
+Run over 2,201 logs with 131,000 entries, the comparison found 15 in which a shard had surrendered to the other side of a fork, and now would not. The rules that chose by dates had been deleted,
+and no test on real processes had a fork in the tail of its log. Those rules are kept, for old commands alone, in `ownership/reconcile_first_release.go`.
+
+**A wrong guess.** The test on real processes first healed the link just after killing East, and found two of three stranded writes in the ledger. The third had waited in the link's buffer and was in force. It now heals after the takeover.
 
 The rolling test can no longer begin at the previous release. It goes from this tree to a build of it with one more level, which for the first time runs its checks of `upgrade finish` and of going back too late.

@@ -12,7 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/schema"
 )
 
-var stories = flag.String("stories", "Replay|Epoch",
+var stories = flag.String("stories", "Replay|Epoch|PutBack|FormerDisks",
 	`the previous release's stories whose logs are applied again; "." for all`)
 
 // A start applies the Raft log again from the last checkpoint, which is at another place on each replica. A command
@@ -41,7 +41,7 @@ func TestThePreviousReleasesLogsApplyAsTheyDid(t *testing.T) {
 	}
 	for i := range min(len(was), len(is)) {
 		if was[i] != is[i] {
-			t.Fatalf("the tables' checksums differ:\nwas %s\nis  %s", was[i], is[i])
+			t.Fatalf("the tables' checksums or the state differ:\nwas %s\nis  %s", was[i], is[i])
 		}
 	}
 	if len(is) != len(was) {

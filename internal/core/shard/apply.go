@@ -182,6 +182,7 @@ func (ap *applier) command(c *change, data []byte) {
 	if t := command.TimePassed; t != nil {
 		c.state.ClockMs, c.state.ClockRaftTerm, c.restated = c.state.ClockMs+t.AtMostMs, t.RaftTerm, true
 	}
+	c.shardState.MetUnixMs = max(c.shardState.MetUnixMs, command.MetUnixMs)
 	if d := command.Delivery; d != nil {
 		ap.undos.deliver(c, d.Term, d.Offset)
 	}
@@ -259,7 +260,10 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		c.noteDisksCurrent(body.DisksCurrentAt)
 	case *shardpb.Command_ForgottenTerm:
 		c.shardState.ForgottenTerm, c.restated = max(c.shardState.ForgottenTerm, body.ForgottenTerm), true
-	case *shardpb.Command_NoteDelivery, *shardpb.Command_NoteSuccessor:
+	case *shardpb.Command_NoteSuccessor:
+		c.shardState.ProvedBefore = c.shardState.Inbox.End + 1
+		c.restated = true
+	case *shardpb.Command_NoteDelivery:
 	case *shardpb.Command_UndoStep:
 		ap.recovery.undoStep(c, body.UndoStep)
 	case *shardpb.Command_EmptyStep:

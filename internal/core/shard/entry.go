@@ -35,6 +35,9 @@ func (l *logStore) extend(c *change, origin pb.Region, e *shardpb.Entry, raw []b
 		l.add(c, &l.tails.outbox, log.End, raw)
 	} else {
 		l.add(c, &l.tails.inbox, log.End, raw)
+		if !c.afterFirstRelease {
+			c.shardState.MetUnixMs = c.unixMs
+		}
 	}
 	if c.leading {
 		c.logged += uint64(len(raw))

@@ -30,6 +30,9 @@ func Judge(state *shardpb.State, m *shardpb.Reconcile) Judgement {
 	switch {
 	case m.PeerStanding == nil:
 		// Release 0.1.0 put the command in the Raft log, and has acknowledged the writes that follow its verdict.
+		if a.Phase != ownership.Phase_PHASE_UNDOING {
+			j.Verdict = a.ReconcileAsFirstRelease(m.PeerShard, fresh)
+		}
 	case a.ForkedFrom(b) && a.Phase != ownership.Phase_PHASE_UNDOING:
 		j.Verdict = a.ReconcileFork(b, fresh, m.PeerStanding.HoldsLease)
 		j.Forked = true

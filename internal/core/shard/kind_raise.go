@@ -14,6 +14,9 @@ func (raiseKind) enact(c *change, _ *ledger, origin pb.Region, offset uint64, e 
 	log := c.shardState.Log(origin)
 	if e.EpochBumps > log.EpochBumps {
 		log.BumpedOffset = offset
+		if !c.afterFirstRelease {
+			log.BumpedUnixMs = e.UnixMs
+		}
 		c.noteFork()
 	}
 	log.EpochBumps, c.restated = max(log.EpochBumps, e.EpochBumps), true

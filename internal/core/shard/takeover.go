@@ -37,6 +37,9 @@ func (rc *recovery) restart(c *change, r replica.Restart) {
 		a.Proved = !r.Lossy && (a.Proved || !a.Waiting)
 		a.PresumedIntact = intact && !a.Proved
 		a.Waiting = true
+		if a.Proved && r.Narrow {
+			a.ProvedBefore = a.Inbox.End + 1
+		}
 	}
 	c.restated = true
 	if r.Lossy && (!r.Presumed || r.Partial) {
@@ -171,6 +174,10 @@ func (rc *recovery) carryOut(c *change, m *shardpb.Reconcile, verdict ownership.
 	rc.banks.dropStaged(c)
 	if verdict != ownership.Surrender {
 		a.PresumedCurrent = false // the peer shard has now been taken into account
+	}
+	if verdict != ownership.Surrender && !c.afterFirstRelease {
+		a.ProvedBefore = 0
+		a.MetUnixMs = c.unixMs
 	}
 	if m.HasServed && StartsAfresh(a, peerShard, verdict) {
 		rc.losses.noteEmptyStart(c, peerShard.Incarnation)

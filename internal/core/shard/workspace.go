@@ -87,6 +87,7 @@ func (s *Shard) adoptState(restated bool) {
 	a := s.state.ShardState
 	a.Outbox.End, a.Inbox.End, a.UndoFloor = from.ShardState.Outbox.End, from.ShardState.Inbox.End, from.ShardState.UndoFloor
 	a.Outbox.LastRequest, a.Inbox.LastRequest = from.ShardState.Outbox.LastRequest, from.ShardState.Inbox.LastRequest
+	a.MetUnixMs = from.ShardState.MetUnixMs
 	s.state.OwedBytes, s.state.KeysShared = from.OwedBytes, from.KeysShared
 	if testing.Testing() && !proto.Equal(s.state, from) {
 		panic(fmt.Sprintf("a command changed the state and did not set restated:\n%v\n%v", s.state, from))

@@ -66,6 +66,9 @@ func reapply(t *testing.T, path string) {
 		if e.Reassembled != 0 || e.Superseded { // These are for a state with holes.
 			return
 		}
+		if e.Restart != nil {
+			check(json.Unmarshal([]byte(`{"Narrow": true}`), e.Restart))
+		}
 		b := s.group.Store().Batch()
 		if s.Apply(b, slices.Values([]replica.Entry{e})) != nil { // The recorded replica was sent a snapshot.
 			fmt.Printf("LOG %s entry %d fails\n", path, n)
@@ -82,9 +85,8 @@ func reapply(t *testing.T, path string) {
 	}
 }
 
-// fieldsOf spells out the shard's state, less the fields that 0.2.0 no longer has.
+// fieldsOf spells out the shard's state, so that a difference names its field.
 func fieldsOf(path string, message protoreflect.Message) string {
-	retired := []protoreflect.Name{"bumped_unix_ms", "met_unix_ms", "proved_before"}
 	var fields []string
 	for field, value := range message.Range {
 		name := path + "." + string(field.Name())
@@ -98,7 +100,7 @@ func fieldsOf(path string, message protoreflect.Message) string {
 		for i, v := range values {
 			if field.Message() != nil {
 				fields = append(fields, fieldsOf(fmt.Sprint(name, i), v.Message()))
-			} else if !slices.Contains(retired, field.Name()) {
+			} else {
 				fields = append(fields, fmt.Sprintf(" %s=%v", name, v))
 			}
 		}

@@ -35,7 +35,7 @@ type historian struct {
 
 // restartID is the nonce. Of a Restart from disk format 16 it is the low half, since some replicas have kept no more of that.
 func (r *Restart) restartID() uint64 {
-	if r.narrow {
+	if r.Narrow {
 		return uint64(uint32(r.Nonce))
 	}
 	return r.Nonce

@@ -129,6 +129,6 @@ func restartIn(e *raftpb.Entry) *Restart {
 		Lossy:    data[1]&flagLossy != 0,
 		Presumed: data[1]&flagPresumed != 0,
 		Partial:  data[1]&flagPartialRestart != 0,
-		narrow:   data[1]&flagWide == 0,
+		Narrow:   data[1]&flagWide == 0,
 	}
 }

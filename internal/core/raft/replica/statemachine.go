@@ -87,8 +87,8 @@ type Restart struct {
 	Presumed bool
 	// Partial says that the group went on without hearing from some voter.
 	Partial bool
-
-	narrow bool // see restartID
+	// Narrow says that release 0.1.0 proposed it. See restartID.
+	Narrow bool
 }
 
 // Status is one replica's standing in its group.

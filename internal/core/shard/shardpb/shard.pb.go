@@ -155,6 +155,8 @@ type Command struct {
 	MayCondense bool `protobuf:"varint,148,opt,name=may_condense,json=mayCondense,proto3" json:"may_condense,omitempty"`
 	// Rides with any command.
 	Delivery *Delivery `protobuf:"bytes,17,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	// Only the Raft logs of release 0.1.0 have it. See ShardState.met_unix_ms.
+	MetUnixMs int64 `protobuf:"varint,18,opt,name=met_unix_ms,json=metUnixMs,proto3" json:"met_unix_ms,omitempty"`
 	// Of a commit: the records that it replaces and that the leader cannot read. See lost.go.
 	Lost []*LostRecord `protobuf:"bytes,90,rep,name=lost,proto3" json:"lost,omitempty"`
 	// Of a commit: the leader knows of no other lost record of its tenant, so it may count the tenant's bytes afresh. See quota.go.
@@ -550,6 +552,13 @@ func (x *Command) GetDelivery() *Delivery {
 	return nil
 }
 
+func (x *Command) GetMetUnixMs() int64 {
+	if x != nil {
+		return x.MetUnixMs
+	}
+	return 0
+}
+
 func (x *Command) GetLost() []*LostRecord {
 	if x != nil {
 		return x.Lost
@@ -736,7 +745,7 @@ type Command_NoteDelivery struct {
 }
 
 type Command_NoteSuccessor struct {
-	// Does nothing. Only the Raft logs of release 0.1.0 have it.
+	// Only the Raft logs of release 0.1.0 have it. See ShardState.proved_before.
 	NoteSuccessor *Step `protobuf:"bytes,126,opt,name=note_successor,json=noteSuccessor,proto3,oneof"`
 }
 
@@ -5904,7 +5913,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x8c\x12\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xa6\x12\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -5950,7 +5959,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12\"\n" +
 	"\fmay_condense\x18\x94\x01 \x01(\bR\vmayCondense\x124\n" +
-	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12.\n" +
+	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12\x1e\n" +
+	"\vmet_unix_ms\x18\x12 \x01(\x03R\tmetUnixMs\x12.\n" +
 	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lost\x12 \n" +
 	"\vmay_recount\x18\x85\x02 \x01(\bR\n" +
 	"mayRecount\x12/\n" +
@@ -5962,7 +5972,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fcalendar_agreed\x18\xca\x03 \x01(\bR\x0ecalendarAgreed\x12\x1e\n" +
 	"\n" +
 	"restart_id\x18\xd6\x03 \x01(\aR\trestartIdB\x06\n" +
-	"\x04bodyJ\x04\b\x12\x10\x13\"G\n" +
+	"\x04body\"G\n" +
 	"\n" +
 	"TimePassed\x12\x1c\n" +
 	"\n" +

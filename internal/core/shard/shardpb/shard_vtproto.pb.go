@@ -34,6 +34,7 @@ func (m *Command) CloneVT() *Command {
 	r.Fingerprint = m.Fingerprint
 	r.MayCondense = m.MayCondense
 	r.Delivery = m.Delivery.CloneVT()
+	r.MetUnixMs = m.MetUnixMs
 	r.MayRecount = m.MayRecount
 	r.AfterFirstRelease = m.AfterFirstRelease
 	r.TimePassed = m.TimePassed.CloneVT()
@@ -2221,6 +2222,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.MetUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Delivery != nil {
 		size, err := m.Delivery.MarshalToSizedBufferVT(dAtA[:i])
@@ -7797,6 +7805,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Delivery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MetUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MetUnixMs))
+	}
 	l = len(m.TokenKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -10800,6 +10811,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetUnixMs", wireType)
+			}
+			m.MetUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedSnapshot", wireType)
@@ -23811,6 +23841,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetUnixMs", wireType)
+			}
+			m.MetUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedSnapshot", wireType)
