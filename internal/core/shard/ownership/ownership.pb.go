@@ -97,7 +97,9 @@ type Log struct {
 	// Identifies the request that made its last write.
 	LastRequest uint64 `protobuf:"fixed64,11,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
 	// The last entry that raised those epochs for an epoch bump.
-	BumpedOffset  uint64 `protobuf:"varint,12,opt,name=bumped_offset,json=bumpedOffset,proto3" json:"bumped_offset,omitempty"`
+	BumpedOffset uint64 `protobuf:"varint,12,opt,name=bumped_offset,json=bumpedOffset,proto3" json:"bumped_offset,omitempty"`
+	// Only the commands of release 0.1.0 write and read this. See reconcile_first_release.go.
+	BumpedUnixMs  int64 `protobuf:"varint,13,opt,name=bumped_unix_ms,json=bumpedUnixMs,proto3" json:"bumped_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *Log) GetLastRequest() uint64 {
 func (x *Log) GetBumpedOffset() uint64 {
 	if x != nil {
 		return x.BumpedOffset
+	}
+	return 0
+}
+
+func (x *Log) GetBumpedUnixMs() int64 {
+	if x != nil {
+		return x.BumpedUnixMs
 	}
 	return 0
 }
@@ -429,6 +438,9 @@ type ShardState struct {
 	MayHaveShown uint64 `protobuf:"varint,14,opt,name=may_have_shown,json=mayHaveShown,proto3" json:"may_have_shown,omitempty"`
 	// It is waiting, but every restart since it was last confirmed was on disks that were proved current.
 	Proved bool `protobuf:"varint,20,opt,name=proved,proto3" json:"proved,omitempty"`
+	// Only the commands of release 0.1.0 write and read these two. See reconcile_first_release.go.
+	ProvedBefore uint64 `protobuf:"varint,21,opt,name=proved_before,json=provedBefore,proto3" json:"proved_before,omitempty"`
+	MetUnixMs    int64  `protobuf:"varint,22,opt,name=met_unix_ms,json=metUnixMs,proto3" json:"met_unix_ms,omitempty"`
 	// The outbox's latest entry that replaced a lost record, and so can never be undone.
 	IrreversibleAt uint64 `protobuf:"varint,40,opt,name=irreversible_at,json=irreversibleAt,proto3" json:"irreversible_at,omitempty"`
 	// Its keys were put together from damaged replicas, and are of use only to hand over what the peer shard lacks.
@@ -608,6 +620,20 @@ func (x *ShardState) GetProved() bool {
 		return x.Proved
 	}
 	return false
+}
+
+func (x *ShardState) GetProvedBefore() uint64 {
+	if x != nil {
+		return x.ProvedBefore
+	}
+	return 0
+}
+
+func (x *ShardState) GetMetUnixMs() int64 {
+	if x != nil {
+		return x.MetUnixMs
+	}
+	return 0
 }
 
 func (x *ShardState) GetIrreversibleAt() uint64 {
@@ -981,7 +1007,7 @@ var File_internal_core_shard_ownership_ownership_proto protoreflect.FileDescript
 
 const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\n" +
-	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\x8f\x02\n" +
+	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\xaf\x02\n" +
 	"\x03Log\x12\x18\n" +
 	"\atrimmed\x18\x01 \x01(\x04R\atrimmed\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12.\n" +
@@ -993,7 +1019,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"epochBumps\x12!\n" +
 	"\flast_request\x18\v \x01(\x06R\vlastRequest\x12#\n" +
-	"\rbumped_offset\x18\f \x01(\x04R\fbumpedOffsetJ\x04\b\r\x10\x0e\"\x94\x01\n" +
+	"\rbumped_offset\x18\f \x01(\x04R\fbumpedOffset\x12$\n" +
+	"\x0ebumped_unix_ms\x18\r \x01(\x03R\fbumpedUnixMs\"\x94\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -1015,8 +1042,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xf0\n" +
-	"\n" +
+	"incomplete\"\xa9\v\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -1037,7 +1063,9 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\vsalvaged_at\x18\r \x01(\x04R\n" +
 	"salvagedAt\x12$\n" +
 	"\x0emay_have_shown\x18\x0e \x01(\x04R\fmayHaveShown\x12\x16\n" +
-	"\x06proved\x18\x14 \x01(\bR\x06proved\x12'\n" +
+	"\x06proved\x18\x14 \x01(\bR\x06proved\x12#\n" +
+	"\rproved_before\x18\x15 \x01(\x04R\fprovedBefore\x12\x1e\n" +
+	"\vmet_unix_ms\x18\x16 \x01(\x03R\tmetUnixMs\x12'\n" +
 	"\x0firreversible_at\x18( \x01(\x04R\x0eirreversibleAt\x12\x18\n" +
 	"\adamaged\x18) \x01(\bR\adamaged\x12\x1f\n" +
 	"\vtakeover_id\x18* \x01(\x06R\n" +
@@ -1061,7 +1089,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\tkept_over\x18\xb2\x04 \x01(\x06R\bkeptOver\x12!\n" +
 	"\fgave_up_peer\x18\xb3\x04 \x01(\bR\n" +
 	"gaveUpPeer\x129\n" +
-	"\brecovery\x18\xb4\x04 \x01(\v2\x1c.homeport.ownership.RecoveryR\brecoveryJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"\xa7\x01\n" +
+	"\brecovery\x18\xb4\x04 \x01(\v2\x1c.homeport.ownership.RecoveryR\brecovery\"\xa7\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +

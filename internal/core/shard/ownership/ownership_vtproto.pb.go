@@ -32,6 +32,7 @@ func (m *Log) CloneVT() *Log {
 	r.EpochBumps = m.EpochBumps
 	r.LastRequest = m.LastRequest
 	r.BumpedOffset = m.BumpedOffset
+	r.BumpedUnixMs = m.BumpedUnixMs
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -134,6 +135,8 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.SalvagedAt = m.SalvagedAt
 	r.MayHaveShown = m.MayHaveShown
 	r.Proved = m.Proved
+	r.ProvedBefore = m.ProvedBefore
+	r.MetUnixMs = m.MetUnixMs
 	r.IrreversibleAt = m.IrreversibleAt
 	r.Damaged = m.Damaged
 	r.TakeoverId = m.TakeoverId
@@ -256,6 +259,11 @@ func (m *Log) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BumpedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BumpedUnixMs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.BumpedOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BumpedOffset))
@@ -725,6 +733,20 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.MetUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.ProvedBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvedBefore))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Proved {
 		i--
 		if m.Proved {
@@ -1058,6 +1080,9 @@ func (m *Log) SizeVT() (n int) {
 	if m.BumpedOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BumpedOffset))
 	}
+	if m.BumpedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BumpedUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1189,6 +1214,12 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.Proved {
 		n += 3
+	}
+	if m.ProvedBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvedBefore))
+	}
+	if m.MetUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MetUnixMs))
 	}
 	if m.IrreversibleAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IrreversibleAt))
@@ -1509,6 +1540,25 @@ func (m *Log) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BumpedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BumpedUnixMs", wireType)
+			}
+			m.BumpedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BumpedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2306,6 +2356,44 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Proved = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvedBefore", wireType)
+			}
+			m.ProvedBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProvedBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetUnixMs", wireType)
+			}
+			m.MetUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IrreversibleAt", wireType)
@@ -3317,6 +3405,25 @@ func (m *Log) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BumpedUnixMs", wireType)
+			}
+			m.BumpedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BumpedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4111,6 +4218,44 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Proved = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvedBefore", wireType)
+			}
+			m.ProvedBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProvedBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetUnixMs", wireType)
+			}
+			m.MetUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IrreversibleAt", wireType)
