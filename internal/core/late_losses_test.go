@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -33,12 +34,22 @@ func TestALossWindowLastsAsLongAsTheFormerMachinesWrite(t *testing.T) {
 	})
 }
 
+// The shards meet, but the directories lose touch before East's is confirmed.
 func TestALossThatWasClearedBeforeItsEndIsListedAgain(t *testing.T) {
 	c := newClusterWithATenantEach(t, twoSites)
-	former := slices.Clone(c.nodes[east])
-	c.replaceAtTheSameAddressesOn((*node).synced, former, new([]*node))
-	c.Run(30 * time.Second)
-	c.must(west, clearLosses(c.losses(west)...))
-	c.Run(30 * time.Second)
-	c.loseALastWriteOf(former)
+	dealtWith := func() uint64 { return c.nodes[west][0].core.Vitals().Standing.RemoteFounding }
+	predecessor := dealtWith()
+	c.blackOut(0, east)
+	c.Run(10 * time.Second)
+	c.must(east, formerMachinesOff())
+	c.RunUntil(time.Minute, func() bool { return dealtWith() != predecessor })
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicGrant })
+	c.Run(10 * time.Second)
+	listed := c.losses(west)
+	equal(c, "the possible losses", len(listed), c.config.Shards)
+	equal(c, "the end of the window", listed[0].Window.ToUnixMs, 0)
+	c.must(west, clearLosses(listed...))
+	c.heal()
+	c.demandEveryTenantWritable()
+	equal(c, "the open losses", int(c.status(west).LossesOpen), c.config.Shards)
 }
