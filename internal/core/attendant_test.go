@@ -41,10 +41,10 @@ func (c *cluster) attendEverySecond() {
 func (c *cluster) wordFor(status *pb.StatusResponse) *pb.VouchRequest {
 	word := &pb.VouchRequest{For: "replaced", AcceptRisk: true, UnixMs: c.today().UnixMilli()}
 	for _, wait := range status.GetWaits() {
-		switch {
-		case wait.Code == pb.WaitBothForgot:
+		switch wait.Code {
+		case pb.WaitBothForgot:
 			word.For = "recovery"
-		case wait.Code == pb.WaitPredecessorMayRun:
+		case pb.WaitPredecessorMayRun:
 			word.FormerMachinesOff = true
 		default:
 			continue

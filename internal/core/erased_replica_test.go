@@ -40,8 +40,8 @@ func (c *cluster) restartProcessesOfWest(nodes ...*node) {
 
 // No machine reboots, so no history begins, and there is nothing to erase.
 func TestAMachineMayDieWhileAReplicaThatMissedARestartIsRefilled(t *testing.T) {
-	for _, ms := range []time.Duration{0, 50, 200, 500, 1000, 60_000} {
-		backFor := ms * time.Millisecond
+	for _, ms := range []int{0, 50, 200, 500, 1000, 60_000} {
+		backFor := time.Duration(ms) * time.Millisecond
 		t.Run(backFor.String(), func(t *testing.T) {
 			c := newCluster(t)
 			erased := c.loseAMachineAfterAMissedRestart(c.restartProcessesOfWest, backFor)
