@@ -28,4 +28,3 @@ The alternatives were judged by these stories and were not built, except as the 
 - A plain write or read costs nothing more. An idle shard no longer logs a command every ten minutes.
 
 **A limit.** A shard in which one region has merely more than the other has not forked, and the other takes what it lacks. If that came from a rehearsal whose copies were not renamed, its writes come into force. `homeport rehearse` prevents that.
-The deleted rules are not kept for replay. So do not upgrade from 0.1.0 just after putting former disks back: a replica that replays that choice may reach another verdict.

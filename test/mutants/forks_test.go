@@ -99,4 +99,7 @@ var forkMutants = []mutant{
 	},
 }
 
+// unaskedRecovery lets two shards that have both forgotten go on, so that the guards beneath that rule can be tested.
+var unaskedRecovery = edit{"shard/judge.go", "case !bothForgot(a.ShardState, m):", "case true:"}
+
 func init() { mutants = append(mutants, forkMutants...) }

@@ -855,22 +855,22 @@ var mutants = []mutant{
 	},
 	{
 		"afresh: take a bump from between the two losses for a new one",
-		[]edit{{"shard/mirror/upkeep.go", "max(s.lagProbes.opened, s.afreshSeen)", "s.lagProbes.opened"}},
+		[]edit{unaskedRecovery, {"shard/mirror/upkeep.go", "max(s.lagProbes.opened, s.afreshSeen)", "s.lagProbes.opened"}},
 		catcher{"internal/core", "TestAShardThatLosesItsDisksInTurnPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
 		"afresh: ask only the shard's own directory whether it has served",
-		[]edit{{"shard/mirror/hello.go", "served || h.LostItsDisks || peerShard.StartedAfresh", "served"}},
+		[]edit{unaskedRecovery, {"shard/mirror/hello.go", "served || h.LostItsDisks || peerShard.StartedAfresh", "served"}},
 		catcher{"internal/core", "TestAShardThatLosesItsDisksInTurnPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
 		"afresh: take over from old records without a new bump",
-		[]edit{{"shard/takeover.go", "ownership.TakeOver && !a.Hollow &&", "ownership.TakeOver && false &&"}},
+		[]edit{unaskedRecovery, {"shard/takeover.go", "ownership.TakeOver && !a.Hollow &&", "ownership.TakeOver && false &&"}},
 		catcher{"internal/core", "TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
 		"afresh: let two shards on old disks confirm each other without a new bump",
-		[]edit{{"shard/takeover.go", "(peerShard.NeedsEpochBump || peerShard.Hollow)", "peerShard.Hollow"}},
+		[]edit{unaskedRecovery, {"shard/takeover.go", "(peerShard.NeedsEpochBump || peerShard.Hollow)", "peerShard.Hollow"}},
 		catcher{"internal/core", "TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
@@ -881,17 +881,17 @@ var mutants = []mutant{
 	{
 		"afresh: take old records in a re-seed, but neither their need for a bump nor a margin",
 		[]edit{{"shard/takeover.go", "return awaitsBumpForBoth(peerShard)", "return false"}, {"shard/takeover.go", "if survivorMayBeOld(", "if false && survivorMayBeOld("}},
-		catcher{"internal/core", "TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot"},
+		catcher{"internal/core/shard", "TestAVerdictPassesOnTheDoubtsOfASurvivorOnOldDisks"},
 	},
 	{
 		"afresh: add no margin after following a survivor on old disks",
 		[]edit{{"shard/takeover.go", "ownership.Reseed) && peerShard.NeedsEpochBump", "ownership.Reseed) && false"}},
-		catcher{"internal/core", "TestATakeoverPassesTheMovesThatFollowedAnOpenTakeoverOnOldDisks"},
+		catcher{"internal/core/shard", "TestAVerdictPassesOnTheDoubtsOfASurvivorOnOldDisks"},
 	},
 	{
 		"afresh: add no margin in a survivor on old disks",
 		[]edit{{"shard/takeover.go", "return a.NeedsEpochBump && a.ForkOpen()", "return false"}},
-		catcher{"internal/core", "TestATakeoverPassesTheMovesThatFollowedAnOpenTakeoverOnOldDisks"},
+		catcher{"internal/core/shard", "TestAVerdictPassesOnTheDoubtsOfASurvivorOnOldDisks"},
 	},
 	{
 		"believe an offset that a loss may have given out twice",

@@ -50,3 +50,21 @@ func TestASurrenderIsAnsweredOnlyPastTheOldLeaseAndTheLastEpochBump(t *testing.T
 		}
 	}
 }
+
+// A word now gives these margins too, so no story misses them. They remain for a shard that goes on without one.
+func TestAVerdictPassesOnTheDoubtsOfASurvivorOnOldDisks(t *testing.T) {
+	deposed, survivor := ownership.NewShardState(pb.East), ownership.NewShardState(pb.West)
+	survivor.Term = uint64(ownership.TermOf(2, pb.West))
+	for _, old := range []bool{false, true} {
+		survivor.NeedsEpochBump, survivor.StartedAfresh = old, old
+		for name, doubts := range map[string]bool{
+			"the survivor's confirmation": survivorMayBeOld(survivor, deposed, ownership.Confirm),
+			"a rejoin":                    survivorMayBeOld(deposed, survivor, ownership.Rejoin),
+			"a re-seed":                   bothMayHaveForgotten(deposed, survivor, ownership.Reseed),
+		} {
+			if doubts != old {
+				t.Errorf("that %s leaves doubts is %v, and should be %v", name, doubts, old)
+			}
+		}
+	}
+}
