@@ -226,8 +226,10 @@ func (l *lobby) check() bool {
 func (l *lobby) listenTo(waiting []*newcomer) (ready []*newcomer, closed map[*newcomer]bool) {
 	timeout := longestSilence
 	if len(waiting) >= l.most {
-		// A lobby that has few files turns over faster, or a peer would wait for too long in the kernel's queue behind it.
-		timeout = min(max(longStall*l.most/usualKernelQueue, shortStall), longStall)
+		timeout = longStall
+		if l.most < usualKernelQueue { // A peer in that queue waits until this lobby has emptied several times.
+			timeout = shortStall
+		}
 	}
 	closed = map[*newcomer]bool{}
 	for _, n := range waiting {
