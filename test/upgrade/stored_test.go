@@ -49,7 +49,7 @@ func TestWhatThePreviousReleaseStoredOpensWhole(t *testing.T) {
 
 			t.Log("a takeover and a power loss, on the new release")
 			s.expectEpochsToRise(s.failOverFromWest)
-			//TMP			s.expectEpochsToRise(s.losePowerAndRecover)
+			s.expectEpochsToRise(s.losePowerAndRecover)
 			s.expectTheBackupToRestore()
 		})
 	}
