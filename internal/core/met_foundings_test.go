@@ -97,5 +97,6 @@ func TestTheEmptyShardsOfASecondFoundingDoNotSurrenderForTheFirst(t *testing.T) 
 	}
 	for _, tenant := range tenants {
 		equal(c, "the owner of "+tenant, c.tenant(west, tenant).GetOwner(), east)
+		c.epochOfAWrite(east, tenant)
 	}
 }

@@ -61,6 +61,7 @@ func TestOldDisksKeepToTheEastThatStillWrites(t *testing.T) {
 				c.converge()
 				inForce := c.do(west, get("acme", "x", "")).GetError() == nil
 				equal(c.cluster, "that the write which West had missed is in force or in the ledger", inForce || len(c.ledger(west)) == 1, true)
+				c.epochOfAWrite(east, "acme")
 			})
 		}
 	}
