@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -60,6 +61,7 @@ func digestRequest() *pb.Request {
 // be at rest. If it fails it adds nothing, and may be called again.
 func (h *History) Observe(ask Ask) error {
 	var calls []*Call
+	before := digests(ask)
 	for _, region := range regions {
 		o := observer{ask: ask, region: region, logged: map[slot]string{}}
 		o.tenants()
@@ -74,8 +76,19 @@ func (h *History) Observe(ask Ask) error {
 		}
 		calls = append(calls, o.calls...)
 	}
+	// Raises of the epochs come 5 s apart, so one may fall between the readings of the two regions.
+	if digests(ask) != before {
+		return errors.New("the cluster changed during the final observations")
+	}
 	h.Calls = append(h.Calls, calls...)
 	return nil
+}
+
+func digests(ask Ask) (both [len(regions)]string) {
+	for i, region := range regions {
+		both[i] = ask(region, digestRequest()).Response.GetDigest().GetDigest()
+	}
+	return both
 }
 
 // An observer reads one region. After its first error it asks nothing and sees empty pages.

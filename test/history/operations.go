@@ -163,7 +163,7 @@ func (t *tenant) checkMovesOrdered() {
 	for _, h := range t.handovers {
 		after, before := t.timeOf(h)
 		fitting := slices.DeleteFunc(slices.Clone(t.operations), func(o *operation) bool {
-			return used[o] || !handsOver(o.order) || o.order.Region != h.from || o.to != h.left.Home || !t.mayConcern(o) || o.order.Start > before || t.end(o) < after
+			return used[o] || !t.mayHaveMade(o, h) || o.to != h.left.Home || !t.mayConcern(o) || o.order.Start > before || t.end(o) < after
 		})
 		if len(fitting) == 0 {
 			t.violate(ruleOutcome, fmt.Sprintf("a tenant was moved between %v and %v, when no operation was under way to do it", after, before), h.left)
@@ -174,6 +174,13 @@ func (t *tenant) checkMovesOrdered() {
 		}
 		used[slices.MinFunc(fitting, func(a, b *operation) int { return cmp.Compare(t.end(a), t.end(b)) })] = true
 	}
+}
+
+// mayHaveMade reports whether an operation can have made an entry in that region's log. A move that was lost with its
+// disks, and that a returning disk tells of, is made again by whichever region owns the tenant, as a change of home alone.
+func (t *tenant) mayHaveMade(o *operation, h handover) bool {
+	madeAgain := o.order.Request.GetMove() != nil && h.left.Owner == h.from && t.disksLostSince(o.order.Start)
+	return handsOver(o.order) && o.order.Region == h.from || madeAgain
 }
 
 // timeOf bounds the time of a handover by the writes on either side of it.

@@ -57,6 +57,9 @@ func (c *clients) sendNode(p *process, request *pb.Request, done func(*history.C
 	if word := request.GetVouch(); word != nil && word.UnixMs == 0 {
 		word.UnixMs = c.r.date().UnixMilli()
 	}
+	if request.GetVouch().GetFor() == "disks" {
+		p.sinceRest.vouched = true
+	}
 	call := &history.Call{Start: c.r.world.Now(), End: c.r.world.Now(), Region: p.region(), Node: p.label, Request: request}
 	if request.GetStatus() != nil {
 		done = c.r.checkingLag(call, done)

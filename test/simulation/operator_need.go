@@ -15,6 +15,8 @@ type upsets struct {
 	unproved bool
 	// swapped says that it was put on an old or an empty disk.
 	swapped bool
+	// vouched says that its group may have gone on without a voter that was only slow.
+	vouched bool
 	// ruled says that it has known its region to be the survivor.
 	ruled bool
 }
@@ -47,6 +49,9 @@ func (r *run) mayMissVoter(region pb.Region) bool {
 func (r *run) mayHaveNewHistory(region pb.Region) bool {
 	upset, unproved := 0, r.damaging // a damaged log proves nothing
 	for _, p := range r.nodes[region] {
+		if p.sinceRest.vouched {
+			return true
+		}
 		if p.sinceRest.restarted || p == r.destroyed[region] {
 			upset++
 		}

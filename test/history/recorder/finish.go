@@ -2,7 +2,6 @@ package recorder
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -25,29 +24,12 @@ func (r *Recorder) Finish(ctx context.Context) (*history.History, error) {
 	}
 	h := r.History()
 	err := poll(ctx, func() error {
-		h = r.History()
-		before := r.digests()
 		if err := atRest(); err != nil {
 			return err
 		}
-		if err := h.Observe(r.ask); err != nil {
-			return err
-		}
-		// Raises of the epochs come 5 s apart, so one may fall between the readings of the two regions.
-		if r.digests() != before {
-			return errors.New("the cluster changed while it was being read")
-		}
-		return nil
+		return h.Observe(r.ask)
 	})
 	return h, err
-}
-
-func (r *Recorder) digests() (digests [2]string) {
-	for i, region := range regions {
-		call := r.ask(region, &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}})
-		digests[i] = call.Response.GetDigest().GetDigest()
-	}
-	return digests
 }
 
 // writeToEveryTenant writes to each recorded tenant that exists, through both regions and with
