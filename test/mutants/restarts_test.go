@@ -27,6 +27,11 @@ var restartMutants = []mutant{
 		[]edit{{"shard/mirror/words.go", " && left.Incarnation == s.shard.ShardState().Incarnation", ""}},
 		catcher{"internal/core", "TestAWordForALaterRestartLeavesEarlierKeysRefused"},
 	},
+	{
+		"restarts: let former machines call a write of their successors lost",
+		[]edit{{"frontdoor/router/inquiry.go", " && r.fence.granted(s)", ""}},
+		catcher{"internal/core", "TestFormerMachinesCallNoWriteOfTheirSuccessorsLost"},
+	},
 }
 
 func init() { mutants = append(mutants, restartMutants...) }

@@ -31,7 +31,7 @@ func (r *reader) inquire(j *job, s *shard.Shard, notLost func()) {
 	case s.Status().Leading:
 		s.Barrier(func(err error) {
 			switch _, strange := s.StrangeToken(request); {
-			case err != nil || !strange || !r.mirror.Linked(s.ID):
+			case err != nil || !strange || !r.hasWholeLog(s):
 				notLost()
 			case request.GetReadLog() != nil:
 				r.jobs.refuse(j, shard.LostMark())
@@ -77,12 +77,19 @@ func (r *reader) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
 			}
 			r.jobs.respond(j, response)
 		})
-	case strange && r.mirror.Linked(s.ID):
+	case strange && r.hasWholeLog(s):
 		r.refuseLost(j, s)
 	default:
 		r.jobs.respond(j, notYet)
 	}
 }
+
+// hasWholeLog reports whether a leader may say that an entry which its log lacks is lost. To seem linked is not enough:
+//
+//  1. East's machines are cut off or frozen. East goes on elsewhere, and acknowledges a write.
+//  2. The former machines get what West sent them before step 1, which agrees with their log.
+//  3. They would tell a client to make that write again. But they have no lease.
+func (r *reader) hasWholeLog(s *shard.Shard) bool { return r.mirror.Linked(s.ID) && r.fence.granted(s) }
 
 // refuseLost answers a read whose token is lost. That takes a worker, since the answer says what the tenant is now.
 func (r *reader) refuseLost(j *job, s *shard.Shard) {
