@@ -97,5 +97,6 @@ func (r *run) allJudge(secret string, want bool) error {
 	return nil
 }
 
-// mayHaveForgotten reports whether a region has lost its disks by now.
-func (r *run) mayHaveForgotten(region pb.Region) bool { return r.truth.disksLost[region] != 0 }
+// mayHaveForgotten reports whether a region has lost its disks by now. The loss in orphanReseed does not count, since
+// the cluster has settled before any credential is revoked.
+func (r *run) mayHaveForgotten(region pb.Region) bool { return r.truth.forgot[region] }

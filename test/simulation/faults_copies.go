@@ -62,7 +62,7 @@ func (r *run) tidyUp() {
 // so, and no word stands in for it: a group with no replica left is founded only by all its nodes.
 func (r *run) replaceDestroyed(region pb.Region) {
 	p := r.destroyed[region]
-	if p != nil && r.mayHaveForgotten(region) && slices.Contains(r.nodes[region], p) {
+	if p != nil && r.truth.disksLost[region] != 0 && slices.Contains(r.nodes[region], p) {
 		r.log.Warn("STEP", "does", "replace "+p.label)
 		delete(r.destroyed, region)
 		p.swapDisk(true)
@@ -287,6 +287,7 @@ func (f *fault) noteForgetting(rolledBack bool) {
 		f.noteLasting(history.OldDisks, f.region)
 	}
 	f.truth.disksLost[f.region] = f.world.Now()
+	f.truth.forgot[f.region] = true
 	f.forgetTakeovers(f.region)
 }
 

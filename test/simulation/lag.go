@@ -27,6 +27,8 @@ type truth struct {
 	heard map[pb.Region]time.Duration
 	// disksLost is when a region last lost its disks. What it had been sent by then may never cross the link.
 	disksLost map[pb.Region]time.Duration
+	// forgot says that it may have lost a revocation or a takeover with them.
+	forgot map[pb.Region]bool
 	// rolledBackTo has the times of the disks that it was then given.
 	rolledBackTo map[pb.Region][]time.Duration
 }
@@ -36,6 +38,7 @@ func newTruth() truth {
 		written:      map[logName][]written{},
 		heard:        map[pb.Region]time.Duration{},
 		disksLost:    map[pb.Region]time.Duration{},
+		forgot:       map[pb.Region]bool{},
 		rolledBackTo: map[pb.Region][]time.Duration{},
 	}
 }
@@ -130,7 +133,7 @@ func (r *run) replicas(region pb.Region) (replicas []*shard.Shard) {
 // in its inbox or its ledger, or nil.
 func (r *run) oldestLacked(region pb.Region, replicas []*shard.Shard) []*history.Call {
 	origin, oldest := region.Other(), make([]*history.Call, r.shards)
-	if r.mayHaveForgotten(origin) && len(r.rifts) > 0 {
+	if r.truth.disksLost[origin] != 0 && len(r.rifts) > 0 {
 		return oldest // the writes of one side of a rift never cross the link, and no answer says which side made it
 	}
 	for id := range uint32(r.shards) {
