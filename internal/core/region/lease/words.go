@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -86,6 +87,10 @@ func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
 	if refusal := l.keeper.refusesUnfounded(); refusal != nil {
 		done(refusal)
 		return
+	}
+	if word.Recovery {
+		// The calendar is at that date already, so the Period need not count from when a shard asks for its raise.
+		s.view.share.pace.see(generation.OfDate(r.GetUnixMs()), s.m.Now())
 	}
 	if !word.HoldsFor(l.keeper.incarnation) {
 		done(l.keeper.refuseWordForOthers(word))
