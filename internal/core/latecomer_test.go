@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 func (c *cluster) startOnTheirDisks(nodes ...*node) {
@@ -99,4 +100,13 @@ func TestOneRebootInAWholeRestartWaitsAWhileForTheWitness(t *testing.T) {
 		c.recover()
 		c.demandEveryTenantWritable()
 	})
+}
+
+func TestBetweenTwoSitesOneRebootDuringARestartNeedsNobody(t *testing.T) {
+	knownissue.Expect(t, 244, "never: both regions at rest")
+	c := newClusterWithATenantEach(t, twoSites)
+	c.nodes[east][0].kill()
+	c.stopFor(0, c.crash, east)
+	c.demandEveryTenantWritable()
+	equal(c, "the possible losses", len(c.losses(east)), 0)
 }
