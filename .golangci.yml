@@ -17,6 +17,8 @@ linters:
     staticcheck:
       # The defaults, less the advice to rewrite a negated condition, which often reads best as it is.
       checks: [all, -QF1001, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022]
+      # A story reads as prose only if its words need no prefix.
+      dot-import-whitelist: [tidewell.dev/homeport/test/stories]
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -41,13 +41,18 @@ compare:
 	benchmarks/compare/run -rounds $(ROUNDS)
 
 ## To change it.
-.PHONY: generate test generated lint unit simulated processes
+.PHONY: generate quick test generated lint unit simulated processes
 
 # Regenerates the Go code of every .proto file.
 generate: OUTPUT := .
 generate:
 	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.yaml
 	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.nocopy.yaml
+
+# While you work: the core's own tests, less the random ones, and the stories of some TOPICS of test/stories.
+quick: TOPICS ?= requests takeovers
+quick:
+	GOGC=400 go test -skip 'Random|TestFaultsDuringMoves' $(addprefix ./test/stories/,$(TOPICS)) ./internal/core/... ./test/layers ./test/mutants
 
 # Runs the five targets below. Needs Go, and a C compiler for the race detector.
 test: generated lint unit simulated processes
@@ -66,16 +71,16 @@ lint:
 
 # The checkers under test/ start no cluster, so their own tests run here.
 unit:
-	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e '/client$$' -e '/core$$') ./test/audit ./test/history/...
+	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e '/client$$') ./test/audit ./test/history/...
 
 # The core's stories on simulated machines, a few random runs, and every seed that ever failed. Each has one
 # thread, so there is no race to detect.
 simulated:
-	go test -timeout 30m ./internal/core ./test/simulation
+	GOGC=400 go test -timeout 30m ./test/stories/... ./test/simulation
 
 # Tests on clusters of real processes, as the client's examples are too. They queue for cores among themselves: see test/harness.
 processes:
-	go test -race -timeout 120m ./client $$(go list ./test/... | grep -v -e /simulation -e /test/audit -e /test/history)
+	go test -race -timeout 120m ./client $$(go list ./test/... | grep -v -e /stories -e /simulation -e /test/audit -e /test/history)
 
 ## To attack it harder. See docs/testing.md.
 .PHONY: simulate simulate-load torture audit audit-witness audit-two-sites audit-rivals mutants fuzz model schemathesis alerts
@@ -127,7 +132,7 @@ mutants:
 # Runs every fuzz target in turn. Commit an input that fails: from then on it runs with the tests.
 fuzz: FUZZTIME ?= 10s
 fuzz:
-	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z]*' client cmd internal test/history | while IFS=: read -r file declaration; do \
+	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z]*' client cmd internal test/history test/stories | while IFS=: read -r file declaration; do \
 		echo "$$file: $${declaration#func }"; \
 		go test "./$$(dirname "$$file")" -run '^$$' -fuzz "^$${declaration#func }\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x || exit 1; \
 	done

@@ -63,7 +63,7 @@ It was suspected that a loss of only two replicas made no key doubtful. It does:
 
 **The seventh fix.** The second use was lost with its disks, no process could say that an hour had passed, and the calendars were wrong. Disks, messages and clocks are then the same as after a short blackout,
 so only a refusal is right in both. [A recovery](../decisions/forks-wait-for-a-choice.md) now records where both logs end, and both regions refuse the keys up to there until they expire, or until each region is vouched for. So does a takeover on `vouch disks`, whose doubts used to end at the rejoin.
-A peer shard that remembers, but whose processes have restarted and cannot say when it last had the whole log, now marks the loss as in the fifth fix. The tests are in `internal/core/forks_test.go`.
+A peer shard that remembers, but whose processes have restarted and cannot say when it last had the whole log, now marks the loss as in the fifth fix. The tests are in `test/stories/olddisks/forks_test.go`.
 
 A false `vouch region` or `vouch-after`, with wrong calendars, still gives the older answer. So does a marked loss of one region that an operator has cleared.
 

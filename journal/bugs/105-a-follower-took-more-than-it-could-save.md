@@ -22,7 +22,7 @@ At first only a measurement ended that, so a disk that cannot be measured stayed
 
 We did not refuse a checkpoint beforehand by an estimate of its size. That could hold back one that fits, and that would have freed the disk. A Raft log that finds no room still ends the process, as [the runbook](../../docs/runbooks/disk-filling.md) says.
 
-**Tests.** `TestAFollowerThatIsNotYetFullTakesNoMoreThanItCanSave`, and those of `internal/core/compaction_room_test.go`. The ones that show an estimate now also demand that no checkpoint has waited.
+**Tests.** `TestAFollowerThatIsNotYetFullTakesNoMoreThanItCanSave`, and those of `test/stories/budgets/compaction_room_test.go`. The ones that show an estimate now also demand that no checkpoint has waited.
 `TestAFullDiskLosesNothing` demanded the exit at each write of a checkpoint. It now demands the wait there, and both kills the node in it and lets the checkpoint end.
 The tests that fill real disks at once went on when a node had exited. They now also do so when its checkpoint waits, and kill it.
 

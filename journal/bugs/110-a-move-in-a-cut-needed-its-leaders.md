@@ -22,7 +22,7 @@ So a move still waits for the heal or a failover if the sender's shard restarts 
 A receiver that restarts in the cut on disks that may be old gets no parcel either, even if it is vouched for. To open parcels under its old seal it would have to know that it had not since shut their sender out, which is just what old disks forget.
 A false vouch would then let a held parcel make a second writer, though no region had taken over. To give the sender a new seal takes the link, or a witness that is trusted with keys. The status names the tenants. Between two sites [no design avoids the wait](../decisions/what-no-design-can-do.md).
 
-**Tests.** `internal/core/parcel_test.go`, and two planted bugs. `TestAMoveThatACutCaughtOutlivesAPowerLossOfItsReceiver` is expected to fail.
+**Tests.** `test/stories/moves/parcel_test.go`, and two planted bugs. `TestAMoveThatACutCaughtOutlivesAPowerLossOfItsReceiver` is expected to fail.
 
 **Cost.** A new leader waits its own 10 s before it sends. The witness sees which shard a parcel is for. A hello no longer carries a key, and a move's command and record each have a new field.
 

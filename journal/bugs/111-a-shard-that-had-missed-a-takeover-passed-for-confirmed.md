@@ -13,7 +13,7 @@ and such a shard keeps the ledger from being `complete`.
 
 Once East's shard has taken over, those writes are in force in East, and are shown without the mark. If East then loses to its rival they are undone, [as are all the loser's answers](../findings/loose-ends-moves.md).
 
-**Tests.** `internal/core/undone_answers_test.go`.
+**Tests.** `test/stories/takeovers/undone_answers_test.go`.
 
 **Cost.** A few more reads are marked, in the seconds around a takeover or a rejoin. A batch of reads looks at the lease twice, and again wherever two shards differ in their terms.
 

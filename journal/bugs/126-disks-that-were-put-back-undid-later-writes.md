@@ -29,7 +29,7 @@ Each log now has the offset and the date of its last raise. If both histories ha
 
 **A term that was used twice.** Former disks that had rejoined a lost takeover won against an open one of the same term, whose shard took itself for the one that had gone back. The later epoch bump now decides that too.
 
-The tests of all three are in `internal/core/put_back_disks_test.go`.
+The tests of all three are in `test/stories/olddisks/put_back_disks_test.go`.
 
 **Their cost.** Each replica of such a shard reads it once at the switch, and needs room for the writes with no dictionary. Its items are `outcome_unknown`, have no token, and are replayed only by force. It asks for an epoch bump, since the survivor is not shown its epochs.
 A put that was overwritten, and whose entry was trimmed, is not filed. The writes of a replica whose own file fails rest on the other two until they are filed. A log's description has two new fields.
@@ -61,7 +61,7 @@ They cost a field in a command and one in a shard's state, and a command every 1
 **Former machines that the witness has disowned.** An independent tester found on real processes that machines which were left running also won beside a witness that remembered their successors: 4 of 4 `both` writes went to the ledger.
 The witness now tells a directory that it disowns whether it has itself heard the one that took its place (`heardSuccessor`). It never hears a rehearsal, so the other region's word alone does not count.
 If it has, and the directory has no lease, each shard notes where its inbox stands, just as at a proved restart (`noteSuccessor`), and `onFormerMachines` does the rest. A restart of its processes would have made the same note.
-The directories still wait for an operator. The tests are in `internal/core/left_running_test.go`. It costs a new command, and a field in the witness's answer and in the bulletin.
+The directories still wait for an operator. The tests are in `test/stories/copies/left_running_test.go`. It costs a new command, and a field in the witness's answer and in the bulletin.
 
 A first attempt had the other region ignore such machines' shards. That only put the surrender off until the operator had brought the directories together.
 

@@ -13,7 +13,7 @@ The node hands the file to the leader, starts over after a restart, and deletes 
 
 We did not keep the keys themselves until the writes were filed. The leader may need this very replica to commit them, and the replica may need the snapshot before it can take an entry.
 
-**The tests** are in `internal/core/erasing_test.go`, from `TestDisksThatArePutBackOneAtATimeGiveTheLedgerTheirOutboxes` on.
+**The tests** are in `test/stories/olddisks/erasing_test.go`, from `TestDisksThatArePutBackOneAtATimeGiveTheLedgerTheirOutboxes` on.
 
 **The cost.** Such a replica reads its logs and its ledger before it takes a snapshot, and needs room for the writes, with no dictionary to compress them. The files in `copies/unfiled` are new, as are some fields of offers, reports, heads and items.
 The items are `outcome_unknown` and have no token, so they are replayed only by force.
@@ -29,7 +29,7 @@ and stays until the leader's lineage has grown (`replica/rival.go`). That costs 
 So each tenant's quota and home now name the entry that set them, and a replica's decision replaces only one that its own logs had (`shard/lost_decisions.go`). To compare values would not do: after an operator has removed a restored quota, the next disk would set it again.
 A move is made again only as a change of home, so no tenant changes hands on an old disk's word.
 
-**Holes in that,** each with a test in `internal/core/older_decisions_test.go`:
+**Holes in that,** each with a test in `test/stories/ledger/older_decisions_test.go`:
 
 - A move that had `failed` was carried out when its disk returned. A move that hands a tenant over is now made again only if the disk shows that the other region took it, and it is not `done` until its own replicas have recorded that. This costs one more commit in each shard.
 - A discard that an election had overruled was made, so a stranded write could no longer be replayed. The replica knew a write's Raft entry by a hash of its request, which a discard or a move does not have. It now notes which Raft entry makes each entry of the outbox.
@@ -46,13 +46,13 @@ That had three holes. A replica that had lost its state made no list. It now mak
 A delete that had been discarded was filed again by the next disk, and so was one whose item had been [emptied](88-deleted-documents-stayed-in-the-ledger.md). The ledger now keeps a hash of the record's name for each delete that it files.
 The tests are `TestADiskThatHasLostItsStateFilesItsTrimmedDeletes`, `TestAClosedWriteIsNotFiledAgainByADiskThatHasTrimmedIt` and `TestADeleteWhoseItemWasEmptiedIsNotFiledAgain`.
 
-It had two more, with tests in `internal/core/later_writes_test.go`. Only the shard's own records were compared with the list, and any delete of the record in the ledger was taken for the lost one.
+It had two more, with tests in `test/stories/ledger/later_writes_test.go`. Only the shard's own records were compared with the list, and any delete of the record in the ledger was taken for the lost one.
 So if the ledger had a put that the lost delete had followed, a replay in order brought the record back. The leader now compares the ledger's puts with the list too, for which it reads the ledger once for each batch of lists.
 And a lost delete had the name of the entry after its disk's last, so it could be listed after the put that a newer disk had there. It now has that of the last.
 
 **A lost index.** The store now finds its index again if both manifests are lost ([bug 60](60-damage-to-one-thing-stopped-a-shard.md)). The search for writes used to stop at the first destroyed page. It now goes on beyond it, so a write is found if either its entry or its record is.
 
-The tests of these three are in `internal/core/lost_decisions_test.go` and `returning_test.go`. An entry of a quota or a move is some 80 bytes longer for each tenant, and the store has a new table.
+The tests of these three are in `test/stories/ledger/lost_decisions_test.go` and `returning_test.go`. An entry of a quota or a move is some 80 bytes longer for each tenant, and the store has a new table.
 A decision from before that table has no name, and is not made again.
 
 **Entries that no index locates.** A write was not filed if the pages that located its entry and its record were both destroyed. To search the bare segments for bytes that parse as an entry would have let a tenant put such bytes in a document,
@@ -60,7 +60,7 @@ and have a write filed in another's name. Runs of the logs now have [sealed labe
 The test is `TestAWriteThatDestroyedPagesOfAReturningDiskHideReachesTheLedger`.
 
 At first only the logs had labels, so a write was still lost if its entry had been trimmed or destroyed too. Records, items of the ledger, tenants' rows and settings now have them as well. The replica sets aside each version that it finds
-of a key which the index hides, if its offset is owed, and leaves out an item of which any version is closed for good. The tests are those of `internal/core/hidden_values_test.go`, and `TestATrimmedWriteThatBothRegionsHaveLostIsFiledFromADiskWithNoIndex`.
+of a key which the index hides, if its offset is owed, and leaves out an item of which any version is closed for good. The tests are those of `test/stories/damage/hidden_values_test.go`, and `TestATrimmedWriteThatBothRegionsHaveLostIsFiledFromADiskWithNoIndex`.
 A label takes 19 bytes and its key, on the disk and, for a value of up to 64 bytes, in the cache of the index too. A replica with a damaged index reads all its files up to four times. On a simulated disk, with a tenant's name of 12 bytes and a key of 14, an order of 510 bytes went from 554 bytes to 602, and a record of one byte from 26 to 120.
 Values from before have no labels until they are written or moved.
 
@@ -69,7 +69,7 @@ at that offset (`TestAnEntryWithNoIncarnationIsNotFiledIfTheLogHasItsRequestTher
 
 **A lost creation** was filed with the quota and the home that the first disk to return knew, and not at all if it had left every log. Such a replica now sets aside all its tenants, and the leader files the creation of each that it has neither
 in force nor in the ledger (`shard/lost_creations.go`). The settings no longer travel in the item. Both regions keep the latest of them in a table, by the tenant's [identity](64-a-name-mixed-two-tenants.md), and whoever creates that tenant again,
-by a replay or a retry, makes them. To amend the item would have missed the retry. Such a tenant is owned by the region that creates it until a failback, since only its owner can change a setting. The tests are in `internal/core/lost_creations_test.go`.
+by a replay or a retry, makes them. To amend the item would have missed the retry. Such a tenant is owned by the region that creates it until a failback, since only its owner can change a setting. The tests are in `test/stories/ledger/lost_creations_test.go`.
 
 Such a creation lost its epoch as it was filed. An imported tenant that had epoch 500,000,000,000,001 came back with 10,000,000,000,001. The item now says where its tenant began. A replay begins above that,
 and a tenant that has the name is raised past it, as past a stranded creation (`TestARescuedImportComesBackAboveItsEpoch`).

@@ -8,7 +8,7 @@ If the disk could not say whose the write was, its conflict was `unknown`, as fo
 **The fix.** Such a write has the conflict `tenant`, and is refused even by force (`isStray` in `shard/creations.go`). One that does not say whose it is enters a tenant only if that has had the write's epoch,
 or the ledger has that tenant's creation from before, and no other creation of the name is undecided or discarded beside it.
 
-**The tests** are in `internal/core/unknown_tenant_test.go`, and `TestACommandThatIsRescuedFromTheRaftLogIsKeptFromAnotherTenantOfItsName`.
+**The tests** are in `test/stories/requests/unknown_tenant_test.go`, and `TestACommandThatIsRescuedFromTheRaftLogIsKeptFromAnotherTenantOfItsName`.
 
 **The cost.** An admin who knows such a write to be the present tenant's must put its records by hand. That also goes for a write of no known tenant whose epoch was lost too. A rescued item is a few bytes longer.
 

@@ -7,7 +7,7 @@
 **Fix.** The region that passes a creation on answers once it has the tenant itself (`awaitTenant` in `router/write.go`). A read says `tenant_not_found` only after a quorum read (`deniesTenant` in `router/read.go`).
 A creation gives its token, as `made` or `Homeport-Token`, and the Go client's reads wait for it.
 
-**Test.** The first four of `internal/core/new_tenant_test.go`, and `TestReadsWaitForTheClientsOwnCreationAndATenantForItsOwnWrite` in `client`.
+**Test.** The first four of `test/stories/requests/new_tenant_test.go`, and `TestReadsWaitForTheClientsOwnCreationAndATenantForItsOwnWrite` in `client`.
 
 **Cost.** Such a creation takes one more commit. If this region is several seconds behind, it is `unavailable` with its outcome unknown, and can be repeated in the other. A read of a tenant that does not exist takes a round of heartbeats, and is `unavailable` while the shard has no leader.
 

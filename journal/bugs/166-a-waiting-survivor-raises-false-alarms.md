@@ -8,7 +8,7 @@ For the second, `confirm` in `lease/amend.go` ran before a new leader had looked
 
 **Fix.** The alarm goes by the witness's answers to pings, and another says that it answers but does not serve. The status's `witness` is `down` in both cases. An empty list is not recorded.
 
-**Tests.** `internal/core/false_alarms_test.go` has both.
+**Tests.** `test/stories/requests/false_alarms_test.go` has both.
 
 **Cost.** A vouch that reaches a leader in its first moment does not cover an unheard move, and may have to be repeated.
 

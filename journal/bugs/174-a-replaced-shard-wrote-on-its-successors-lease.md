@@ -9,7 +9,7 @@ The shard's former machines then reached the new ones, but not West. They acknow
 To tie the share to a founding would not have been enough: such machines join the new directory before they give up their replicas.
 The date of a vouch passed between foundings in the same way, and could make an old word fresh. It now names the incarnation that it was for.
 
-**Tests.** `internal/core/borrowed_lease_test.go`, and `lease/word_test.go`.
+**Tests.** `test/stories/copies/borrowed_lease_test.go`, and `lease/word_test.go`.
 
 **Cost.** After a region's directory has lost power, a shard that stayed up takes no writes until it has greeted its peer shard. If that is down or cut off just then, it waits for it, for `vouch region` or for a failover. The lease record and a share have new fields.
 

@@ -45,7 +45,7 @@ It is now fixed by [a stricter one](../decisions/forks-wait-for-a-choice.md): tw
 
 **What is no bug.** If every disk of both regions is empty, the cluster is a new one, and no node can know otherwise. After a `vouch region` the loss is listed, but no epoch bump can be agreed. That word is false for empty disks.
 
-**Tests.** `internal/core/empty_shard_test.go`, and fourteen planted bugs.
+**Tests.** `test/stories/olddisks/empty_shard_test.go`, and fourteen planted bugs.
 
 **Cost.** A bit for each shard in the lease record and in two messages, and a few commits of the directory at the first start. A flag in the cluster map. A directory that loses its disks during the cluster's first start may have a loss listed, though nothing was written.
 Two fields in a shard's state, two in a hello and one in a command. A start from nothing may take one more epoch bump in each region. So may a restart of a shard in both regions on unproved disks.

@@ -9,7 +9,7 @@ With three replaced, they wrote under epoch 1 while West wrote under 2. With two
 
 **Fix.** A node gives no share to a machine whose name its map has at another address. For the length of the longest lease after an address has changed, no emptied shard is re-seeded, and none that lost entries writes (`lease/readdressed.go`).
 
-**Tests.** `internal/core/replaced_machines_test.go`.
+**Tests.** `test/stories/copies/replaced_machines_test.go`.
 
 **Cost.** A node at a new address has no lease until the directory has recorded that. A shard whose machines were replaced waits about 5 s longer. The bulletin has a new field.
 

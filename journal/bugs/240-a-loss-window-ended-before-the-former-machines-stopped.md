@@ -10,6 +10,6 @@ A loss that was cleared before it had an end is listed again.
 
 **What it cost.** After a plain power loss the window also covers the wait for the confirmation, in which nothing was written.
 
-**The tests** are in `internal/core/late_losses_test.go`.
+**The tests** are in `test/stories/olddisks/late_losses_test.go`.
 
 **Found by** an independent review of the five rules.

@@ -16,6 +16,6 @@ And it gives the witness a second, or 30 s if it would otherwise need an operato
 **What it cost.** If that voter never returns, the wait is `voters_missing`.
 With no witness, a reboot of one machine during a restart of the others still needs the command.
 
-**The tests** are in `internal/core/latecomer_test.go`.
+**The tests** are in `test/stories/olddisks/latecomer_test.go`.
 
 **Found by** an independent review, with 800 random stories of faults that should need nobody.

@@ -8,7 +8,7 @@ under its old epoch, and West under the new one. In the same way a directory for
 **Fix.** Every Restart that may have lost entries is now marked `Whole`, where it is proposed (`replica/propose.go`), so shards and directories alike wait. Marking the entry, and not changing how it is read,
 leaves the entries of existing Raft logs to apply as they did. The replica that stayed up also notes the restart, so that it cannot use a `vouch` that was given before it (`mirror/upkeep.go`).
 
-**Tests.** The four in `internal/core/stale_replica_test.go`.
+**Tests.** The four in `test/stories/olddisks/stale_replica_test.go`.
 
 **Cost.** When two of a group's three machines reboot together, or one does while another is missing, the group now waits a round trip for the other region. In a cut it waits for the heal or for `homeport vouch region`.
 One story of the simulator and one of `internal/core` demanded that two rebooted machines go on with no operator, which was this bug. They now give that word, and still demand no operator after a stall or a restart of processes.

@@ -12,7 +12,7 @@ restart could then change a setting.
 The regions compare theirs too. While they differ on the witness, neither uses it and neither grants its own lease. The record then names a boot of the witness that
 does not exist, so a witness that has kept running must register with both regions afresh.
 
-**Tests.** `internal/core/settings_test.go`.
+**Tests.** `test/stories/requests/settings_test.go`.
 
 **Cost.** While a witness is being added or removed, a cut stops both regions' writes. A member that is down holds a change up. The lease record and three
 messages have a new field. A record without it is filled by the next leader, with the more cautious of its nodes' settings.

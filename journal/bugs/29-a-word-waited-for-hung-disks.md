@@ -12,7 +12,7 @@ stays fenced. A later leader commits or discards that entry before it answers. A
 
 The runbook no longer says that keeping clients from a region makes it down.
 
-**Tests.** `internal/core/held_word_test.go`.
+**Tests.** `test/stories/takeovers/held_word_test.go`.
 
 **Cost.** One more commit in the directory for each ordered failover.
 

@@ -8,7 +8,7 @@ answered with the old takeover. The same happened after a re-seed had given one 
 **Fix.** It is fulfilled only if a takeover was committed for it, or the survivor has its lease and no shard has given its tenants back (`lease/takeover.go`). Otherwise the region takes over again, on the same
 conditions as the first time, and leaves out the terms that it may have missed. Without `confirm_down` such an order is refused.
 
-**Tests.** `internal/core/failover_again_test.go`.
+**Tests.** `test/stories/takeovers/failover_again_test.go`.
 
 **Cost.** Such an order waits a second, in case the lease returns by itself, and raises every tenant's epoch.
 

@@ -1,6 +1,6 @@
 # 39. A move's outcome was false
 
-`internal/core/move_outcome_test.go` has each of the four ways.
+`test/stories/moves/move_outcome_test.go` has each of the four ways.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -6,7 +6,7 @@
 
 **Fix.** Every request for the directory begins with a quorum read (`router/order.go`). If that fails, the request goes to the new leader.
 
-**Tests.** `internal/core/replaced_leader_test.go`.
+**Tests.** `test/stories/requests/replaced_leader_test.go`.
 
 **Cost.** One round trip within the region for each such request.
 

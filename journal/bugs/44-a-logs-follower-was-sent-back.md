@@ -8,7 +8,7 @@ And after a cut of six minutes the owner trimmed entries as soon as it had deliv
 **The fix.** Every page has a mark. Past the end of a replica that lags, it holds only the offset. Of a mark and an offset, the later counts. A first page comes from the shard's leader if that can be asked, so that its `end` is current, and so does an empty page that is asked for with no `wait`. The outbox is trimmed by what had been delivered one retention ago, unless the entries that waited
 for delivery are more than the replay window may hold.
 
-**The tests.** Those of `internal/core/follow_log_test.go`.
+**The tests.** Those of `test/stories/requests/follow_log_test.go`.
 
 **What it cost.** After a cut the backlog stays on the owner's disks for one more retention, within the bound of the replay window.
 

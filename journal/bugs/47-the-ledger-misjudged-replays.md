@@ -1,6 +1,6 @@
 # 47. The ledger misjudged replays
 
-Five faults, each with a test in `internal/core/decisions_test.go` or `replay_order_test.go`.
+Five faults, each with a test in `test/stories/ledger/decisions_test.go` or `replay_order_test.go`.
 
 | How it showed | The cause | The fix |
 |---|---|---|

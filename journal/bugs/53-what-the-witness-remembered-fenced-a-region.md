@@ -8,7 +8,7 @@ rebuilt beside a running witness adopted the old failover term, said `serving`, 
 **Fix.** A reinstatement carries the survivor's next attempt, so the other region's asks release the vote too (`witness/boot.go`). A shard that agrees with its peer shard on a term before a takeover that is
 over records that takeover as forgotten, and is no longer fenced by it (`mirror/upkeep.go`). That needs the link, and [no takeover in the peer shard's log](57-no-true-word-ended-two-waits.md), so a `vouch` alone never lifts this fence.
 
-**Tests.** `internal/core/witness_test.go`.
+**Tests.** `test/stories/takeovers/witness_test.go`.
 
 **Cost.** Such a cluster takes its first writes about 7 s late. Shards have a new command and a new field, and a failover term has two.
 

@@ -17,7 +17,7 @@ in the old term, and went on. A leader with a takeover out now dates none of its
 **A takeover that left out terms** must be checked by each shard, which could otherwise write under epochs that the other region has passed. At first it therefore still waited for every shard.
 Now the reinstatement records that some shard was passed over. Each of the survivor's shards that has not carried out that very takeover then stays fenced, whatever its term, until it has met its peer shard (`PassedOver` in `lease/skip.go`).
 
-**Tests.** `internal/core/no_writer_test.go` and `missed_takeover_test.go`.
+**Tests.** `test/stories/moves/no_writer_test.go` and `missed_takeover_test.go`.
 
 **Cost.** A shard that misses its region's takeover in this way keeps its owners, and the takeover's operation ends as `failed`. The failover term has one more field.
 

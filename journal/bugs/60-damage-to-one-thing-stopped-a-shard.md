@@ -9,7 +9,7 @@ It showed in many forms. Two waits stay on purpose, and some deletes are beyond 
 | The sender of a re-seed had lost a part of a large item. The re-seed never ended | A snapshot could not go without such a part | It can, and the part is [sought afterwards](17-a-reseed-deleted-what-its-snapshot-lacked.md). Meanwhile the item is `incomplete`, and its replay is refused | `TestAReseedGoesOnWithoutALostPartOfAnItem` |
 | An item was lost on all six replicas. A batch with a decision on it was made void and sent again for ever, so the link stopped. If it was open, the matching after a takeover never ended, and the deposed region was not reinstated | No replica could apply a command that read the item | The item is set aside: see below | `TestTheDiscardOfAnItemThatBothRegionsHaveLostDoesNotStopTheLink`, `TestAnItemThatBothRegionsHaveLostDoesNotHoldUpAReinstatement`, `TestAnItemThatBothRegionsHaveLostDoesNotStopTheSurvivorOfATakeover` |
 | All three replicas lost both manifests of a shard that had an unsent write. The shard stayed stopped, though every segment was intact | Only the manifest said where the pages of the index lay | Segments end in a footer: see below | `TestAShardThatHasLostItsManifestsHandsOverAnUnsentWrite` |
-| No copy of the index located an unsent write, on any replica. The shard stayed stopped. Seed 1061003835 came to that with one ruined store, the newest of a region's old disks | Only the index knew where an entry lay, and the shard would not give way without it | Entries have labels, and the shard gives way: see below | `TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite`, and `internal/core/unindexed_test.go` |
+| No copy of the index located an unsent write, on any replica. The shard stayed stopped. Seed 1061003835 came to that with one ruined store, the newest of a region's old disks | Only the index knew where an entry lay, and the shard would not give way without it | Entries have labels, and the shard gives way: see below | `TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite`, and `test/stories/damage/unindexed_test.go` |
 
 The review's story of the lost item demanded that its discard be acknowledged in a cut, which [it no longer is](23-a-takeover-undid-decisions.md). The test only has it saved.
 
@@ -83,7 +83,7 @@ Keys that give way to empty logs now set aside the names of their own, and the l
 And the writes that only the Raft logs had were lost, if the keys could not be loaded. The group that formed afresh used the same Raft terms again, so its leader took the old entries for its own, and had them deleted.
 Each write now names a restart ID of its history (`inHistory` in `replica/rescue.go`, and [bug 128](128-a-rivals-entries-passed-for-the-groups-own.md)). The test is `TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog`.
 
-Two tests had demanded that these shards go on by themselves, with every record. Those of `internal/core/giveup_test.go` have taken their place. They demand that the shard waits and names the word, that no other word ends the wait,
+Two tests had demanded that these shards go on by themselves, with every record. Those of `test/stories/damage/giveup_test.go` have taken their place. They demand that the shard waits and names the word, that no other word ends the wait,
 that sounder disks end it with nothing lost, and that after the word every record is in force or in the ledger.
 
 If the node that has reassembled a shard dies just after its marker, the shard waits for it, with an alarm that names it. That needs two faults, and ends when the node starts, on an empty disk if need be:

@@ -26,7 +26,7 @@ So only a retry under the same key, or a replay, makes the same tenant again.
 **What no fix can reach.** A request for a new credential names only the tenant. If Alice's is made after Bob has the name, it is the same request as Bob's, and gets a secret for his tenant. The same holds for all that an `application` token asks.
 A backup and an import also go by the name. A tenant that they create is a new one, to which no older secret or stranded write belongs; one that exists gets the records, whoever created it.
 
-**The tests.** Those of `internal/core/scope_test.go`, and `TestACommandThatIsRescuedFromTheRaftLogIsKeptFromAnotherTenantOfItsName`.
+**The tests.** Those of `test/stories/requests/scope_test.go`, and `TestACommandThatIsRescuedFromTheRaftLogIsKeptFromAnotherTenantOfItsName`.
 
 **What it cost.** A client that repeats an undone creation without its key gets another tenant: it needs a new secret, and its stranded writes wait for an operator to force the creation.
 A tenant's secret can be made or rotated only once the region has the tenant, while its shard can be read, and while it holds its lease; revoking needs only the directory. A tenant's row, and each request of a tenant's token between nodes, is about ten bytes longer.

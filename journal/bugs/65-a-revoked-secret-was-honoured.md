@@ -1,6 +1,6 @@
 # 65. A revoked secret was honoured
 
-It showed in five ways, which `internal/core/revocation_test.go` has. The rules are in `directory/credential_lease.go`.
+It showed in five ways, which `test/stories/credentials/revocation_test.go` has. The rules are in `directory/credential_lease.go`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

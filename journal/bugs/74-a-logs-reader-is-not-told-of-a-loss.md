@@ -11,7 +11,7 @@ A reader that is waiting for entries is also woken when its mark's fate is settl
 
 During a cut nobody can tell, since the other region may still have the entry. The reader then gets an empty page whose `end` is below its offset, and is told once the link is back.
 
-**Tests.** `internal/core/lost_mark_test.go`, and `test/gateway/lost_mark_test.go` for each way in, on real processes.
+**Tests.** `test/stories/olddisks/lost_mark_test.go`, and `test/gateway/lost_mark_test.go` for each way in, on real processes.
 
 **Cost.** A read with a mark of an unknown incarnation takes a quorum read longer, and in the other region also a round trip. Such reads of logs now cross the link.
 

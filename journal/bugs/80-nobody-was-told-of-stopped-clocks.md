@@ -14,7 +14,7 @@ So silence must not stand for "it did not happen". Every such write reaches the 
 
 **What was rejected.** The second alarm could be left out where both regions' leaders ran throughout. But with 1% of drift their clocks rule an overlap out only for a takeover of some seconds.
 
-**Tests.** `internal/core/stopped_clocks_test.go`, and a planted bug.
+**Tests.** `test/stories/takeovers/stopped_clocks_test.go`, and a planted bug.
 
 **Cost.** Three messages each have one more field. The second alarm follows every takeover that strands writes, until they are decided, though no clock has stopped in most.
 

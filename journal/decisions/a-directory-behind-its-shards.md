@@ -36,7 +36,7 @@ The third option is for two more ways of having no writer, which we found on the
 surrenders its shards, and the other region dies before it is reinstated. In both the region already ruled, so even an operator's order changed nothing.
 The ruler must hold its lease, and the other region must be silent for as long as for any takeover. Otherwise the loser of two live rivals could outbid the winner just as they met.
 
-The stories are in `internal/core/terms_test.go`, and each failed first.
+The stories are in `test/stories/takeovers/terms_test.go`, and each failed first.
 
 ## What is left
 

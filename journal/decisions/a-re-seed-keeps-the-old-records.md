@@ -33,7 +33,7 @@ a leader counts the replicas on its own node that are staging, and have a leader
 process. So a leader that finds pieces and has no transfer deletes them at once. That one rule frees the disk and the turn, whether a leader, the link or the survivor died.
 
 It costs time where round trips are the limit. On simulated machines 70 ms apart, with 48 shards of 1 MB on three nodes
-(`returnPastTheBudget` in `internal/core/staging_test.go`, from the first piece to the last switch, in simulated time):
+(`returnPastTheBudget` in `test/stories/mirroring/staging_test.go`, from the first piece to the last switch, in simulated time):
 
 | At once | Time | Extra room |
 |---|---|---|

@@ -47,7 +47,7 @@ a backlog for so long that it lost its lead. After those were mended, 72 seeds p
 **Seed 322, on `87998df`,** missed a read while a region on empty disks was re-seeded. We blamed the re-seed, which had begun again, but that was a symptom. Until a node had a floor, all its
 reads were quorum reads. They swamped the survivor's leader, whose answers then came too late to set one. Since `a14aef6` one read at a time goes for the floor, and with that change alone the seed passes.
 Its trace showed a second fault: a read that met silence became a quorum read too. So when one of the survivor's nodes froze, reads that a follower could have answered were refused, 3 of 450 in the story that we then wrote.
-Since `0c1cb09` only a replica that declines sends a read to the leader. `internal/core/catchup_test.go` has a story for each fault, and each fails without its mend. Seeds 1 to 540 now pass.
+Since `0c1cb09` only a replica that declines sends a read to the leader. `test/stories/mirroring/catchup_test.go` has a story for each fault, and each fails without its mend. Seeds 1 to 540 now pass.
 
 ## On six cores, with Pebble
 

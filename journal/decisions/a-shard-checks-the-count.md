@@ -13,7 +13,7 @@ A shard without a leader reports nothing. `model/terms.pml` found a run in which
 2. No report of that term reaches East's new directory, from either region.
 3. West, which does know the term, takes over, writes, and dies. An operator confirms that, and East counts from a term that is too low.
 
-No seed had shown it, but two stories in `internal/core/terms_test.go` do. In one, East chose the forgotten term again, so its shards saw nothing to do: West had written under epoch 6, and East wrote under 5.
+No seed had shown it, but two stories in `test/stories/takeovers/terms_test.go` do. In one, East chose the forgotten term again, so its shards saw nothing to do: West had written under epoch 6, and East wrote under 5.
 In the other, East's shards were in one of the terms that it left out, so they raised their epochs too little: from West's 8 to 7.
 
 ## The options
@@ -48,7 +48,7 @@ We had also believed that the shards' reports were needed for safety. The model 
 
 ## What a review found
 
-Each of these is now a story in `internal/core/terms_test.go`, but for the last, which is in `forgotten_test.go`.
+Each of these is now a story in `test/stories/takeovers/terms_test.go`, but for the last, which is in `forgotten_test.go`.
 
 | The attack | What happened | What we did |
 |---|---|---|

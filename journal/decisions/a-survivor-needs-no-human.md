@@ -3,7 +3,7 @@
 2027-01-05
 
 **The problem.** With East dead, two of West's twelve machines stalled for 6 s, and West never wrote again until an operator vouched for it. Two overlapping reboots did the same.
-And a region whose processes restarted during a cut served nothing, and was not taken over either, because the witness still heard it. A review found these. They are now the stories in `internal/core/hiccup_test.go`.
+And a region whose processes restarted during a cut served nothing, and was not taken over either, because the witness still heard it. A review found these. They are now the stories in `test/stories/requests/hiccup_test.go`.
 
 There were two causes.
 

@@ -16,7 +16,7 @@ on true words. We sorted them by reading their logs.
 | A takeover on a false word was lost, and the checker dated its write by the first attempt, before the word | 4001859, 4004476, 4015130 | The checker's |
 | Old disks made an earlier term ripe again, which overwrote the count of doubts that an invariant compared with | With disasters alone 2264 | The simulator's |
 
-Most seeds take other paths on later commits, so their passing there proves little; five that still failed just before the change are kept. Each bug of the system's has a story in `internal/core/forgotten_test.go`
+Most seeds take other paths on later commits, so their passing there proves little; five that still failed just before the change are kept. Each bug of the system's has a story in `test/stories/olddisks/forgotten_test.go`
 that failed first. The corrections to the checker and the simulator were applied to the old commits too, where the runs that they concern then passed.
 
 ## A doubt that only one region knows

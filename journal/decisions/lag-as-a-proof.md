@@ -54,7 +54,7 @@ The command line and the console say *unknown*. The metric is `+Inf`, which pass
 - *That every acknowledged write is owed.* The simulator now holds each status, with no tolerance, to when its region last heard from the other and to the oldest write
   that no copy has. Its only two complaints were about writes lost with their region's disks, which will never come. That is a loss, and tokens report it.
 
-`internal/core/lag_test.go` has each case. All but the last test there failed on the code before.
+`test/stories/mirroring/lag_test.go` has each case. All but the last test there failed on the code before.
 
 ## A roll call in place of a lease
 

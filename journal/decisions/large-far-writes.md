@@ -31,5 +31,5 @@ Over HTTP, on a new local cluster with 70 ms of round trip, each write to anothe
 before its timers, seconds after its client was told `unknown`. It now checks first that the peer has answered a recent probe.
 
 **Not shown.** The local link is a proxy, so it has no slow start; a narrow link stands in for a cold connection. The simulator's seeds send
-no large far writes, so only the stories in `internal/core/remotewrite_test.go` cut the link under one. And a burst of small writes that
+no large far writes, so only the stories in `test/stories/requests/remotewrite_test.go` cut the link under one. And a burst of small writes that
 together need more than the expiry still share one connection, and may still end `unknown`.

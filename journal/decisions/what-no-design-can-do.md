@@ -56,7 +56,7 @@ That rule was at first too broad. A survivor that merely restarted gave way to a
 In a sweep in which every run loses a region's disks, that region then lost its own once more, and writes that both regions had held went to the ledger.
 Our first mend (ef063f3) spared every survivor whose peer shard was in the same term. That was too narrow, because a region that has forgotten a takeover uses its term again.
 The forgotten disks then re-seeded a sound region, and a write that both regions had held went to the ledger. A survivor is now spared only if its peer shard has the entry of that very takeover.
-No model covers that refinement; `ownership/reconcile_test.go` has the cases, and `internal/core/forgotten_test.go` the story.
+No model covers that refinement; `ownership/reconcile_test.go` has the cases, and `test/stories/olddisks/forgotten_test.go` the story.
 
 The simulator had excused its lease invariants for the rest of any run in which a region lost its disks, and the checker ignored the epochs of lost writes.
 Both now judge these runs. Of the first 600 seeds two failed, both with a false word as well: the other region never stopped, so it has no cause for doubt.

@@ -4,7 +4,7 @@
 
 A directory on unproved disks was confirmed by any directory of the other region, even one that had forgotten as much. And it replaced its predecessor if it had most of the same addresses.
 Both were guesses. The first left [bug 26](../bugs/26-a-region-was-founded-twice.md) open. The second needed only one partition and a scheduler: between two sites, or at a survivor, the former machines
-went on granting their own lease, and acknowledged hundreds of writes under a stale epoch (`internal/core/rescheduling_test.go`).
+went on granting their own lease, and acknowledged hundreds of writes under a stale epoch (`test/stories/copies/rescheduling_test.go`).
 
 ## The decision
 

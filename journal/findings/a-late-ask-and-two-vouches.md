@@ -8,7 +8,7 @@ Two wrong answers were known in the right to write. This entry says how each was
 
 ## A late ask gave two writers
 
-**The problem.** A review found this run, which needs no operator. It is the story in `internal/core/lateask_test.go`.
+**The problem.** A review found this run, which needs no operator. It is the story in `test/stories/takeovers/lateask_test.go`.
 
 1. West takes over from East with the witness's vote. Its disks are copied.
 2. West reinstates East and gives up its vote, but the ask that says so is held up on its way to the witness.
@@ -46,4 +46,4 @@ Without the mend, 20 of the first 100 seeds then had two writers. The history is
 | **The charter records that a doubt is owed, and it is agreed at the next meeting** | Chosen. Each `vouch` that ends a wait costs one raise, even if it was true |
 
 The first design stopped there. But a region that had only been frozen would then take a lease from the forgetful one at once, and write under its old epochs for the two round trips that the agreement takes.
-So a region that owes a doubt concedes nothing. Both cases are stories in `internal/core/forgotten_test.go` that failed first, and `model/agreement.pml` now allows a false `vouch` and has two more mutants.
+So a region that owes a doubt concedes nothing. Both cases are stories in `test/stories/olddisks/forgotten_test.go` that failed first, and `model/agreement.pml` now allows a false `vouch` and has two more mutants.

@@ -3,7 +3,7 @@
 2027-01-04
 
 Seven ways to lose data or give a wrong answer were known, and excused in the checker or the documents. The stories are in
-`internal/core/late_test.go` and `loss_test.go`.
+`test/stories/requests/late_test.go` and `loss_test.go`.
 
 **Late changes.** A write or a `confirm_down` that was held for 30 s between two nodes of a region was carried out after it had been
 answered `unknown`. Every passed change now expires on its receiver's clock, and must arrive within 450 ms. A node with no recent

@@ -12,7 +12,7 @@ The model did find a narrower form, in which the first use was stranded too and 
 ## Quotas, moves and discards that a takeover undoes are not only counted
 
 They once were. The survivor now makes each again as it files it, unless somebody has decided otherwise since, and the takeover names the tenants ([bug 23](../bugs/23-a-takeover-undid-decisions.md)).
-A discard, and a move that changes the owner, is not acknowledged until both regions have it. The tests are those of `internal/core/decisions_test.go`. What lost disks take with them is [bug 13](../bugs/13-a-returning-replica-was-erased-with-its-unsent-writes.md).
+A discard, and a move that changes the owner, is not acknowledged until both regions have it. The tests are those of `test/stories/ledger/decisions_test.go`. What lost disks take with them is [bug 13](../bugs/13-a-returning-replica-was-erased-with-its-unsent-writes.md).
 
 ## The model of the ledger
 

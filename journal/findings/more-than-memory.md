@@ -26,7 +26,7 @@ We used no memory cgroup. [scripts/evict](../../scripts/evict/main.go) drops a n
 | 8,000, for 25 s | 6,105 | 188; 1,229 ms | 23% | 1 forwarded write, `owner_unreachable` | 0 | 299 MiB |
 
 With three nodes a region and half the keys, six nodes shared those four cores and were short of processor time too. They wrote 2,573 of 4,000 a second, and **only 1,369 of 8,000.** No lease lapsed, no leader changed, and no node passed 295 MiB.
-Nearly all the rest was refused as `overloaded`. But 10 of 160,000 writes failed in other ways at 4,000, and 740 of 320,000 at 8,000: two thirds were forwarded writes that ended as `owner_unreachable`, and the others were `unavailable`. Those writes had run out of time in a queue too, but only admission's queue was known to mean overload. Three more cases now count, and `internal/core/slowwrite_test.go` has a story for each:
+Nearly all the rest was refused as `overloaded`. But 10 of 160,000 writes failed in other ways at 4,000, and 740 of 320,000 at 8,000: two thirds were forwarded writes that ended as `owner_unreachable`, and the others were `unavailable`. Those writes had run out of time in a queue too, but only admission's queue was known to mean overload. Three more cases now count, and `test/stories/requests/slowwrite_test.go` has a story for each:
 a forwarded write that had queued and whose last attempt expired on the link, one that left in good time and reached the owner expired, and a write that never got past this node's workers.
 
 **Our first guess was only the first of those.** It mended its story, where 170 of 300 writes had been called `owner_unreachable`, and changed little on real processes. We offered six nodes on one core's two threads 14,000 writes a second for 15 s, of which they wrote 4,000 to 6,000.

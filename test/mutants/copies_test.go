@@ -10,7 +10,7 @@ var copyMutants = []mutant{
 	{
 		"copies: let a copy's report of a revocation stand for its original",
 		[]edit{{"region/directory/credential_lease.go", "ends, st.grantor.replaced, ", "ends, "}},
-		catcher{"internal/core", "TestARevocationWaitsOutTheOriginalOfANodeThatWasCopied"},
+		catcher{"test/stories/copies", "TestARevocationWaitsOutTheOriginalOfANodeThatWasCopied"},
 	},
 }
 

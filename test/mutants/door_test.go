@@ -5,117 +5,117 @@ var doorMutants = []mutant{
 	{
 		"door: keep the dictionaries of a bank that was replaced",
 		[]edit{{"shard/workspace.go", "c.bankDictionaries = &dictionaries{library: c.shard.library}", "c.bankDictionaries = c.shard.dictionaries"}},
-		catcher{"internal/core", "TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces"},
+		catcher{"test/stories/requests", "TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces"},
 	},
 	{
 		"door: judge a disk by its last measurement",
 		[]edit{{"raft/replica/room.go", "int64(p.DiskFree)-owed,", "int64(p.DiskFree),"}},
-		catcher{"internal/core", "TestWritesThatAreNotYetOnTheDiskCountAsUsed"},
+		catcher{"test/stories/budgets", "TestWritesThatAreNotYetOnTheDiskCountAsUsed"},
 	},
 	{
 		"door: judge only the leader's disk",
 		[]edit{{"raft/replica/room.go", "if roomiest == nil {", "if roomiest == nil || !space.Full {"}},
-		catcher{"internal/core", "TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority"},
+		catcher{"test/stories/budgets", "TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority"},
 	},
 	{
 		"door: keep a page while the leader is asked for it",
 		[]edit{{"frontdoor/router/read.go", "local.SizeVT() > mostKept", "local.SizeVT() < -mostKept"}},
-		catcher{"internal/core", "TestAFollowerKeepsNoPagesWhileItAsksTheLeader"},
+		catcher{"test/stories/budgets", "TestAFollowerKeepsNoPagesWhileItAsksTheLeader"},
 	},
 	{
 		"door: forget what a tenant has written that the other region lacks",
 		[]edit{{"shard/undelivered.go", "u.bytes += int64(result.WrittenBytes)", ""}},
-		catcher{"internal/core", "TestATenantWithAQuotaCannotFillTheDisksDuringACut"},
+		catcher{"test/stories/budgets", "TestATenantWithAQuotaCannotFillTheDisksDuringACut"},
 	},
 	{
 		"door: call a put final if it revokes nothing here",
 		[]edit{{"region/directory/credential_lease.go", "provisional := !agrees(", "provisional := len(s.entries) > 1 && !agrees("}},
-		catcher{"internal/core", "TestARotationOfANameThatTheRegionLacksIsProvisional"},
+		catcher{"test/stories/credentials", "TestARotationOfANameThatTheRegionLacksIsProvisional"},
 	},
 	{
 		"door: acknowledge a change of credentials at a directory that waits",
 		[]edit{{"region/lease/credentials.go", "!k.waiting() && !k.mayBeReplaced(", "!k.mayBeReplaced("}},
-		catcher{"internal/core", "TestAFoundingThatHearsNobodyAcknowledgesNoRotation"},
+		catcher{"test/stories/credentials", "TestAFoundingThatHearsNobodyAcknowledgesNoRotation"},
 	},
 	{
 		"door: call a revocation final on a stranger's word",
 		[]edit{{"region/directory/credential_lease.go", " || !st.remoteSpeaks()", ""}},
-		catcher{"internal/core", "TestAStrangersAgreementMakesNoRevocationFinal"},
+		catcher{"test/stories/credentials", "TestAStrangersAgreementMakesNoRevocationFinal"},
 	},
 	{
 		"door: forget an ousted founding with its ouster's disks",
 		[]edit{{"region/lease/founding.go", "c.GetNamesakeMayRun() || c.GetRemoteNamesakeMayRun()", "c.GetNamesakeMayRun()"}},
-		catcher{"internal/core", "TestAnOustedFoundingIsRememberedThoughItsOusterLosesItsDisks"},
+		catcher{"test/stories/credentials", "TestAnOustedFoundingIsRememberedThoughItsOusterLosesItsDisks"},
 	},
 	{
 		"door: forget that an ousted founding may still run",
 		[]edit{{"region/directory/namesakes.go", "f, region := st.foundings(),", "f, region := Foundings{Speaks: st.foundings().Speaks},"}},
-		catcher{"internal/core", "TestNoChangeOfCredentialsIsAcknowledgedWhileAnOustedFoundingMayRun"},
+		catcher{"test/stories/credentials", "TestNoChangeOfCredentialsIsAcknowledgedWhileAnOustedFoundingMayRun"},
 	},
 	{
 		"door: accept every large batch",
 		[]edit{{"shard/mirror/receive.go", "if s.mirror.lacksMemoryFor(size) {", "if false {"}},
-		catcher{"internal/core", "TestANodeHoldsFewOfTheLargeBatchesThatItIsSent"},
+		catcher{"test/stories/budgets", "TestANodeHoldsFewOfTheLargeBatchesThatItIsSent"},
 	},
 	{
 		"door: compact into the room that is promised",
 		[]edit{{"raft/replica/room.go", "usable - min(usable/4, leastRoomBytes) - h.owed(p)", "usable"}},
-		catcher{"internal/core", "TestACompactionLeavesTheRoomThatACheckpointNeeds"},
+		catcher{"test/stories/budgets", "TestACompactionLeavesTheRoomThatACheckpointNeeds"},
 	},
 	{
 		"door: never try again a checkpoint that found no room",
 		[]edit{{"raft/replica/host.go", "\t\th.retrySaves()\n", ""}},
-		catcher{"internal/core", "TestAFollowerWithLittleRoomOutlivesDeletesOfLargeRecords"},
+		catcher{"test/stories/budgets", "TestAFollowerWithLittleRoomOutlivesDeletesOfLargeRecords"},
 	},
 	{
 		"door: answer a catch-up on credentials without a barrier",
 		[]edit{{"region/directory/credential_lease.go", "nonce uint64) {\n\tst.Barrier(func", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }(func"}},
-		catcher{"internal/core", "TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp"},
+		catcher{"test/stories/credentials", "TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp"},
 	},
 	{
 		"door: let a tenant with no quota take the last of the room",
 		[]edit{{"shard/undelivered.go", "room < min(t.size.bytes/2, kept)", "room < -kept"}},
-		catcher{"internal/core", "TestATenantWithNoQuotaLeavesRoomForItsNeighbours"},
+		catcher{"test/stories/budgets", "TestATenantWithNoQuotaLeavesRoomForItsNeighbours"},
 	},
 	{
 		"door: let a follower take entries that it has no room for",
 		[]edit{{"raft/replica/group.go", " || g.lacksRoomFor(m)", ""}},
-		catcher{"internal/core", "TestAFollowerTakesNoMoreThanItsDiskHasRoomFor"},
+		catcher{"test/stories/budgets", "TestAFollowerTakesNoMoreThanItsDiskHasRoomFor"},
 	},
 	{
 		"door: let every shard undo at once",
 		[]edit{{"shard/workspace.go", "max(s.work.handoverBytes, mostStepBytes(s.work.state))", "s.work.handoverBytes"}},
-		catcher{"internal/core", "TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits"},
+		catcher{"test/stories/budgets", "TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits"},
 	},
 	{
 		"door: let every shard send a large batch at once",
 		[]edit{{"shard/mirror/largebatches.go", "s.flowing() && taken > 0 &&", "s.flowing() && taken < 0 &&"}},
-		catcher{"internal/core", "TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits"},
+		catcher{"test/stories/budgets", "TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits"},
 	},
 	{
 		"door: go on with a snapshot whose room has been promised since",
 		[]edit{{"raft/replica/snapshot_receive.go", "int64(len(chunk.Pairs)) > h.Room().Inbox", "false"}},
-		catcher{"internal/core", "TestASnapshotOnItsWayLeavesTheRoomOfWritesThatCameSince"},
+		catcher{"test/stories/budgets", "TestASnapshotOnItsWayLeavesTheRoomOfWritesThatCameSince"},
 	},
 	{
 		"door: take a snapshot into room that is promised",
 		[]edit{{"raft/replica/snapshot_room.go", " - h.owed(p)", ""}},
-		catcher{"internal/core", "TestASnapshotLeavesTheRoomThatACheckpointNeeds"},
+		catcher{"test/stories/budgets", "TestASnapshotLeavesTheRoomThatACheckpointNeeds"},
 	},
 	{
 		"door: take a follower's room for what its last heartbeat said",
 		[]edit{{"raft/replica/room.go", "left := roomiest.roomLeft()", "left := roomiest.room.Room"}},
-		catcher{"internal/core", "TestALeaderCountsWhatItsFollowersHaveYetToMeasure"},
+		catcher{"test/stories/budgets", "TestALeaderCountsWhatItsFollowersHaveYetToMeasure"},
 	},
 	{
 		"door: leave an entry to a follower that has no room for it either",
 		[]edit{{"raft/replica/room.go", "p.room.Inbox >= needs ||", "p.room.Inbox >= 0 ||"}},
-		catcher{"internal/core", "TestTwoFullFollowersDoNotLeaveALargeEntryToEachOther"},
+		catcher{"test/stories/budgets", "TestTwoFullFollowersDoNotLeaveALargeEntryToEachOther"},
 	},
 	{
 		"door: let a follower that is needed take a new entry that cannot fit",
 		[]edit{{"raft/replica/room.go", "left+int64(bytes) < 0 || ", ""}},
-		catcher{"internal/core", "TestFollowersDeclineWhatTheyHaveNoRoomForThoughTheyAreNeeded"},
+		catcher{"test/stories/budgets", "TestFollowersDeclineWhatTheyHaveNoRoomForThoughTheyAreNeeded"},
 	},
 	{
 		"door: let a follower hold a large entry for every shard",
@@ -125,42 +125,42 @@ var doorMutants = []mutant{
 	{
 		"door: confirm a creation that this region lacks",
 		[]edit{{"frontdoor/router/write.go", "case epoch != 0:", "case epoch != 0 || cached:"}},
-		catcher{"internal/core", "TestACreationIsNotConfirmedByARegionThatLacksIt"},
+		catcher{"test/stories/requests", "TestACreationIsNotConfirmedByARegionThatLacksIt"},
 	},
 	{
 		"door: deny a tenant on a replica's own word",
 		[]edit{{"frontdoor/router/read.go", "deniesTenant(response) && j.confirmed == 0:", "deniesTenant(response) && j.hops < 0:"}},
-		catcher{"internal/core", "TestAReplicaThatLagsDoesNotDenyATenant"},
+		catcher{"test/stories/requests", "TestAReplicaThatLagsDoesNotDenyATenant"},
 	},
 	{
 		"door: forbid a secret without a lease",
 		[]edit{{"frontdoor/router/read.go", "response.Unconfirmed && deniesCaller(response)", "false"}},
-		catcher{"internal/core", "TestARegionThatHasYetToRejoinForbidsNoTokenOfANewerTenant"},
+		catcher{"test/stories/requests", "TestARegionThatHasYetToRejoinForbidsNoTokenOfANewerTenant"},
 	},
 	{
 		"door: take a quota that was set since a loss for one that the lost takeover had cut off",
 		[]edit{{"shard/lost_decisions.go", " && *d.BumpedOffset <= seen.End", ""}},
-		catcher{"internal/core", "TestALostQuotaReplacesOneThatItsTakeoverHadCutOff"},
+		catcher{"test/stories/ledger", "TestALostQuotaReplacesOneThatItsTakeoverHadCutOff"},
 	},
 	{
 		"door: change a quota behind an epoch bump that the other region lacks",
 		[]edit{{"shard/lost_decisions.go", "a.Outbox.BumpedOffset > a.UndoFloor && !a.ForkOpen()", "a == nil"}},
-		catcher{"internal/core", "TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump"},
+		catcher{"test/stories/ledger", "TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump"},
 	},
 	{
 		"door: take the retry of a stranded quota for a later change",
 		[]edit{{"shard/quota_history.go", "if !isRetry {", "if !isRetry || true {"}},
-		catcher{"internal/core", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},
+		catcher{"test/stories/ledger", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},
 	},
 	{
 		"door: forget the key of a quota that is made again",
 		[]edit{{"shard/lost_decisions.go", "this.QuotaRequest = e.QuotaRequest", ""}},
-		catcher{"internal/core", "TestAStrandedQuotaKeepsItsKey"},
+		catcher{"test/stories/ledger", "TestAStrandedQuotaKeepsItsKey"},
 	},
 	{
 		"door: take a quota's key that has expired for a retry",
 		[]edit{{"shard/quota_history.go", "later.MayBeRetry && ", ""}},
-		catcher{"internal/core", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},
+		catcher{"test/stories/ledger", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},
 	},
 	{
 		"door: drop a stranded entry that only keeps a quota's key",
@@ -170,12 +170,12 @@ var doorMutants = []mutant{
 	{
 		"door: let the lost retry of a quota undo a later change",
 		[]edit{{"shard/lost_decisions.go", " || onlyRetries(lost, now)", ""}},
-		catcher{"internal/core", "TestALostRetryDoesNotUndoTheQuotaThatFollowedItsFirstAttempt"},
+		catcher{"test/stories/ledger", "TestALostRetryDoesNotUndoTheQuotaThatFollowedItsFirstAttempt"},
 	},
 	{
 		"door: forget the keys of the changes that led to a quota",
 		[]edit{{"shard/quota_history.go", "for _, change := range history(d) {", "for _, change := range history(d)[:1] {"}},
-		catcher{"internal/core", "TestRetriesOfQuotasKeepThePlacesOfTheirFirstAttempts"},
+		catcher{"test/stories/ledger", "TestRetriesOfQuotasKeepThePlacesOfTheirFirstAttempts"},
 	},
 	{
 		"door: drop a stranded move that found its home right",
@@ -200,7 +200,7 @@ var doorMutants = []mutant{
 	{
 		"door: answer a change of quota that was not audited as done",
 		[]edit{{"frontdoor/router/gather.go", "audited.GetError() != nil && response.GetError() == nil", "false"}},
-		catcher{"internal/core", "TestAChangeOfQuotaIsNotAnsweredAsDoneUntilItIsAudited"},
+		catcher{"test/stories/requests", "TestAChangeOfQuotaIsNotAnsweredAsDoneUntilItIsAudited"},
 	},
 	{
 		"door: let a retry write the record of a forced piece again",
@@ -245,7 +245,7 @@ var doorMutants = []mutant{
 	{
 		"door: leave a stranded write open once its rescued item is closed",
 		[]edit{{"shard/namesakes.go", "other := c.otherListing(item); other != nil", "other := c.otherListing(item); other != nil && isRescued(other)"}},
-		catcher{"internal/core", "TestTheDiscardOfARescuedWriteClosesItsStrandedItem"},
+		catcher{"test/stories/ledger", "TestTheDiscardOfARescuedWriteClosesItsStrandedItem"},
 	},
 	{
 		"door: call a write discarded though it is in force",
@@ -260,17 +260,17 @@ var doorMutants = []mutant{
 	{
 		"door: make a stranded write though its rescued item was discarded",
 		[]edit{{"shard/namesakes.go", "rescued.GetState() == discarded", "false"}},
-		catcher{"internal/core", "TestAWriteThatIsRescuedAndThenStrandedIsDiscardedOnce"},
+		catcher{"test/stories/ledger", "TestAWriteThatIsRescuedAndThenStrandedIsDiscardedOnce"},
 	},
 	{
 		"door: make a stranded write again though its rescued item was made",
 		[]edit{{"shard/namesakes.go", "rescued.GetRemadeBy() != 0", "rescued.GetRemadeBy() == anyWrite"}},
-		catcher{"internal/core", "TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce"},
+		catcher{"test/stories/ledger", "TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce"},
 	},
 	{
 		"door: answer the replay of a creation before this region has the tenant",
 		[]edit{{"frontdoor/router/write.go", "o.Response.GetResolved() != nil && o.Response.GetResolved().IsCreation() && !request.GetResolve().Discard", "false"}},
-		catcher{"internal/core", "TestATenantWhoseCreationWasReplayedIsFound"},
+		catcher{"test/stories/requests", "TestATenantWhoseCreationWasReplayedIsFound"},
 	},
 }
 

@@ -5,22 +5,22 @@ var forkMutants = []mutant{
 	{
 		"forks: see no fork",
 		[]edit{{"shard/judge.go", "case a.ForkedFrom(b) &&", "case false &&"}},
-		catcher{"internal/core", "TestTheSideOfAForkThatServesGoesOnUntilAnOperatorChooses"},
+		catcher{"test/stories/olddisks", "TestTheSideOfAForkThatServesGoesOnUntilAnOperatorChooses"},
 	},
 	{
 		"forks: see none where only one region has written",
 		[]edit{{"shard/ownership/fork.go", " || b.Outbox.Common(a.Inbox) < b.Delivered", ""}},
-		catcher{"internal/core", "TestTheDisksOfARehearsalAfterASilentRegionDiedUndoNoWriteOfTheOther"},
+		catcher{"test/stories/olddisks", "TestTheDisksOfARehearsalAfterASilentRegionDiedUndoNoWriteOfTheOther"},
 	},
 	{
 		"forks: give way to an earlier recovery",
 		[]edit{{"shard/ownership/fork.go", " && a.Recovery.laterThan(b.Recovery)", ""}},
-		catcher{"internal/core", "TestTheSideOfAForkThatServesGoesOnUntilAnOperatorChooses"},
+		catcher{"test/stories/olddisks", "TestTheSideOfAForkThatServesGoesOnUntilAnOperatorChooses"},
 	},
 	{
 		"forks: give way to disks that have restarted too",
 		[]edit{{"shard/ownership/fork.go", "return current && restarted", "return (current || true) && restarted"}},
-		catcher{"internal/core", "TestNoSideOfAForkGivesWayUnaskedIfBothHaveRestarted"},
+		catcher{"test/stories/olddisks", "TestNoSideOfAForkGivesWayUnaskedIfBothHaveRestarted"},
 	},
 	{
 		"forks: give way without a restart",
@@ -35,22 +35,22 @@ var forkMutants = []mutant{
 	{
 		"forks: let both sides serve",
 		[]edit{{"shard/ownership/fork.go", "case b.Readable() && peerHoldsLease", "case false && peerHoldsLease"}},
-		catcher{"internal/core", "TestOfTwoSidesOfAForkThatServeOneStopsAndStaysStoppedInACut"},
+		catcher{"test/stories/olddisks", "TestOfTwoSidesOfAForkThatServeOneStopsAndStaysStoppedInACut"},
 	},
 	{
 		"forks: let the side that waits go on in a cut",
 		[]edit{{"region/failover/decide.go", " && !f.Shard.Forked", ""}},
-		catcher{"internal/core", "TestOfTwoSidesOfAForkThatServeOneStopsAndStaysStoppedInACut"},
+		catcher{"test/stories/olddisks", "TestOfTwoSidesOfAForkThatServeOneStopsAndStaysStoppedInACut"},
 	},
 	{
 		"forks: let two shards that have forgotten confirm each other",
 		[]edit{{"shard/judge.go", "remembers := !mayLackEntries(b) && ", "remembers := "}},
-		catcher{"internal/core", "TestTwoShardsThatHaveBothForgottenWaitForARecovery"},
+		catcher{"test/stories/olddisks", "TestTwoShardsThatHaveBothForgottenWaitForARecovery"},
 	},
 	{
 		"forks: let a shard that is behind confirm another",
 		[]edit{{"shard/ownership/recovery.go", " || a.Behind()", ""}},
-		catcher{"internal/core", "TestTwoShardsThatHaveBothForgottenWaitForARecovery"},
+		catcher{"test/stories/olddisks", "TestTwoShardsThatHaveBothForgottenWaitForARecovery"},
 	},
 	{
 		"forks: let a shard with no grant confirm another",
@@ -65,37 +65,37 @@ var forkMutants = []mutant{
 	{
 		"forks: use a word for a later history",
 		[]edit{{"shard/mirror/words.go", " && w.history == s.shard.History()", ""}},
-		catcher{"internal/core", "TestARecoveryHoldsForNoLaterHistoryOfAShard"},
+		catcher{"test/stories/olddisks", "TestARecoveryHoldsForNoLaterHistoryOfAShard"},
 	},
 	{
 		"forks: answer from a key that is older than a recovery",
 		[]edit{{"shard/commit.go", "if c.isFromBeforeRecovery(first)", "if false"}},
-		catcher{"internal/core", "TestEarlierKeysAreRefusedAfterARecovery"},
+		catcher{"test/stories/olddisks", "TestEarlierKeysAreRefusedAfterARecovery"},
 	},
 	{
 		"forks: take one region's word for the disks of both",
 		[]edit{{"shard/ownership/recovery.go", "r.GetEast().GetDisksCurrent() && ", "r.GetEast().GetDisksCurrent() || "}},
-		catcher{"internal/core", "TestEarlierKeysAreRefusedAfterARecovery"},
+		catcher{"test/stories/olddisks", "TestEarlierKeysAreRefusedAfterARecovery"},
 	},
 	{
 		"forks: acknowledge a quota before its delivery is durable",
 		[]edit{{"frontdoor/router/write.go", "if delivered {", "if delivered && j.GetRequest().GetCommit() != nil {"}},
-		catcher{"internal/core", "TestAQuotaIsAcknowledgedOnlyOnceItsDeliveryIsDurable"},
+		catcher{"test/stories/olddisks", "TestAQuotaIsAcknowledgedOnlyOnceItsDeliveryIsDurable"},
 	},
 	{
 		"forks: take a loss of unknown length for a short one",
 		[]edit{{"shard/mirror/hello.go", "s.beforeRestart.at == 0 ||", "s.beforeRestart.at != 0 &&"}},
-		catcher{"internal/core", "TestAnOldKeyIsRefusedIfThePeerShardCannotSayHowMuchWasLost"},
+		catcher{"test/stories/olddisks", "TestAnOldKeyIsRefusedIfThePeerShardCannotSayHowMuchWasLost"},
 	},
 	{
 		"forks: end the refusal of a survivor's old keys at the rejoin",
 		[]edit{{"shard/words.go", "if word != nil && a.MayHaveForgotten() {", "if false {"}},
-		catcher{"internal/core", "TestAKeyThatASurvivorUsedAgainAndForgotIsRefusedAfterTheRejoin"},
+		catcher{"test/stories/olddisks", "TestAKeyThatASurvivorUsedAgainAndForgotIsRefusedAfterTheRejoin"},
 	},
 	{
 		"forks: let the shards of a replaced region confirm others",
 		[]edit{{"shard/mirror/meeting.go", "s.holdsLease() || deposed", "true || deposed"}},
-		catcher{"internal/core", "TestADirectoryWithoutALeaseConfirmsNobody"},
+		catcher{"test/stories/copies", "TestADirectoryWithoutALeaseConfirmsNobody"},
 	},
 }
 

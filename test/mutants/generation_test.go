@@ -5,7 +5,7 @@ var generationMutants = []mutant{
 	{
 		"generation: recover without the date",
 		[]edit{{"generation/generation.go", "max(Next(highest), Next(OfDate(unixMs)))", "Next(highest)"}},
-		catcher{"internal/core", "TestARecoveryPassesAnyNumberOfForgottenEpochBumps"},
+		catcher{"test/stories/olddisks", "TestARecoveryPassesAnyNumberOfForgottenEpochBumps"},
 	},
 	{
 		"generation: take any date",
@@ -15,12 +15,12 @@ var generationMutants = []mutant{
 	{
 		"generation: raise epochs faster than the calendar",
 		[]edit{{"region/lease/pace.go", "reachedBy.Add(generation.Period)", "0"}},
-		catcher{"internal/core", "TestEpochBumpsDoNotOutrunTheCalendar"},
+		catcher{"test/stories/olddisks", "TestEpochBumpsDoNotOutrunTheCalendar"},
 	},
 	{
 		"generation: say nothing of a recovery that had no date",
 		[]edit{{"region/lease/recovery.go", "k.noteRecovery(c, unixMs)\n", "\n"}},
-		catcher{"internal/core", "TestARecoveryOnAWrongDateOrNoneSaysThatEpochsMayFall"},
+		catcher{"test/stories/olddisks", "TestARecoveryOnAWrongDateOrNoneSaysThatEpochsMayFall"},
 	},
 	{
 		"generation: leave the wide scale by one step",
@@ -55,12 +55,12 @@ var generationMutants = []mutant{
 	{
 		"generation: order a returning disk's decision without it",
 		[]edit{{"shard/lost_decisions.go", "compareGenerations(lost, now); order != 0", "0; order != 0"}},
-		catcher{"internal/core", "TestALostQuotaReplacesOneThatWasCutOffAfterAForgottenEpochBump"},
+		catcher{"test/stories/ledger", "TestALostQuotaReplacesOneThatWasCutOffAfterAForgottenEpochBump"},
 	},
 	{
 		"generation: forget the date of a vouch",
 		[]edit{{"region/lease/recovery.go", "generation.OfDate(k.vouchUnixMs)", "0"}},
-		catcher{"internal/core", "TestWithDates"},
+		catcher{"test/stories/olddisks", "TestWithDates"},
 	},
 }
 

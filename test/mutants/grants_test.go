@@ -5,52 +5,52 @@ var grantMutants = []mutant{
 	{
 		"grants: write without a grant",
 		[]edit{{"frontdoor/router/fence.go", "return f.lease.Grant(s.ID, s.History()).Leased(f.m.Now())", "return true"}},
-		catcher{"internal/core", "TestFormerMachinesAtTheSameAddressesDoNotWriteThoughTheyHaveRebooted"},
+		catcher{"test/stories/copies", "TestFormerMachinesAtTheSameAddressesDoNotWriteThoughTheyHaveRebooted"},
 	},
 	{
 		"grants: grant a new history beside its predecessor",
 		[]edit{{"region/lease/histories.go", "next.PredecessorLingers = true", ""}},
-		catcher{"internal/core", "TestANewHistoryWaitsOutItsPredecessorsGrant"},
+		catcher{"test/stories/copies", "TestANewHistoryWaitsOutItsPredecessorsGrant"},
 	},
 	{
 		"grants: forget the wait for a predecessor with the directory's leader",
 		[]edit{{"region/lease/grantor.go", "outstanding: g.earlierGrantsEnd(), ", ""}},
-		catcher{"internal/core", "TestANewHistoryWaitsOutItsPredecessorsGrant"},
+		catcher{"test/stories/copies", "TestANewHistoryWaitsOutItsPredecessorsGrant"},
 	},
 	{
 		"grants: count an epoch bump that a retired history has used",
 		[]edit{{"shard/mirror/upkeep.go", " && standing.EpochBumps <= s.grant().Allowance.GetEpochBumps()", ""}},
-		catcher{"internal/core", "TestAHistoryThatIsBeingWaitedOutUsesNoNewEpochBump"},
+		catcher{"test/stories/copies", "TestAHistoryThatIsBeingWaitedOutUsesNoNewEpochBump"},
 	},
 	{
 		"grants: let a retired history speak to its peer shard",
 		[]edit{{"shard/mirror/grant.go", "return s.grant().Held(s.m.Now())", "return true"}},
-		catcher{"internal/core", "TestARetiredHistoryDoesNotStandForItsRegionInAWriteToBoth"},
+		catcher{"test/stories/copies", "TestARetiredHistoryDoesNotStandForItsRegionInAWriteToBoth"},
 	},
 	{
 		"grants: act on a claim that was held up",
 		[]edit{{"region/lease/grantor.go", " || claim.GetSeenPresent() != p.GetPresent()", ""}},
-		catcher{"internal/core", "TestAClaimThatWasHeldUpRetiresNoLaterHistory"},
+		catcher{"test/stories/copies", "TestAClaimThatWasHeldUpRetiresNoLaterHistory"},
 	},
 	{
 		"grants: trust an old page for a shard that has restarted",
 		[]edit{{"region/lease/histories.go", "!pageIsCurrent && claim", "false && claim"}},
-		catcher{"internal/core", "TestAShardThatRestartedUnderADirectoryWithAnOldPageListsALoss"},
+		catcher{"test/stories/copies", "TestAShardThatRestartedUnderADirectoryWithAnOldPageListsALoss"},
 	},
 	{
 		"grants: write before the directory has noted that the shard serves",
 		[]edit{{"region/lease/grant.go", " && g.Served", ""}},
-		catcher{"internal/core", "TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss"},
+		catcher{"test/stories/olddisks", "TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss"},
 	},
 	{
 		"grants: relay no ask for grants",
 		[]edit{{"region/lease/service.go", "s.relayAsk(from, body.ShareAsk)", ""}},
-		catcher{"internal/core", "TestAGrantReachesANodeThatIsCutOffFromTheDirectorysLeader"},
+		catcher{"test/stories/copies", "TestAGrantReachesANodeThatIsCutOffFromTheDirectorysLeader"},
 	},
 	{
 		"grants: leave a retired history waiting though its successor is dead",
 		[]edit{{"region/lease/grantor.go", " || now.Sub(p.ledAt) >= Longest.Silence()", ""}},
-		catcher{"internal/core", "TestFormerMachinesThatReturnInTurnDoNotWrite"},
+		catcher{"test/stories/copies", "TestFormerMachinesThatReturnInTurnDoNotWrite"},
 	},
 	{
 		"grants: grant a retired history again",
@@ -65,22 +65,22 @@ var grantMutants = []mutant{
 	{
 		"grants: leave no trace of a restart beside a missing voter",
 		[]edit{{"raft/replica/compare.go", " || maybeFormer)", ")"}},
-		catcher{"internal/core", "TestTheWaitForADeadMachineInACutEnds"},
+		catcher{"test/stories/copies", "TestTheWaitForADeadMachineInACutEnds"},
 	},
 	{
 		"grants: trust a shard that ran under a retired directory",
 		[]edit{{"region/lease/grant.go", " && !a.GetMayBeRetired()", ""}},
-		catcher{"internal/core", "TestTwoFormerMachinesThatHearTheWitnessLateListALoss"},
+		catcher{"test/stories/copies", "TestTwoFormerMachinesThatHearTheWitnessLateListALoss"},
 	},
 	{
 		"grants: use a word from while another history could still write",
 		[]edit{{"region/lease/histories.go", "next.Displaces = true", ""}},
-		catcher{"internal/core", "TestAWordDoesNotCoverAHistoryThatWasNotYetThePresentOne"},
+		catcher{"test/stories/copies", "TestAWordDoesNotCoverAHistoryThatWasNotYetThePresentOne"},
 	},
 	{
 		"grants: let the standing word cover a retired history's machines",
 		[]edit{{"region/lease/histories.go", "len(claim.GetPresumedLineage()) > 0", "false"}},
-		catcher{"internal/core", "TestAStandingWordDoesNotCoverTheMachinesOfARetiredHistory"},
+		catcher{"test/stories/copies", "TestAStandingWordDoesNotCoverTheMachinesOfARetiredHistory"},
 	},
 }
 

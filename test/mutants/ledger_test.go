@@ -16,7 +16,7 @@ var ledgerMutants = []mutant{
 	{
 		"leave the pages of reassembled keys unmarked",
 		[]edit{unmarkedPages},
-		catcher{"internal/core", "TestReassembledKeysThatHaveLostEveryTraceOfThatFileNoFalseDelete"},
+		catcher{"test/stories/damage", "TestReassembledKeysThatHaveLostEveryTraceOfThatFileNoFalseDelete"},
 	},
 	{
 		"store: change the mark only on the pages that a checkpoint writes anyway",
@@ -26,7 +26,7 @@ var ledgerMutants = []mutant{
 	{
 		"file a record without the key of its write",
 		[]edit{{"shard/owed.go", "PieceOf: a.requestOfRecord(r),", ""}},
-		catcher{"internal/core", "TestTheRetryOfAWriteThatOnlyItsRecordTellsOfIsMadeOnce"},
+		catcher{"test/stories/ledger", "TestTheRetryOfAWriteThatOnlyItsRecordTellsOfIsMadeOnce"},
 	},
 	{
 		"take an earlier use of a key for the retry of a piece",

@@ -5,7 +5,7 @@ var memoryMutants = []mutant{
 	{
 		"tenants: take a tenant that was evicted for one that does not exist",
 		[]edit{{"shard/tenantcache.go", "case x.partial.Load():", "case false:"}},
-		catcher{"internal/core", "TestTenantsThatAreNotCachedAreWrittenTakenOverAndReseeded"},
+		catcher{"test/stories/requests", "TestTenantsThatAreNotCachedAreWrittenTakenOverAndReseeded"},
 	},
 	{
 		"tenants: let a slow fetch overwrite a newer row",

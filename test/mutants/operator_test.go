@@ -4,12 +4,12 @@ var operatorMutants = []mutant{
 	{
 		"operator: found a cluster on empty disks with no order",
 		[]edit{{"region/lease/initialize.go", "&& !k.hasOlderShards && !k.initialized()", "&& false"}},
-		catcher{"internal/core", "TestEmptyDisksFoundAClusterOnlyOnAnOrder"},
+		catcher{"test/stories/olddisks", "TestEmptyDisksFoundAClusterOnlyOnAnOrder"},
 	},
 	{
 		"operator: found a cluster without one of its founders",
 		[]edit{{"region/lease/initialize.go", "case !l.hasMetEveryFounder():", "case false:"}},
-		catcher{"internal/core", "TestAClusterIsFoundedOnlyWithEveryFounder"},
+		catcher{"test/stories/olddisks", "TestAClusterIsFoundedOnlyWithEveryFounder"},
 	},
 	{
 		"operator: give a word for disks that were changed after the question",

@@ -100,7 +100,7 @@ var repairMutants = []mutant{
 	{
 		"repair: scrub nothing else after meeting damage",
 		[]edit{{"storage/segments/scrub.go", "s.store.newDamage.Store(true)", ""}},
-		catcher{"internal/core", "TestDamageInOneShardHasTheOthersScrubbedBeforeTheLogIsReused"},
+		catcher{"test/stories/damage", "TestDamageInOneShardHasTheOthersScrubbedBeforeTheLogIsReused"},
 	},
 	{
 		"repair: call a store sound before it has been scrubbed",
@@ -110,17 +110,17 @@ var repairMutants = []mutant{
 	{
 		"repair: forget what a start could not read",
 		[]edit{{"raft/replica/replay.go", ", r.unreadOf(id)", ""}},
-		catcher{"internal/core", "TestAWriteThatAStartCouldNotReadIsRescuedWhenTheDiskRecovers"},
+		catcher{"test/stories/damage", "TestAWriteThatAStartCouldNotReadIsRescuedWhenTheDiskRecovers"},
 	},
 	{
 		"repair: keep nothing for a group of which a start could read no record",
 		[]edit{{"raft/replica/salvage.go", "len(s.unread) > 0", "false"}},
-		catcher{"internal/core", "TestAWriteIsRescuedFromALogOfWhichAStartCouldReadNothing"},
+		catcher{"test/stories/damage", "TestAWriteIsRescuedFromALogOfWhichAStartCouldReadNothing"},
 	},
 	{
 		"repair: salvage without a write that a node which is down may have",
 		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}},
-		catcher{"internal/core", "TestASalvageWaitsForTheOnlyNodeThatHasAStrandedWrite"},
+		catcher{"test/stories/damage", "TestASalvageWaitsForTheOnlyNodeThatHasAStrandedWrite"},
 	},
 	{
 		"repair: take an old tear for a sign that the disk is old",
@@ -155,7 +155,7 @@ var repairMutants = []mutant{
 	{
 		"repair: leave the Raft logs out of the search for a document",
 		[]edit{{"shard/rebuild.go", "offer(r, source)", "_ = source"}},
-		catcher{"internal/core", "TestARecordThatOnlyTheRaftLogsHaveSurvives"},
+		catcher{"test/stories/damage", "TestARecordThatOnlyTheRaftLogsHaveSurvives"},
 	},
 	{
 		"repair: take over with records that are half undone",
@@ -165,7 +165,7 @@ var repairMutants = []mutant{
 	{
 		"repair: reassemble a shard for a region that has nothing",
 		[]edit{{"shard/ownership/shard_state.go", "return !a.unfit() && !peerShard.TrimmedPast(a)", "return true"}},
-		catcher{"internal/core", "TestAShardDoesNotGiveWayToOneThatHasNothingEvenIfItHasTrimmedNothing"},
+		catcher{"test/stories/damage", "TestAShardDoesNotGiveWayToOneThatHasNothingEvenIfItHasTrimmedNothing"},
 	},
 	{
 		"repair: keep what a shard has trimmed only in its store",
@@ -175,12 +175,12 @@ var repairMutants = []mutant{
 	{
 		"repair: give way while no index locates a dictionary",
 		[]edit{{"raft/replica/reassemble.go", "!r.unsent.Readable()", "false"}},
-		catcher{"internal/core", "TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach"},
+		catcher{"test/stories/damage", "TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach"},
 	},
 	{
 		"repair: give way, and search no files for the writes that no index locates",
 		[]edit{{"raft/replica/unfiled.go", "holdings != nil && er.indexInDoubt()", "false"}},
-		catcher{"internal/core", "TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite"},
+		catcher{"test/stories/mirroring", "TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite"},
 	},
 	{
 		"repair: believe a label without its seal",
@@ -190,47 +190,47 @@ var repairMutants = []mutant{
 	{
 		"repair: merge checkpoints of different indexes",
 		[]edit{{"raft/replica/merge.go", "a.Index == b.Index && a.Term == b.Term && ", ""}, {"raft/replica/merge.go", " && bytes.Equal(a.Summary, b.Summary)", " && !bytes.Equal(a.Summary, nil)"}},
-		catcher{"internal/core", "TestAReplicaAdvancesToAnothersCheckpointBeforeTheyMerge"},
+		catcher{"test/stories/damage", "TestAReplicaAdvancesToAnothersCheckpointBeforeTheyMerge"},
 	},
 	{
 		"repair: go back to the durable checkpoint, and keep the keys of a later one",
 		[]edit{{"raft/replica/merge.go", "rr.keys.DropUnsaved()", ""}},
-		catcher{"internal/core", "TestAShardThatUndoesItsWritesBeforeItIsMergedIsNotReseeded"},
+		catcher{"test/stories/damage", "TestAShardThatUndoesItsWritesBeforeItIsMergedIsNotReseeded"},
 	},
 	{
 		"repair: merge runs that overlap",
 		[]edit{{"shard/runs.go", "in.from(offsetOf(previous) + 1)", "in.items"}},
-		catcher{"internal/core", "TestAMergedShardCanUndoItsWrites"},
+		catcher{"test/stories/damage", "TestAMergedShardCanUndoItsWrites"},
 	},
 	{
 		"repair: reassemble a shard while its disks only refuse reads",
 		[]edit{{"storage/engine/damage.go", "return !refused(d.Cause)", "return true"}},
-		catcher{"internal/core", "TestAShardWhoseDisksRefuseReadsWaitsEvenIfAllHasCrossedTheLink"},
+		catcher{"test/stories/damage", "TestAShardWhoseDisksRefuseReadsWaitsEvenIfAllHasCrossedTheLink"},
 	},
 	{
 		"repair: leave the holes of one replica unfilled",
 		[]edit{{"raft/replica/reassemble.go", "s.donor+1 < len(r.donors)", "false"}},
-		catcher{"internal/core", "TestThreeIndexesThatAreDamagedInDifferentPagesLoseNoWrite"},
+		catcher{"test/stories/damage", "TestThreeIndexesThatAreDamagedInDifferentPagesLoseNoWrite"},
 	},
 	{
 		"repair: say that a record is missing which was lost before a re-seed",
 		[]edit{{"shard/snapshot.go", "return portable, standIn(n.lost[string(d.Key)], d.Checksum)", "return lackingKey(portable), lackingNote(d.Checksum)"}},
-		catcher{"internal/core", "TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed"},
+		catcher{"test/stories/damage", "TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed"},
 	},
 	{
 		"repair: let a re-seed replace a sound record with a stand-in",
 		[]edit{{"shard/snapshot.go", "seed.Lost, size = append(seed.Lost, l), size+int(l.Size)", "_ = l"}, {"shard/staging.go", "!state.MayHaveStandIns || forNextSnapshot", "true"}},
-		catcher{"internal/core", "TestAReseedKeepsARecordThatTheSenderHasWrittenOff"},
+		catcher{"test/stories/damage", "TestAReseedKeepsARecordThatTheSenderHasWrittenOff"},
 	},
 	{
 		"repair: let a re-seed drop a sound item of the ledger",
 		[]edit{{"shard/standins.go", "return notedAsLacking(portable, value)", "return nil"}, {"shard/staging.go", "!state.MayHaveStandIns || forNextSnapshot", "true"}},
-		catcher{"internal/core", "TestAReseedKeepsAnItemOfTheLedgerThatTheSenderHasWrittenOff"},
+		catcher{"test/stories/damage", "TestAReseedKeepsAnItemOfTheLedgerThatTheSenderHasWrittenOff"},
 	},
 	{
 		"repair: finish a re-seed while the only node that may have a record is down",
 		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}, {"shard/staging.go", "!state.MayHaveStandIns || forNextSnapshot", "true"}},
-		catcher{"internal/core", "TestAReseedWaitsForTheOnlyNodeThatMayHaveARecord"},
+		catcher{"test/stories/damage", "TestAReseedWaitsForTheOnlyNodeThatMayHaveARecord"},
 	},
 	{
 		"repair: delete the old bank while the new one has a stand-in",
@@ -240,27 +240,27 @@ var repairMutants = []mutant{
 	{
 		"repair: keep a stand-in although its record has been found",
 		[]edit{{"shard/standins.go", "c.set(key, r.Values[i])", "_ = key"}},
-		catcher{"internal/core", "TestAStandInGivesWayToItsRecordOnceThatIsFound"},
+		catcher{"test/stories/damage", "TestAStandInGivesWayToItsRecordOnceThatIsFound"},
 	},
 	{
 		"repair: erase a replica that has moved away while the shard has a stand-in",
 		[]edit{{"shard/standins.go", "return s.state.MayHaveStandIns", "return false"}},
-		catcher{"internal/core", "TestAnOldDiskThatHasMovedAwayKeepsItsKeysWhileTheShardHasAStandIn"},
+		catcher{"test/stories/olddisks", "TestAnOldDiskThatHasMovedAwayKeepsItsKeysWhileTheShardHasAStandIn"},
 	},
 	{
 		"repair: give up a sound record for a snapshot that has its stand-in",
 		[]edit{{"raft/replica/tables.go", "in.wouldLoseValueOf(&g.repairer, key, value)", "false"}},
-		catcher{"internal/core", "TestTheLastCopyOfARecordOutlivesASnapshotAndARestart"},
+		catcher{"test/stories/damage", "TestTheLastCopyOfARecordOutlivesASnapshotAndARestart"},
 	},
 	{
 		"repair: salvage without an entry that was written off while its node was down",
 		[]edit{{"shard/mirror/reseed.go", "s.seek(slices.Clone(named), ", "s.seek(nil, "}},
-		catcher{"internal/core", "TestASalvageWaitsForTheOnlyNodeThatHasAStrandedWrite"},
+		catcher{"test/stories/damage", "TestASalvageWaitsForTheOnlyNodeThatHasAStrandedWrite"},
 	},
 	{
 		"repair: store zeros in place of a lost value's remains",
 		[]edit{{"storage/segments/draft.go", "copy(stored, remains)", ""}},
-		catcher{"internal/core", "TestASnapshotLeavesAReplicaItsRemainsOfALostRecord"},
+		catcher{"test/stories/damage", "TestASnapshotLeavesAReplicaItsRemainsOfALostRecord"},
 	},
 	{
 		"repair: search for a value only in the entries that the log knows of",
@@ -270,12 +270,12 @@ var repairMutants = []mutant{
 	{
 		"repair: search for a document only in commands that are whole",
 		[]edit{{"core.go", "Scavenge: shard.Scavenge,", ""}},
-		catcher{"internal/core", "TestADocumentComesFromWhatIsLeftOfItsCommand"},
+		catcher{"test/stories/damage", "TestADocumentComesFromWhatIsLeftOfItsCommand"},
 	},
 	{
 		"repair: trust a sound copy of a document no more than one in a damaged run",
 		[]edit{{"shard/rebuild.go", "site.offer(compressed, !r.store.MetDamage)", "site.offer(compressed, false)"}},
-		catcher{"internal/core", "TestARunComesFromRecordsAndFromAnotherReplicasRemains"},
+		catcher{"test/stories/damage", "TestARunComesFromRecordsAndFromAnotherReplicasRemains"},
 	},
 	{
 		"repair: overlook what a log file's earlier use has left in it",
@@ -285,67 +285,67 @@ var repairMutants = []mutant{
 	{
 		"repair: look for a value only through the index",
 		[]edit{{"raft/replica/rebuild.go", "rr.savedKeys().FindUnindexed(damage, values)", ""}},
-		catcher{"internal/core", "TestAReplicaWithoutAnIndexSuppliesAValue"},
+		catcher{"test/stories/damage", "TestAReplicaWithoutAnIndexSuppliesAValue"},
 	},
 	{
 		"repair: destroy keys that have lost their index, and keep no copy",
 		[]edit{{"raft/replica/unfiled.go", "keep || !whole &&", "keep || false &&"}},
-		catcher{"internal/core", "TestAReturningDiskThatHasLostItsIndexKeepsItsFiles"},
+		catcher{"test/stories/olddisks", "TestAReturningDiskThatHasLostItsIndexKeepsItsFiles"},
 	},
 	{
 		"repair: destroy reassembled keys that alone show a delete, and keep no copy",
 		[]edit{{"shard/owed.go", "old.KeepFiles()", ""}},
-		catcher{"internal/core", "TestAShardThatHasGivenWayGoesOnAtAWordIfTheOtherRegionForgetsForGood"},
+		catcher{"test/stories/damage", "TestAShardThatHasGivenWayGoesOnAtAWordIfTheOtherRegionForgetsForGood"},
 	},
 	{
 		"repair: take a record in a hole of reassembled keys for deleted",
 		[]edit{{"shard/lost_deletes.go", "!a.stateless && !a.own.Damaged", "!a.stateless"}},
-		catcher{"internal/core", "TestARecordThatLayInAHoleIsNotTakenForDeleted"},
+		catcher{"test/stories/damage", "TestARecordThatLayInAHoleIsNotTakenForDeleted"},
 	},
 	{
 		"repair: look for no deletes between the holes of reassembled keys",
 		[]edit{{"shard/lost_deletes.go", "\ta.listExtents()\n", ""}},
-		catcher{"internal/core", "TestAShardThatHasGivenWayGivesTheLedgerADeleteBesideAHole"},
+		catcher{"test/stories/damage", "TestAShardThatHasGivenWayGivesTheLedgerADeleteBesideAHole"},
 	},
 	{
 		"repair: take a record that an older checkpoint lacks for deleted",
 		[]edit{{"shard/lost_deletes.go", "list.Through == nil ||", "true ||"}},
-		catcher{"internal/core", "TestARecordThatAnOlderCheckpointLacksIsNotTakenForDeleted"},
+		catcher{"test/stories/damage", "TestARecordThatAnOlderCheckpointLacksIsNotTakenForDeleted"},
 	},
 	{
 		"repair: give up a damaged shard whose peer shard may be sound",
 		[]edit{{"shard/mirror/giveup.go", "return heard && (", "return (heard || true) && ("}},
-		catcher{"internal/core", "TestAWordOnDamageGivesUpNoShardWhosePeerShardIsCutOff"},
+		catcher{"test/stories/damage", "TestAWordOnDamageGivesUpNoShardWhosePeerShardIsCutOff"},
 	},
 	{
 		"repair: look up no later put in the kept lists",
 		[]edit{{"shard/ledger.go", "rs.fileDeletesAfter(c, f.writes)", ""}},
-		catcher{"internal/core", "TestTheLostDeleteOfARecordIsFiledThoughItsPutComesOnALaterDisk"},
+		catcher{"test/stories/ledger", "TestTheLostDeleteOfARecordIsFiledThoughItsPutComesOnALaterDisk"},
 	},
 	{
 		"repair: keep a list without its recent records",
 		[]edit{{"shard/kept_lists.go", "slices.Values(list.Recent)", "slices.Values(list.Recent[:0])"}},
-		catcher{"internal/core", "TestTheLostDeleteOfARecordIsFiledThoughItsPutComesWithAWholeShard"},
+		catcher{"test/stories/ledger", "TestTheLostDeleteOfARecordIsFiledThoughItsPutComesWithAWholeShard"},
 	},
 	{
 		"repair: give a write to any tenant of its name that is old enough",
 		[]edit{{"shard/unindexed.go", "t.firstEpoch == w.Epoch", "t.firstEpoch <= w.Epoch"}},
-		catcher{"internal/core", "TestAWriteOfAnImportIsNotGivenToTheOnlyTenantThatTheFilesKnow"},
+		catcher{"test/stories/requests", "TestAWriteOfAnImportIsNotGivenToTheOnlyTenantThatTheFilesKnow"},
 	},
 	{
 		"repair: force a rescued write into whichever tenant has the name",
 		[]edit{{"shard/kind_write.go", "case stray:", "case stray && false:"}},
-		catcher{"internal/core", "TestAWriteOfAnUnknownTenantIsNotForcedIntoALaterOneOfItsName"},
+		catcher{"test/stories/requests", "TestAWriteOfAnUnknownTenantIsNotForcedIntoALaterOneOfItsName"},
 	},
 	{
 		"repair: hand a write over without the restart ID of its proposal",
 		[]edit{{"raft/replica/rescue.go", "HistoryTag: tag}", "HistoryTag: tag & 0}"}},
-		catcher{"internal/core", "TestDamageToTheStartOfARaftLogFilesNoRefusedWrite"},
+		catcher{"test/stories/damage", "TestDamageToTheStartOfARaftLogFilesNoRefusedWrite"},
 	},
 	{
 		"repair: judge an entry by its term alone",
 		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.HistoryTag)", "len(shared) >= 0"}},
-		catcher{"internal/core", "TestTheRaftLogOfARivalReachesTheLedgerThoughItHasLostAllItsHeads"},
+		catcher{"test/stories/damage", "TestTheRaftLogOfARivalReachesTheLedgerThoughItHasLostAllItsHeads"},
 	},
 	{
 		"repair: fill a gap from another history",
@@ -360,92 +360,92 @@ var repairMutants = []mutant{
 	{
 		"repair: name only the last incarnation in a summary",
 		[]edit{{"shard/ownership/shard_state.go", "for _, span := range l.Spans {", "for _, span := range l.Spans[max(0, len(l.Spans)-1):] {"}},
-		catcher{"internal/core", "TestAShardThatHasLostItsStateGivesTheLedgerADeleteFromBeforeItsLastRestart"},
+		catcher{"test/stories/damage", "TestAShardThatHasLostItsStateGivesTheLedgerADeleteFromBeforeItsLastRestart"},
 	},
 	{
 		"repair: let only the log say that keys were reassembled",
 		[]edit{{"shard/lost_deletes.go", " && !a.findsReassembled()", ""}, unmarkedPages},
-		catcher{"internal/core", "TestReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete"},
+		catcher{"test/stories/damage", "TestReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete"},
 	},
 	{
 		"repair: overlook the list of holes of keys that have lost their position",
 		[]edit{{"raft/replica/unfiled.go", " && !awaitsMarker(er.id, er.repairer.savedKeys())", ""}, unmarkedPages},
-		catcher{"internal/core", "TestNewlyReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete"},
+		catcher{"test/stories/damage", "TestNewlyReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete"},
 	},
 	{
 		"repair: take the holes of keys that have lost their extents for deletes",
 		[]edit{{"raft/replica/unfiled.go", " && !reassembled", " && (true || reassembled)"}, unmarkedPages},
-		catcher{"internal/core", "TestReassembledKeysThatOnlyTheLogKnowsForSuchFileNoFalseDelete"},
+		catcher{"test/stories/damage", "TestReassembledKeysThatOnlyTheLogKnowsForSuchFileNoFalseDelete"},
 	},
 	{
 		"repair: sort a rescued creation by its offset",
 		[]edit{{"shard/rescue.go", "if isCreation(item) { // It must sort", "if false { // It must sort"}},
-		catcher{"internal/core", "TestAForcedCreationLetsInTheWritesOfALaterDisk"},
+		catcher{"test/stories/ledger", "TestAForcedCreationLetsInTheWritesOfALaterDisk"},
 	},
 	{
 		"repair: look for no deletes in keys that were reassembled without their state",
 		[]edit{{"shard/lost_deletes.go", "if a.unnamed {", "if false {"}},
-		catcher{"internal/core", "TestAShardThatHasGivenWayGivesTheLedgerADeleteThatNoLogHas"},
+		catcher{"test/stories/damage", "TestAShardThatHasGivenWayGivesTheLedgerADeleteThatNoLogHas"},
 	},
 	{
 		"repair: list no loss for a shard that begins again from nothing",
 		[]edit{{"shard/owed.go", "logsAreEmpty(a.group) && ", "false && "}},
-		catcher{"internal/core", "TestALossIsListedThoughNeitherRegionHasAnythingOfAShardThatIsGivenUp"},
+		catcher{"test/stories/damage", "TestALossIsListedThoughNeitherRegionHasAnythingOfAShardThatIsGivenUp"},
 	},
 	{
 		"repair: take an entry of an earlier founding of the group for one of the same term",
 		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.HistoryTag)", "len(shared) >= 0"}},
-		catcher{"internal/core", "TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog"},
+		catcher{"test/stories/damage", "TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog"},
 	},
 	{
 		"repair: take a rival's entry for one of the same term, if the two share their first Restart",
 		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.HistoryTag)", "len(shared) >= 0 && len(a.Lineage) > 1"}},
-		catcher{"internal/core", "TestTheRaftLogOfARivalReachesTheLedgerThoughItsTermsWereUsedAgain"},
+		catcher{"test/stories/damage", "TestTheRaftLogOfARivalReachesTheLedgerThoughItsTermsWereUsedAgain"},
 	},
 	{
 		"repair: give up a damaged shard on a word that was meant for a missing machine",
 		[]edit{{"frontdoor/router/words.go", "r.Mirror.VouchDisks(word)", "r.Mirror.VouchDisks(word)\nr.Mirror.VouchDamage(word)"}},
-		catcher{"internal/core", "TestReplicasThatCannotBeMergedGiveEveryRecordToTheLedgerAtAWord"},
+		catcher{"test/stories/damage", "TestReplicasThatCannotBeMergedGiveEveryRecordToTheLedgerAtAWord"},
 	},
 	{
 		"repair: give way to a region that cannot send a snapshot",
 		[]edit{{"shard/mirror/peer.go", "!h.CannotSeed", "true"}},
-		catcher{"internal/core", "TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan"},
+		catcher{"test/stories/damage", "TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan"},
 	},
 	{
 		"repair: wait for ever for a directory that no replica can read",
 		[]edit{{"core.go", "return d.RemoteIsLed()", "return false"}},
-		catcher{"internal/core", "TestADirectoryOfWhichNothingCanBeReadFormsAfresh"},
+		catcher{"test/stories/damage", "TestADirectoryOfWhichNothingCanBeReadFormsAfresh"},
 	},
 	{
 		"repair: replay a log past a condition on a lost record",
 		[]edit{{"shard/commit.go", "c.stopReplay(c.shardState.Outbox.End)", ""}},
-		catcher{"internal/core", "TestWritesBehindAConditionOnALostValueReachTheLedger"},
+		catcher{"test/stories/damage", "TestWritesBehindAConditionOnALostValueReachTheLedger"},
 	},
 	{
 		"repair: go on giving way to a region that has since forgotten entries",
 		[]edit{{"shard/ownership/shard_state.go", "(!kept || a.TrimmedPast(peer))", "(!kept && false)"}},
-		catcher{"internal/core", "TestAShardThatHasGivenWayKeepsAllIfTheOtherRegionThenForgets"},
+		catcher{"test/stories/damage", "TestAShardThatHasGivenWayKeepsAllIfTheOtherRegionThenForgets"},
 	},
 	{
 		"repair: hand over an incomplete salvage without preserving the Raft logs",
 		[]edit{{"shard/mirror/reseed.go", `salvage.Incomplete && !s.shard.LogPreserved()`, "false"}},
-		catcher{"internal/core", "TestEveryReplicaPreservesItsRaftLogIfAWriteCannotBeHandedOver"},
+		catcher{"test/stories/damage", "TestEveryReplicaPreservesItsRaftLogIfAWriteCannotBeHandedOver"},
 	},
 	{
 		"repair: drop an outbox without preserving the Raft logs",
 		[]edit{{"shard/lost.go", `c.preserveLog()`, ""}},
-		catcher{"internal/core", "TestEveryReplicaPreservesItsRaftLogIfTheOutboxIsDropped"},
+		catcher{"test/stories/damage", "TestEveryReplicaPreservesItsRaftLogIfTheOutboxIsDropped"},
 	},
 	{
 		"repair: preserve no Raft log on a replica that is sent a snapshot",
 		[]edit{{"shard/workspace.go", `c.err == nil && c.state.PreservedLog != ""`, "false"}},
-		catcher{"internal/core", "TestAReplicaThatMissedTheReseedPreservesItsRaftLog"},
+		catcher{"test/stories/damage", "TestAReplicaThatMissedTheReseedPreservesItsRaftLog"},
 	},
 	{
 		"repair: make up a lost entry without the Raft log",
 		[]edit{{"shard/reseed.go", "if origin == r.shard.region {", "if false {"}},
-		catcher{"internal/core", "TestARejoinThatMeetsALostEntryFilesTheWholeWriteFromTheRaftLog"},
+		catcher{"test/stories/damage", "TestARejoinThatMeetsALostEntryFilesTheWholeWriteFromTheRaftLog"},
 	},
 	{
 		"repair: look for a record only by its remains",
@@ -455,12 +455,12 @@ var repairMutants = []mutant{
 	{
 		"repair: give way without a dictionary that no entry has carried",
 		[]edit{{"shard/unsent.go", "return a.UnsentDictionary != 0 &&", "return false &&"}},
-		catcher{"internal/core", "TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach"},
+		catcher{"test/stories/damage", "TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach"},
 	},
 	{
 		"repair: undo a write over a lost record",
 		[]edit{{"shard/ownership/reconcile.go", ", a.IrreversibleAt)", ")"}},
-		catcher{"internal/core", "TestAStrandedWriteOverALostRecordIsUndoneByAReseed"},
+		catcher{"test/stories/damage", "TestAStrandedWriteOverALostRecordIsUndoneByAReseed"},
 	},
 	{
 		"repair: drop the entries between a gap and the checkpoint",
@@ -510,7 +510,7 @@ var repairMutants = []mutant{
 	{
 		"repair: rescue a write that is itself damaged",
 		[]edit{{"raft/replica/salvage.go", "binary.LittleEndian.Uint32(p.record[tagBytes:]) == p.checksum(salt)", "true"}},
-		catcher{"internal/core", "TestWritesThatShareALostEntryWithADamagedOneGoToTheLedger"},
+		catcher{"test/stories/damage", "TestWritesThatShareALostEntryWithADamagedOneGoToTheLedger"},
 	},
 	{
 		"repair: take the end of the log for torn, and search it for no writes",
@@ -530,77 +530,77 @@ var repairMutants = []mutant{
 	{
 		"repair: destroy keys without setting their writes aside",
 		[]edit{{"raft/replica/erase.go", "if !er.mayOwe(next.holdings) {", "if true {"}},
-		catcher{"internal/core", "TestDisksThatArePutBackOneAtATimeGiveTheLedgerTheirOutboxes"},
+		catcher{"test/stories/olddisks", "TestDisksThatArePutBackOneAtATimeGiveTheLedgerTheirOutboxes"},
 	},
 	{
 		"repair: forget the summary of abandoned keys that cannot be read",
 		[]edit{{"raft/replica/erase.go", "len(er.applied.Summary) == 0 {", "false {"}},
-		catcher{"internal/core", "TestAnOldDiskThatHasLostItsStateFilesNoWriteThatIsInForce"},
+		catcher{"test/stories/olddisks", "TestAnOldDiskThatHasLostItsStateFilesNoWriteThatIsInForce"},
 	},
 	{
 		"repair: take a write of an unknown incarnation to be out of force",
 		[]edit{{"shard/owed.go", "MayBeInForce: p.Incarnation == 0, ", ""}},
-		catcher{"internal/core", "TestARecordOfAnUnknownIncarnationIsNotFiledAsOutOfForce"},
+		catcher{"test/stories/olddisks", "TestARecordOfAnUnknownIncarnationIsNotFiledAsOutOfForce"},
 	},
 	{
 		"repair: settle the end of a term that a lossy restart followed",
 		[]edit{{"raft/replica/apply.go", "j.applied.UnsettledEnds = nil", "settleEnds(j.applied)"}},
-		catcher{"internal/core", "TestAWriteThatOnlyALossyRestartOverruledIsFiled"},
+		catcher{"test/stories/olddisks", "TestAWriteThatOnlyALossyRestartOverruledIsFiled"},
 	},
 	{
 		"repair: let a lost quota replace one that its replica never saw",
 		[]edit{{"shard/lost_decisions.go", " && (had(now) || had(now.Again))", ""}},
-		catcher{"internal/core", "TestALostQuotaDoesNotReplaceALaterOneOfItsTerm"},
+		catcher{"test/stories/ledger", "TestALostQuotaDoesNotReplaceALaterOneOfItsTerm"},
 	},
 	{
 		"repair: let a lost quota replace one of a later term",
 		[]edit{{"shard/lost_decisions.go", "now.Term < lost.Term && (had(now) || now.Again != nil || wasCutOff(now, known, group))", "true"}},
-		catcher{"internal/core", "TestALostQuotaDoesNotReplaceALaterOne"},
+		catcher{"test/stories/ledger", "TestALostQuotaDoesNotReplaceALaterOne"},
 	},
 	{
 		"repair: make a move again that never arrived",
 		[]edit{{"shard/lost_decisions.go", "d.Offset <= a.own.UndoFloor", "true"}},
-		catcher{"internal/core", "TestAReturningDiskDoesNotCarryOutAMoveThatHasFailed"},
+		catcher{"test/stories/ledger", "TestAReturningDiskDoesNotCarryOutAMoveThatHasFailed"},
 	},
 	{
 		"repair: keep the lost quota of the first disk to return",
 		[]edit{{"shard/lost_decisions.go", "cmp.Compare(a.Incarnation, b.Incarnation)) > 0", "cmp.Compare(a.Incarnation, b.Incarnation)) > 1"}},
-		catcher{"internal/core", "TestTheLaterOfTwoQuotasAwaitsALostCreationWhicheverDiskReturnsFirst"},
+		catcher{"test/stories/ledger", "TestTheLaterOfTwoQuotasAwaitsALostCreationWhicheverDiskReturnsFirst"},
 	},
 	{
 		"repair: label no record",
 		[]edit{{"shard/schema/tables.go", `"records", Shared, ByTenant, L`, `"records", Shared, ByTenant, Unl`}},
-		catcher{"internal/core", "TestADiskWithNoIndexAndNoEntriesFilesItsLostRecordsAndNoOthers"},
+		catcher{"test/stories/damage", "TestADiskWithNoIndexAndNoEntriesFilesItsLostRecordsAndNoOthers"},
 	},
 	{
 		"repair: restore a stranded quota over a later one",
 		[]edit{{"shard/decisions.go", "!replaced && c.mayRestore(", "(!replaced || true) && c.mayRestore("}},
-		catcher{"internal/core", "TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether"},
+		catcher{"test/stories/ledger", "TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether"},
 	},
 	{
 		"repair: leave out a write whose piece an earlier one has undone",
 		[]edit{{"shard/pieces.go", "earlier.RemadeBy > piece.RemadeBy", "false"}},
-		catcher{"internal/core", "TestForcingWritesInOrderEndsWithTheLastThoughItsPieceWasMadeBefore"},
+		catcher{"test/stories/ledger", "TestForcingWritesInOrderEndsWithTheLastThoughItsPieceWasMadeBefore"},
 	},
 	{
 		"repair: look for no lost delete of a put in the ledger",
 		[]edit{{"shard/lost_deletes.go", "if len(lists) > 0 {", "if len(lists) < 0 {"}},
-		catcher{"internal/core", "TestTheLostDeleteOfARecordThatOnlyTheLedgerHasIsFiledOnce"},
+		catcher{"test/stories/ledger", "TestTheLostDeleteOfARecordThatOnlyTheLedgerHasIsFiledOnce"},
 	},
 	{
 		"repair: replay a rescued creation below its epoch",
 		[]edit{{"shard/creations.go", "item.BaseEpoch+c.epochsOfTakeovers()", "0"}},
-		catcher{"internal/core", "TestARescuedImportComesBackAboveItsEpoch"},
+		catcher{"test/stories/ledger", "TestARescuedImportComesBackAboveItsEpoch"},
 	},
 	{
 		"repair: make a whole write again after its incomplete item",
 		[]edit{{"shard/pieces.go", "return put.Key == op.Key", "return false"}},
-		catcher{"internal/core", "TestAWriteThatIsFoundByItsLabelAndMadeUpFromItsRecordIsMadeOnce"},
+		catcher{"test/stories/damage", "TestAWriteThatIsFoundByItsLabelAndMadeUpFromItsRecordIsMadeOnce"},
 	},
 	{
 		"repair: take a record that a returning replica never had for deleted",
 		[]edit{{"shard/lost_deletes.go", "!log.Has(put.Incarnation, put.Offset) || ", ""}},
-		catcher{"internal/core", "TestLostDeletesAreFiledOnceAndNoOthers"},
+		catcher{"test/stories/ledger", "TestLostDeletesAreFiledOnceAndNoOthers"},
 	},
 	{
 		"repair: acknowledge the last write of a log under the standing word",
@@ -610,17 +610,17 @@ var repairMutants = []mutant{
 	{
 		"repair: destroy keys whose writes could not be set aside",
 		[]edit{{"raft/replica/unfiled.go", "er.failure = err; err != nil {", "er.failure = err; false {"}},
-		catcher{"internal/core", "TestAReplicaThatCannotSetItsWritesAsideKeepsItsKeys"},
+		catcher{"test/stories/olddisks", "TestAReplicaThatCannotSetItsWritesAsideKeepsItsKeys"},
 	},
 	{
 		"repair: rescue as requests the commands whose places are known",
 		[]edit{{"raft/replica/unfiled.go", "kept != nil && whole &&", "kept != nil && !whole &&"}},
-		catcher{"internal/core", "TestAnOldDiskFilesNoWriteThatIsInForce"},
+		catcher{"test/stories/olddisks", "TestAnOldDiskFilesNoWriteThatIsInForce"},
 	},
 	{
 		"repair: file rescued writes before the other region has said what it has",
 		[]edit{{"shard/rescue.go", "(agreed || len(rescue.Items)+len(others) == 0)", "(agreed || len(rescue.Items) >= 0)"}},
-		catcher{"internal/core", "TestARegionThatWasVouchedForFilesNoWriteThatTheOtherHas"},
+		catcher{"test/stories/olddisks", "TestARegionThatWasVouchedForFilesNoWriteThatTheOtherHas"},
 	},
 	{
 		"repair: rescue writes that the group has applied",
@@ -630,12 +630,12 @@ var repairMutants = []mutant{
 	{
 		"repair: file writes that the other region has sent back",
 		[]edit{{"shard/rescue.go", "had := r.reachedOutbox(rescue.Items)", "had := 0"}},
-		catcher{"internal/core", "TestALostEntryAndThoseAfterItComeFromTheOtherRegionIfTheyGotThere"},
+		catcher{"test/stories/damage", "TestALostEntryAndThoseAfterItComeFromTheOtherRegionIfTheyGotThere"},
 	},
 	{
 		"repair: file a rescued write once for each replica",
 		[]edit{{"shard/rescue.go", "slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })", "r.Items"}, {"shard/rescue.go", "c.get(c.item(nameOf(item))) == nil", "true"}},
-		catcher{"internal/core", "TestWritesAfterALostEntryGoToTheLedger"},
+		catcher{"test/stories/damage", "TestWritesAfterALostEntryGoToTheLedger"},
 	},
 	{
 		"repair: fill a gap with a mended entry of another term",

@@ -5,32 +5,32 @@ var restartMutants = []mutant{
 	{
 		"restarts: end a loss window while the predecessor may be writing",
 		[]edit{{"shard/mirror/losses.go", "!s.granted() || !s.grant().Confirmed", "!s.granted()"}},
-		catcher{"internal/core", "TestALossWindowLastsAsLongAsTheFormerMachinesWrite"},
+		catcher{"test/stories/olddisks", "TestALossWindowLastsAsLongAsTheFormerMachinesWrite"},
 	},
 	{
 		"restarts: leave a loss cleared that had no end yet",
 		[]edit{{"shard/mirror/losses.go", "if record.Loss.Cleared {", "if false {"}},
-		catcher{"internal/core", "TestALossThatWasClearedBeforeItsEndIsListedAgain"},
+		catcher{"test/stories/olddisks", "TestALossThatWasClearedBeforeItsEndIsListedAgain"},
 	},
 	{
 		"restarts: go on without a late voter beside a region that could not confirm that",
 		[]edit{{"region/lease/link.go", "if pong.GetCanWaitOut() {", "if true {"}},
-		catcher{"internal/core", "TestAProcessThatStartsLateBeginsNoHistory"},
+		catcher{"test/stories/olddisks", "TestAProcessThatStartsLateBeginsNoHistory"},
 	},
 	{
 		"restarts: give the witness no time to answer",
 		[]edit{{"raft/replica/compare.go", "if vf.awaitsWitness(p.voters) {", "if false {"}},
-		catcher{"internal/core", "TestOneRebootDuringARestartOfProcessesListsNoLoss"},
+		catcher{"test/stories/olddisks", "TestOneRebootDuringARestartOfProcessesListsNoLoss"},
 	},
 	{
 		"restarts: take a word for a later restart as one for the recovery's disks",
 		[]edit{{"shard/mirror/words.go", " && left.Incarnation == s.shard.ShardState().Incarnation", ""}},
-		catcher{"internal/core", "TestAWordForALaterRestartLeavesEarlierKeysRefused"},
+		catcher{"test/stories/retries", "TestAWordForALaterRestartLeavesEarlierKeysRefused"},
 	},
 	{
 		"restarts: let former machines call a write of their successors lost",
 		[]edit{{"frontdoor/router/inquiry.go", " && r.fence.granted(s)", ""}},
-		catcher{"internal/core", "TestFormerMachinesCallNoWriteOfTheirSuccessorsLost"},
+		catcher{"test/stories/copies", "TestFormerMachinesCallNoWriteOfTheirSuccessorsLost"},
 	},
 }
 

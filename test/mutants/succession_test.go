@@ -5,74 +5,74 @@ var successionMutants = []mutant{
 	{
 		"succession: let two directories that forgot confirm each other",
 		[]edit{{"region/lease/confirmation.go", "return (k.remoteInForce ||", "return (true ||"}},
-		catcher{"internal/core", "TestTwoDirectoriesThatForgotWaitForARecovery"},
+		catcher{"test/stories/copies", "TestTwoDirectoriesThatForgotWaitForARecovery"},
 	},
 	{
 		"succession: let a directory with no lease confirm the other",
 		[]edit{{"region/lease/confirmation.go", "a.GetFounding().GetLeased()", "!a.GetWaiting()"},
 			{"region/lease/predecessor.go", "case f.GetLeased() ||", "case true ||"}},
-		catcher{"internal/core", "TestADirectoryWithoutALeaseConfirmsNobody"},
+		catcher{"test/stories/copies", "TestADirectoryWithoutALeaseConfirmsNobody"},
 	},
 	{
 		"succession: presume a predecessor dead",
 		[]edit{{"region/lease/predecessor.go", "return c != noClaim", "return true"}},
-		catcher{"internal/core", "TestBetweenTwoSitesARescheduledRegionWaitsForTheWord"},
+		catcher{"test/stories/copies", "TestBetweenTwoSitesARescheduledRegionWaitsForTheWord"},
 	},
 	{
 		"succession: wait a predecessor out before the witness has retired it",
 		[]edit{{"region/lease/predecessor.go", "k.remembers(now) && k.retiredUntil != 0:", "k.remembers(now):"},
 			{"region/lease/predecessor.go", "k.remembers(now) && now >= k.predecessorUntil && (", "now >= k.predecessorUntil || ("}},
-		catcher{"internal/core", "TestAPredecessorIsNotWaitedOutUntilTheWitnessHasRetiredIt"},
+		catcher{"test/stories/copies", "TestAPredecessorIsNotWaitedOutUntilTheWitnessHasRetiredIt"},
 	},
 	{
 		"succession: take any vouch to say that former machines are off",
 		[]edit{{"region/lease/words.go", "r.GetFormerMachinesOff()", "true"}},
-		catcher{"internal/core", "TestAVouchDoesNotSayThatFormerMachinesAreOff"},
+		catcher{"test/stories/copies", "TestAVouchDoesNotSayThatFormerMachinesAreOff"},
 	},
 	{
 		"succession: let a word hold for a history that it does not name",
 		[]edit{{"region/lease/words.go", "if !word.HoldsFor(l.keeper.incarnation) {", "if false {"}},
-		catcher{"internal/core", "TestAWordHoldsOnlyForTheHistoriesThatItNames"},
+		catcher{"test/stories/copies", "TestAWordHoldsOnlyForTheHistoriesThatItNames"},
 	},
 	{
 		"succession: let a declaration cover a founding that came after it",
 		[]edit{{"region/lease/predecessor.go", "case declared > rivalHeard:", "case declared > 0:"}},
-		catcher{"internal/core", "TestAnOldDeclarationDoesNotCoverALaterSuccessor"},
+		catcher{"test/stories/copies", "TestAnOldDeclarationDoesNotCoverALaterSuccessor"},
 	},
 	{
 		"succession: let the standing word cover emptied disks",
 		[]edit{{"raft/replica/absent.go", "doubted <= 1 && ", ""}},
-		catcher{"internal/core", "TestTheStandingWordCoversNeitherEmptyDisksNorAPredecessorThatGrantsItself"},
+		catcher{"test/stories/copies", "TestTheStandingWordCoversNeitherEmptyDisksNorAPredecessorThatGrantsItself"},
 	},
 	{
 		"succession: let the standing word cover a predecessor that grants its own lease",
 		[]edit{{"region/lease/predecessor.go", ` && k.witnessAddress() != ""`, ""}},
-		catcher{"internal/core", "TestTheStandingWordCoversNeitherEmptyDisksNorAPredecessorThatGrantsItself"},
+		catcher{"test/stories/copies", "TestTheStandingWordCoversNeitherEmptyDisksNorAPredecessorThatGrantsItself"},
 	},
 	{
 		"succession: let the witness renew a region that a waiting directory is taking over",
 		[]edit{{"region/witness/boot.go", " && other.ordered == 0", ""}},
-		catcher{"internal/core", "TestTheWitnessRecordsTheOrderOfADirectoryThatWaits"},
+		catcher{"test/stories/copies", "TestTheWitnessRecordsTheOrderOfADirectoryThatWaits"},
 	},
 	{
 		"succession: let the witness forget its list at a restart",
 		[]edit{{"region/witness/histories.go", "h.list = read", "_ = read"}},
-		catcher{"internal/core", "TestAWitnessThatRestartsStillRefusesARetiredHistory"},
+		catcher{"test/stories/copies", "TestAWitnessThatRestartsStillRefusesARetiredHistory"},
 	},
 	{
 		"succession: let the witness grant before its list is durable",
 		[]edit{{"region/witness/witness.go", "if w.histories.synced() {", "if true {"}},
-		catcher{"internal/core", "TestTheWitnessGrantsNothingUntilItsListIsDurable"},
+		catcher{"test/stories/copies", "TestTheWitnessGrantsNothingUntilItsListIsDurable"},
 	},
 	{
 		"succession: go on after a restart without the witness's answer",
 		[]edit{{"region/lease/retired.go", "witnessPatience = time.Second", "witnessPatience = 0 * time.Second"}},
-		catcher{"internal/core", "TestADirectoryThatRestartedWaitsForTheWitnessesAnswer"},
+		catcher{"test/stories/copies", "TestADirectoryThatRestartedWaitsForTheWitnessesAnswer"},
 	},
 	{
 		"succession: list no loss after a long restart that no witness knows of",
 		[]edit{{"region/lease/doubted_restart.go", "k.waiting() || k.witnessKnew ||", "true ||"}},
-		catcher{"internal/core", "TestBetweenTwoSitesAReturnToFormerMachinesListsALoss"},
+		catcher{"test/stories/copies", "TestBetweenTwoSitesAReturnToFormerMachinesListsALoss"},
 	},
 }
 

@@ -90,19 +90,19 @@ var mutants = []mutant{
 	{
 		"keep an answered request's timer",
 		[]edit{{"frontdoor/router/job.go", "j.timeout.Cancel()", ""}},
-		catcher{"internal/core", "TestAnAnsweredRequestLeavesNothingBehind"},
+		catcher{"test/stories/requests", "TestAnAnsweredRequestLeavesNothingBehind"},
 	},
 
 	// P1 Saved
 	{
 		"answer before the fsync",
 		[]edit{{"raft/replica/sync.go", "if g.pipeline.wrote <= s.durable {", "if true {"}},
-		catcher{"internal/core", "TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer"},
+		catcher{"test/stories/olddisks", "TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer"},
 	},
 	{
 		"never sync the log",
 		[]edit{{"raft/replica/logstore.go", "return w.segment.file.SyncData()", "return nil"}},
-		catcher{"internal/core", "TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer"},
+		catcher{"test/stories/olddisks", "TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer"},
 	},
 	{
 		"leave a real log in the drive's cache",
@@ -173,7 +173,7 @@ var mutants = []mutant{
 	{
 		"judge a replay by its documents alone",
 		[]edit{{"shard/conflict.go", "case current.place() == found.place() && j.foundDocument(", "case j.foundDocument("}},
-		catcher{"internal/core", "TestAnyLaterWriteIsAConflict"},
+		catcher{"test/stories/ledger", "TestAnyLaterWriteIsAConflict"},
 	},
 	{
 		"salvage the writes of two takeovers as one branch",
@@ -188,12 +188,12 @@ var mutants = []mutant{
 	{
 		"replay over a client's retry of what an earlier takeover stranded",
 		[]edit{{"shard/order.go", "return byOperator || ", "return len(remade) > 0 || byOperator || "}},
-		catcher{"internal/core", "TestALaterBranchDoesNotReplayOverAWriteThatFollowedIt"},
+		catcher{"test/stories/takeovers", "TestALaterBranchDoesNotReplayOverAWriteThatFollowedIt"},
 	},
 	{
 		"replay over a write that the same branch made again later",
 		[]edit{{"shard/order.go", "; !earlier {", "; false && !earlier {"}},
-		catcher{"internal/core", "TestALaterBranchDoesNotReplayOverAWriteThatFollowedIt"},
+		catcher{"test/stories/takeovers", "TestALaterBranchDoesNotReplayOverAWriteThatFollowedIt"},
 	},
 	{
 		"order a stranded replay by its own epoch",
@@ -208,17 +208,17 @@ var mutants = []mutant{
 	{
 		"take an older use of a key for a retry",
 		[]edit{{"shard/namesakes.go", "return s.isOlderUse(r, item, now) || ", "return "}},
-		catcher{"internal/core", "TestAnOlderUseOfAKeySupersedesNoStrandedWrite"},
+		catcher{"test/stories/retries", "TestAnOlderUseOfAKeySupersedesNoStrandedWrite"},
 	},
 	{
 		"acknowledge a discard that the other region lacks",
 		[]edit{{"frontdoor/router/write.go", "AwaitDelivery: body.Resolve.Discard", "AwaitDelivery: false"}},
-		catcher{"internal/core", "TestAStrandedDiscardIsMadeAgain"},
+		catcher{"test/stories/ledger", "TestAStrandedDiscardIsMadeAgain"},
 	},
 	{
 		"let a stranded replay outlive the discard of its item",
 		[]edit{{"shard/ledger.go", "item.ReplayOf = e.Resolutions[i].Item", ""}},
-		catcher{"internal/core", "TestADiscardClosesEveryItemOfItsWrite"},
+		catcher{"test/stories/takeovers", "TestADiscardClosesEveryItemOfItsWrite"},
 	},
 	{
 		"let a rejoin finish a salvage",
@@ -228,7 +228,7 @@ var mutants = []mutant{
 	{
 		"forget a shard's oldest losses",
 		[]edit{{"shard/losses.go", "return merged", "return lastOf(merged, 16)"}},
-		catcher{"internal/core", "TestALossStaysListedHoweverManyPowerLossesFollow"},
+		catcher{"test/stories/olddisks", "TestALossStaysListedHoweverManyPowerLossesFollow"},
 	},
 	{
 		"let idempotency records expire before older items are matched",
@@ -238,12 +238,12 @@ var mutants = []mutant{
 	{
 		"keep a name that a scan has only lent",
 		[]edit{{"shard/ledger.go", "strings.Clone(*by)", "*by"}},
-		catcher{"internal/core", "TestAStrandedDiscardThatIsFoundInTheLedgerKeepsItsActor"},
+		catcher{"test/stories/ledger", "TestAStrandedDiscardThatIsFoundInTheLedgerKeepsItsActor"},
 	},
 	{
 		"give one span to the writes before and after old disks",
 		[]edit{{"shard/commit.go", "Span: p.Incarnation + ", "Span: "}},
-		catcher{"internal/core", "TestAClientCanTellTheWritesBeforeOldDisksFromThoseAfter"},
+		catcher{"test/stories/olddisks", "TestAClientCanTellTheWritesBeforeOldDisksFromThoseAfter"},
 	},
 	{
 		"ignore a misspelt Homeport-Durability",
@@ -268,7 +268,7 @@ var mutants = []mutant{
 	{
 		"serve from old disks because the region is the survivor",
 		[]edit{{"region/failover/decide.go", "return f.PeerSilent && f.Standing.Vouched &&", "return f.peerGone() && f.Standing.OldLeaseExpired || f.PeerSilent && f.Standing.Vouched &&"}},
-		catcher{"internal/core", "TestASurvivorOnOldDisksServesNothingHoweverBrieflyItWasAway"},
+		catcher{"test/stories/requests", "TestASurvivorOnOldDisksServesNothingHoweverBrieflyItWasAway"},
 	},
 	{
 		"re-seed the only copy of the writes that empty disks once made",
@@ -283,7 +283,7 @@ var mutants = []mutant{
 	{
 		"trust credentials through a short freeze",
 		[]edit{{"region/directory/timing.go", "frozenAfter = time.Second", "frozenAfter = time.Hour"}},
-		catcher{"internal/core", "TestAFreezeShorterThanTrustHidesNoRevocation"},
+		catcher{"test/stories/credentials", "TestAFreezeShorterThanTrustHidesNoRevocation"},
 	},
 	{
 		"re-seed the only copy from empty disks",
@@ -298,7 +298,7 @@ var mutants = []mutant{
 	{
 		"trim ahead of the other region",
 		[]edit{{"shard/retention.go", "min(through, ap.undos.unneeded(c))", "max(through, oldest.OutboxEnd)"}},
-		catcher{"internal/core", "TestLogsAreTrimmedOnlyBehindTheOtherRegion"},
+		catcher{"test/stories/requests", "TestLogsAreTrimmedOnlyBehindTheOtherRegion"},
 	},
 	{
 		"trim an entry that an undo refers to",
@@ -318,17 +318,17 @@ var mutants = []mutant{
 	{
 		"believe a leader that no majority follows",
 		[]edit{{"raft/replica/current.go", "proof.by = min(proof.by, reachedByMost(instants))", "_ = instants"}},
-		catcher{"internal/core", "TestALeaderThatWakesFromAPauseDoesNotTakeItsOwnWord"},
+		catcher{"test/stories/requests", "TestALeaderThatWakesFromAPauseDoesNotTakeItsOwnWord"},
 	},
 	{
 		"call a replica current that has not applied what is committed",
 		[]edit{{"raft/replica/current.go", "if proof.index <= pv.applied.Index {", "if true {"}},
-		catcher{"internal/core", "TestAReplicaThatFallsBehindSaysSoAndPassesItsReadsOn"},
+		catcher{"test/stories/requests", "TestAReplicaThatFallsBehindSaysSoAndPassesItsReadsOn"},
 	},
 	{
 		"read from a replica that is not current",
 		[]edit{{"frontdoor/router/entry.go", " && s.Current(now)", " && now != 0"}},
-		catcher{"internal/core", "TestANodeThatWakesFromAPauseKnowsThatItIsBehind"},
+		catcher{"test/stories/requests", "TestANodeThatWakesFromAPauseKnowsThatItIsBehind"},
 	},
 	{
 		"trim the log that a follower needs",
@@ -368,7 +368,7 @@ var mutants = []mutant{
 	{
 		"let deletes take the last of a disk",
 		[]edit{{"frontdoor/router/fulldisk.go", "w.m.Now() < w.nextDelete", "false"}},
-		catcher{"internal/core", "TestDeletesTakeAFullDisksRoomOnlySlowly"},
+		catcher{"test/stories/budgets", "TestDeletesTakeAFullDisksRoomOnlySlowly"},
 	},
 	{
 		"let an undo depend on when it is stored",
@@ -383,7 +383,7 @@ var mutants = []mutant{
 	{
 		"leave a tenant's size as it is when a write is undone",
 		[]edit{{"shard/kind_write.go", "t.size.subtract(size{e.RecordsAdded, e.BytesAdded})", "t.size.subtract(size{})"}},
-		catcher{"internal/core", "TestATakeoverUndoesSizesAndQuotasWithTheirEntries"},
+		catcher{"test/stories/budgets", "TestATakeoverUndoesSizesAndQuotasWithTheirEntries"},
 	},
 	{
 		"merge a stranded write",
@@ -391,7 +391,7 @@ var mutants = []mutant{
 			{"shard/rejoin.go", "rc.effects.retract(c, e)", ""},
 			{"shard/inbox.go", "if b.StrandedBy != 0 {\n\t\t\tw.ledger.fileReceived(c, ", "if false {\n\t\t\tw.ledger.fileReceived(c, "},
 		},
-		catcher{"internal/core", "TestStrandedWritesAreFiledUndoneAndResolved"},
+		catcher{"test/stories/takeovers", "TestStrandedWritesAreFiledUndoneAndResolved"},
 	},
 	{
 		"forget to undo a delete",
@@ -406,7 +406,7 @@ var mutants = []mutant{
 	{
 		"let a forced replay take another write's key",
 		[]edit{{"shard/idempotency.go", "if w.KeyTaken {", "if false {"}},
-		catcher{"internal/core", "TestAForcedReplayLeavesTheKeyToTheWriteThatTookIt"},
+		catcher{"test/stories/takeovers", "TestAForcedReplayLeavesTheKeyToTheWriteThatTookIt"},
 	},
 	{
 		"keep the key of an undone write",
@@ -416,7 +416,7 @@ var mutants = []mutant{
 	{
 		"re-seed without salvage",
 		[]edit{{"shard/mirror/reseed.go", "if first > s.shard.ShardState().Log(origin).End {", "if true {"}},
-		catcher{"internal/core", "TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded"},
+		catcher{"test/stories/takeovers", "TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded"},
 	},
 	{
 		"wipe a shard before its snapshot is whole",
@@ -436,12 +436,12 @@ var mutants = []mutant{
 	{
 		"skip the lease check before the commit",
 		[]edit{{"frontdoor/router/fence.go", "return f.leaseCovers(s, standing) &&", "return"}},
-		catcher{"internal/core", "TestARegionWithoutALeaseAppliesNothing"},
+		catcher{"test/stories/requests", "TestARegionWithoutALeaseAppliesNothing"},
 	},
 	{
 		"skip the lease check after the commit",
 		[]edit{{"frontdoor/router/fence.go", "(!w.lease.Holds(max(result.Term.Tolerates(w.region), j.forgottenTerm)) || ", "("}},
-		catcher{"internal/core", "TestAWriteThatOutlastsTheLeaseIsNotAcknowledged"},
+		catcher{"test/stories/requests", "TestAWriteThatOutlastsTheLeaseIsNotAcknowledged"},
 	},
 	{
 		"take over without waiting",
@@ -471,7 +471,7 @@ var mutants = []mutant{
 	{
 		"count a lease from its arrival",
 		[]edit{{"region/lease/keeper.go", "(k.seats) {\n\t\tk.share.extend(asked,", "(k.seats) {\n\t\tk.share.extend(now,"}},
-		catcher{"internal/core", "TestAGrantThatArrivesLateDoesNotLastLonger"},
+		catcher{"test/stories/requests", "TestAGrantThatArrivesLateDoesNotLastLonger"},
 	},
 	{
 		"let the witness grant to the suspect region",
@@ -506,72 +506,72 @@ var mutants = []mutant{
 	{
 		"take a second restart for proof of the disks of the first",
 		[]edit{{"shard/takeover.go", " && (a.Proved || !a.Waiting)", ""}},
-		catcher{"internal/core", "TestAProvedRestartDoesNotEndTheWaitOfAnUnprovedOne"},
+		catcher{"test/stories/requests", "TestAProvedRestartDoesNotEndTheWaitOfAnUnprovedOne"},
 	},
 	{
 		"serve from proved disks without listening for a takeover",
 		[]edit{{"shard/takeover.go", "a.Waiting = true", "a.Waiting = !a.Proved"}},
-		catcher{"internal/core", "TestARegionThatRestartsOnProvedDisksListensBeforeItServes"},
+		catcher{"test/stories/requests", "TestARegionThatRestartsOnProvedDisksListensBeforeItServes"},
 	},
 	{
 		"trust a stale replica because it stayed up",
 		[]edit{{"raft/replica/propose.go", "owed.whole || owed.lossy", "owed.whole"}},
-		catcher{"internal/core", "TestADirectoryThatGoesOnFromAStaleReplicaHonoursNoRevokedSecret"},
+		catcher{"test/stories/olddisks", "TestADirectoryThatGoesOnFromAStaleReplicaHonoursNoRevokedSecret"},
 	},
 	{
 		"let a replica that stayed up use an earlier vouch",
 		[]edit{{"shard/mirror/upkeep.go", "k.opened = now", "_ = now"}},
-		catcher{"internal/core", "TestAnEarlierVouchDoesNotCoverAShardThatGoesOnFromAStaleReplica"},
+		catcher{"test/stories/olddisks", "TestAnEarlierVouchDoesNotCoverAShardThatGoesOnFromAStaleReplica"},
 	},
 	{
 		"let a replica that was never in touch use an earlier vouch",
 		[]edit{{"shard/mirror/upkeep.go", "max(k.opened, k.shard.VotersMetAt())", "max(k.opened, 0)"}},
-		catcher{"internal/core", "TestAnEarlierVouchDoesNotCoverAStaleReplicaThatWasNeverInTouch"},
+		catcher{"test/stories/olddisks", "TestAnEarlierVouchDoesNotCoverAStaleReplicaThatWasNeverInTouch"},
 	},
 	{
 		"confirm a peer shard from memory",
 		[]edit{{"shard/mirror/hello.go", "Echo: s.shard.ShardState().PeerIncarnation", "Echo: s.peerShardIncarnation"}},
-		catcher{"internal/core", "TestAReplacedLeaderDoesNotConfirmARestartedPeerShard"},
+		catcher{"test/stories/olddisks", "TestAReplacedLeaderDoesNotConfirmARestartedPeerShard"},
 	},
 	{
 		"take a batch from before the peer shard's restart",
 		[]edit{{"shard/inbox.go", "case b.InboxKey != a.InboxKey:", "case false:"}},
-		catcher{"internal/core", "TestAShardTakesNoEntriesFromARunOfItsPeerThatItHasConfirmedTheEndOf"},
+		catcher{"test/stories/olddisks", "TestAShardTakesNoEntriesFromARunOfItsPeerThatItHasConfirmedTheEndOf"},
 	},
 	{
 		"concede while a forgotten lease may run",
 		[]edit{{"region/lease/amend.go", "return !k.remoteUnsure ||", "return true ||"}},
-		catcher{"internal/core", "TestARestartedDirectoryWaitsOutTheLeasesOfItsOwnNodes"},
+		catcher{"test/stories/olddisks", "TestARestartedDirectoryWaitsOutTheLeasesOfItsOwnNodes"},
 	},
 	{
 		"take over without the entries that were forgotten",
 		[]edit{{"region/failover/decide.go", "case due && a.Behind() &&", "case false &&"}},
-		catcher{"internal/core", "TestAShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad"},
+		catcher{"test/stories/olddisks", "TestAShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad"},
 	},
 	{
 		"count epochs from old records",
 		[]edit{{"shard/takeover.go", "forgotten += epochsOfOldRecords", "forgotten += 0"}},
-		catcher{"internal/core", "TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp"},
+		catcher{"test/stories/olddisks", "TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp"},
 	},
 	{
 		"take a raise past an import for epoch bumps",
 		[]edit{{"shard/raise.go", " - r.importedEpochs", ""}},
-		catcher{"internal/core", "TestARaisePastAnImportIsNotTakenForEpochBumps"},
+		catcher{"test/stories/takeovers", "TestARaisePastAnImportIsNotTakenForEpochBumps"},
 	},
 	{
 		"let falsely vouched disks win",
 		[]edit{{"shard/takeover.go", "a.PresumedCurrent = true", "a.PresumedCurrent = false"}},
-		catcher{"internal/core", "TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad"},
+		catcher{"test/stories/olddisks", "TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad"},
 	},
 	{
 		"acknowledge a write for both regions before its delivery is recorded",
 		[]edit{{"frontdoor/router/write.go", "s.RecordDelivery(result.Term, result.Offset, answer)", "answer(true)"}},
-		catcher{"internal/core", "TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad"},
+		catcher{"test/stories/olddisks", "TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad"},
 	},
 	{
 		"take no notice of an order's date",
 		[]edit{{"generation/terms.go", "return (to-from)*termsPerGeneration + 1", "return 0"}},
-		catcher{"internal/core", "TestTheLaterOfTwoRivalsThatHadBothBeenDownWins"},
+		catcher{"test/stories/takeovers", "TestTheLaterOfTwoRivalsThatHadBothBeenDownWins"},
 	},
 	{
 		"let a date raise epochs by more than an epoch bump",
@@ -581,27 +581,27 @@ var mutants = []mutant{
 	{
 		"count a missed term for less than a takeover from old records",
 		[]edit{{"shard/margins.go", "epochsPerTerm = epochsOfOldRecords + 1_000", "epochsPerTerm = 1_000"}},
-		catcher{"internal/core", "TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks"},
+		catcher{"test/stories/olddisks", "TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks"},
 	},
 	{
 		"rule a loss out by the watermark of a machine that the node may have left",
 		[]edit{{"raft/replica/compare.go", " || maybeFormer && !vf.successorsAreRecorded()", ""}},
-		catcher{"internal/core", "TestTheWaitForADeadMachineInACutEnds"},
+		catcher{"test/stories/copies", "TestTheWaitForADeadMachineInACutEnds"},
 	},
 	{
 		"let a voter on an empty disk speak for a former machine",
 		[]edit{{"raft/replica/absent.go", "len(vf.lacking(proved, without(voters, vf.host.name))) > 0", "len(vf.unheard) > 0"}},
-		catcher{"internal/core", "TestAnEmptyDiskDoesNotSpeakForAFormerMachine"},
+		catcher{"test/stories/copies", "TestAnEmptyDiskDoesNotSpeakForAFormerMachine"},
 	},
 	{
 		"take over twice in one term on vouched disks",
 		[]edit{{"region/failover/decide.go", " && f.Standing.DisksVouchedAt > f.Opened", ""}},
-		catcher{"internal/core", "TestNoEpochIsUsedAgainThoughAShardForgetsATakeoverTwice"},
+		catcher{"test/stories/olddisks", "TestNoEpochIsUsedAgainThoughAShardForgetsATakeoverTwice"},
 	},
 	{
 		"count only the terms that the records lack",
 		[]edit{{"shard/takeover.go", "max(forgotten, c.marginToLevel(term))", "max(forgotten, 0)"}},
-		catcher{"internal/core", "TestALaterRivalPassesATakeoverFromRecordsThatLackEarlierTakeovers"},
+		catcher{"test/stories/takeovers", "TestALaterRivalPassesATakeoverFromRecordsThatLackEarlierTakeovers"},
 	},
 	{
 		"let an import swallow an epoch bump",
@@ -616,22 +616,22 @@ var mutants = []mutant{
 	{
 		"let a repeated takeover stand in for an epoch bump",
 		[]edit{{"shard/takeover.go", "&& t.MayBeRepeated", "&& false"}},
-		catcher{"internal/core", "TestAShardThatLostItsTakeoverPassesItWhenTheOtherRegionReturns"},
+		catcher{"test/stories/takeovers", "TestAShardThatLostItsTakeoverPassesItWhenTheOtherRegionReturns"},
 	},
 	{
 		"re-seed a survivor with no epoch bump",
 		[]edit{{"shard/takeover.go", "a.NeedsEpochBump = m.MayHaveTakenOver", "a.NeedsEpochBump = false"}},
-		catcher{"internal/core", "TestAShardThatLostItsTakeoverPassesItWhenTheOtherRegionReturns"},
+		catcher{"test/stories/takeovers", "TestAShardThatLostItsTakeoverPassesItWhenTheOtherRegionReturns"},
 	},
 	{
 		"let no takeover stand in for an epoch bump",
 		[]edit{{"shard/takeover.go", "&& t.MayBeRepeated", ""}},
-		catcher{"internal/core", "TestATakeoverEndsAShardsWaitForAnEpochBump"},
+		catcher{"test/stories/olddisks", "TestATakeoverEndsAShardsWaitForAnEpochBump"},
 	},
 	{
 		"let a takeover stand in for an epoch bump with no margin",
 		[]edit{{"shard/takeover.go", "mayLackMoves || a.NeedsEpochBump", "mayLackMoves"}},
-		catcher{"internal/core", "TestAShardThatLostItsTakeoverAndGetsNoEpochBumpGoesOnInANewTerm"},
+		catcher{"test/stories/takeovers", "TestAShardThatLostItsTakeoverAndGetsNoEpochBumpGoesOnInANewTerm"},
 	},
 	{
 		"excuse a shard by an epoch bump that it had already",
@@ -641,32 +641,32 @@ var mutants = []mutant{
 	{
 		"count an epoch bump again that only the shards remember",
 		[]edit{{"region/lease/epoch_bump.go", "share.failoverTerm != nil && epochBumps >", "false && epochBumps >"}, {"shard/takeover.go", "EpochBumpsAtLoss, c.shardState.Outbox.EpochBumps)", "EpochBumpsAtLoss, 0)"}},
-		catcher{"internal/core", "TestAWrongDateDoesNoHarmWhileTheShardsRemember"},
+		catcher{"test/stories/olddisks", "TestAWrongDateDoesNoHarmWhileTheShardsRemember"},
 	},
 	{
 		"take over unconfirmed with no word for the disks",
 		[]edit{{"region/lease/unconfirmed.go", "case !k.disksVouched &&", "case false &&"}, {"region/lease/amend.go", " && k.disksVouched", ""}},
-		catcher{"internal/core", "TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords"},
+		catcher{"test/stories/olddisks", "TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords"},
 	},
 	{
 		"raise no epoch while the other region has its lease",
 		[]edit{{"region/lease/epoch_bump.go", "k.remoteUnsure || k.remoteEstablished", "k.remoteUnsure"}},
-		catcher{"internal/core", "TestNoEpochFallsForGoodAfterATakeoverOnAFalseWordIsLost"},
+		catcher{"test/stories/olddisks", "TestNoEpochFallsForGoodAfterATakeoverOnAFalseWordIsLost"},
 	},
 	{
 		"take any disks for proved",
 		[]edit{{"shard/takeover.go", "a.Proved = !r.Lossy && ", "a.Proved = "}},
-		catcher{"internal/core", "TestAProvedRestartDoesNotEndTheWaitOfAnUnprovedOne"},
+		catcher{"test/stories/requests", "TestAProvedRestartDoesNotEndTheWaitOfAnUnprovedOne"},
 	},
 	{
 		"probe only the nodes that have stalled",
 		[]edit{{"region/lease/link.go", "l.tried += len(peers)", ""}},
-		catcher{"internal/core", "TestARegionThatOnlyStallsIsNotTakenOver"},
+		catcher{"test/stories/takeovers", "TestARegionThatOnlyStallsIsNotTakenOver"},
 	},
 	{
 		"let the witness ignore nodes that still run",
 		[]edit{{"region/witness/witness.go", "e.GetPing() != nil &&", "false &&"}},
-		catcher{"internal/core", "TestARegionThatOnlyStallsIsNotTakenOver"},
+		catcher{"test/stories/takeovers", "TestARegionThatOnlyStallsIsNotTakenOver"},
 	},
 	{
 		"tell a waiting directory of a vote",
@@ -676,62 +676,62 @@ var mutants = []mutant{
 	{
 		"let the leader's own setting say that there is no witness",
 		[]edit{{"region/lease/settings.go", "return k.leaseRecord.GetSettings().TwoSites()", "return k.config.Witness == \"\""}},
-		catcher{"internal/core", "TestALeaderThatLacksTheWitnessSettingActsAsItsRegionAgreed"},
+		catcher{"test/stories/requests", "TestALeaderThatLacksTheWitnessSettingActsAsItsRegionAgreed"},
 	},
 	{
 		"concede while the log holds a takeover",
 		[]edit{{"region/lease/uptime.go", " && k.wordProposed == 0", ""}},
-		catcher{"internal/core", "TestARegionConcedesNothingWhileItsLogHoldsATakeover"},
+		catcher{"test/stories/takeovers", "TestARegionConcedesNothingWhileItsLogHoldsATakeover"},
 	},
 	{
 		"take a confirmed lease record for a current list of credentials",
 		[]edit{{"region/directory/credential_lease.go", " && (vouched || !st.mayHaveForgotten())", " && (vouched || true)"}},
-		catcher{"internal/core", "TestAConfirmedLeaseRecordRevivesNoRevokedSecret"},
+		catcher{"test/stories/credentials", "TestAConfirmedLeaseRecordRevivesNoRevokedSecret"},
 	},
 	{
 		"let an earlier vouch cover the credentials of a later absence",
 		[]edit{{"core.go", " && !standing.Absent", ""}},
-		catcher{"internal/core", "TestAnEarlierVouchDoesNotCoverALaterAbsence"},
+		catcher{"test/stories/credentials", "TestAnEarlierVouchDoesNotCoverALaterAbsence"},
 	},
 	{
 		"forget a takeover that waits in the peer shard's log",
 		[]edit{{"shard/mirror/upkeep.go", "s.takingOver || a.NeedsEpochBump", "a.NeedsEpochBump"}},
-		catcher{"internal/core", "TestATakeoverThatAShardHasYetToCommitIsNotForgotten"},
+		catcher{"test/stories/takeovers", "TestATakeoverThatAShardHasYetToCommitIsNotForgotten"},
 	},
 	{
 		"carry an order out again once it is forgotten",
 		[]edit{{"shard/handover.go", "m.Term != 0 && forgotOrdersSince(", "false && forgotOrdersSince("}},
-		catcher{"internal/core", "TestAFinishedMoveDoesNotRunAgainOnceItsShardHasForgottenIt"},
+		catcher{"test/stories/moves", "TestAFinishedMoveDoesNotRunAgainOnceItsShardHasForgottenIt"},
 	},
 	{
 		"carry an order out again after a re-seed",
 		[]edit{{"shard/handover.go", "m.Term != 0 && m.Term != c.shardState.Term", "false"}},
-		catcher{"internal/core", "TestAMoveThatWasLostIsNotCarriedOutAfterTheReseed"},
+		catcher{"test/stories/moves", "TestAMoveThatWasLostIsNotCarriedOutAfterTheReseed"},
 	},
 	{
 		"confirm a read by the region's lease alone",
 		[]edit{{"frontdoor/router/entry.go", " || !r.fence.covers(terms, r.fence.lease.Standing())", ""}},
-		catcher{"internal/core", "TestAShardThatHasYetToRejoinMarksItsReadsThoughItsRegionHasALease"},
+		catcher{"test/stories/takeovers", "TestAShardThatHasYetToRejoinMarksItsReadsThoughItsRegionHasALease"},
 	},
 	{
 		"forget the orders in a re-seed",
 		[]edit{{"shard/staging.go", "bareOrders(survivor.PeerOrders), ", "nil, "}},
-		catcher{"internal/core", "TestAFinishedMoveDoesNotRunAgainOnOldDisks"},
+		catcher{"test/stories/moves", "TestAFinishedMoveDoesNotRunAgainOnOldDisks"},
 	},
 	{
 		"count a move that is stranded",
 		[]edit{{"shard/orders.go", " || stranded && !order.OnlyHomes", ""}},
-		catcher{"internal/core", "TestAMoveThatATakeoverCaughtInTransitSaysWhatBecameOfIt"},
+		catcher{"test/stories/moves", "TestAMoveThatATakeoverCaughtInTransitSaysWhatBecameOfIt"},
 	},
 	{
 		"call a move done without asking again the shards that answered early",
 		[]edit{{"region/failover/move.go", "case !j.reviewed && len(j.tenants) != 1:", "case false:"}},
-		catcher{"internal/core", "TestAMoveIsNotDoneIfAReseedTookTenantsBackWhileItRan"},
+		catcher{"test/stories/moves", "TestAMoveIsNotDoneIfAReseedTookTenantsBackWhileItRan"},
 	},
 	{
 		"report a failure that the other region lacks",
 		[]edit{{"shard/orders.go", "r.Tenants, r.Response = 0, ", "r.Tenants, r.Offset, r.Response = 0, 0, "}},
-		catcher{"internal/core", "TestAMoveThatFailedDoesNotRunAgainThoughItsCancellationWasLost"},
+		catcher{"test/stories/moves", "TestAMoveThatFailedDoesNotRunAgainThoughItsCancellationWasLost"},
 	},
 	{
 		"let a vouch stand in for the witness",
@@ -751,27 +751,27 @@ var mutants = []mutant{
 	{
 		"forget at a restart that the shards are in a later term",
 		[]edit{{"region/lease/keeper.go", "k.share.learnShardsTerm(c.GetShardsTerm())", ""}, {"region/lease/keeper.go", "k.share.learnShardsTerm(ask.GetLeaseRecord().GetShardsTerm())", ""}},
-		catcher{"internal/core", "TestTheLaterRivalLeavesOutTheRightTermThoughItsShardsAreSilent"},
+		catcher{"test/stories/takeovers", "TestTheLaterRivalLeavesOutTheRightTermThoughItsShardsAreSilent"},
 	},
 	{
 		"take a forgotten takeover for a new one of the same term",
 		[]edit{{"region/lease/takeover.go", "k.incarnation + r.Term", "r.Term"}},
-		catcher{"internal/core", "TestAShardDoesNotMistakeAForgottenTakeoverForANewOneOfTheSameTerm"},
+		catcher{"test/stories/takeovers", "TestAShardDoesNotMistakeAForgottenTakeoverForANewOneOfTheSameTerm"},
 	},
 	{
 		"write before the shard has carried out a takeover that left out terms",
 		[]edit{{"frontdoor/router/fence.go", " && !standing.Skip.Fences(t.TakeoverID)", ""}},
-		catcher{"internal/core", "TestAShardDoesNotMistakeAForgottenTakeoverForANewOneOfTheSameTerm"},
+		catcher{"test/stories/takeovers", "TestAShardDoesNotMistakeAForgottenTakeoverForANewOneOfTheSameTerm"},
 	},
 	{
 		"carry out a takeover that was counted from too low a term",
 		[]edit{{"region/lease/skip.go", "From: r.GetTerm() - r.GetSkipped() - 1", "From: r.GetTerm()"}},
-		catcher{"internal/core", "TestAShardDoesNotCarryOutATakeoverThatWasCountedFromTooLowATerm"},
+		catcher{"test/stories/takeovers", "TestAShardDoesNotCarryOutATakeoverThatWasCountedFromTooLowATerm"},
 	},
 	{
 		"create a tenant as if no takeover had left out terms",
 		[]edit{{"shard/margins.go", "termsBetween(last, ownership.Term(t.Term))\n\t\tforgotten += t.ForgottenEpochs", "termsBetween(last, last)"}},
-		catcher{"internal/core", "TestTheLaterRivalCreatesATenantAboveTheEarliersOfThatName"},
+		catcher{"test/stories/takeovers", "TestTheLaterRivalCreatesATenantAboveTheEarliersOfThatName"},
 	},
 	{
 		"take over again without a lease",
@@ -781,102 +781,102 @@ var mutants = []mutant{
 	{
 		"trust that no takeover was forgotten",
 		[]edit{{"region/lease/epoch_bump.go", "k.mayBeConfirmed() && (k.remoteUnsure", "false && (k.remoteUnsure"}},
-		catcher{"internal/core", "TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot"},
+		catcher{"test/stories/olddisks", "TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot"},
 	},
 	{
 		"use an epoch bump that the other region has not agreed",
 		[]edit{{"region/lease/epoch_bump.go", " && k.remoteReservation.GetAgreed() >= k.proposedEpochBumps", ""}},
-		catcher{"internal/core", "TestNoEpochFallsThoughAVouchCutsAnAgreementShort"},
+		catcher{"test/stories/olddisks", "TestNoEpochFallsThoughAVouchCutsAnAgreementShort"},
 	},
 	{
 		"take over below an epoch bump that the other region may be using",
 		[]edit{{"region/lease/takeover.go", "EpochBumps:          k.takeoverEpochBumps(now),", "EpochBumps:     c.GetFailoverTerm().GetEpochBumps(),"}},
-		catcher{"internal/core", "TestATakeoverIncludesAnEpochBumpThatItsRegionHadOnlyReserved"},
+		catcher{"test/stories/olddisks", "TestATakeoverIncludesAnEpochBumpThatItsRegionHadOnlyReserved"},
 	},
 	{
 		"take over with an epoch bump that the other region may not have recorded",
 		[]edit{{"region/lease/epoch_bump.go", "GetReservation().GetShared()", "GetReservation().GetProposed()"}},
-		catcher{"internal/core", "TestNoEpochFallsThoughAVouchCutsAnAgreementShort"},
+		catcher{"test/stories/olddisks", "TestNoEpochFallsThoughAVouchCutsAnAgreementShort"},
 	},
 	{
 		"leave a shared epoch bump out of the later rival's takeover",
 		[]edit{{"region/lease/epoch_bump.go", "GetReservation().GetShared()", "GetReservation().GetAgreed()"}},
-		catcher{"internal/core", "TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort"},
+		catcher{"test/stories/olddisks", "TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort"},
 	},
 	{
 		"put an epoch bump that is only shared in the earlier rival's takeover",
 		[]edit{{"region/lease/epoch_bump.go", "GetReservation().GetAgreed()", "GetReservation().GetShared()"}},
-		catcher{"internal/core", "TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort"},
+		catcher{"test/stories/olddisks", "TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort"},
 	},
 	{
 		"trust a vouch to rule out a forgotten takeover",
 		[]edit{{"region/lease/keeper.go", " || k.leaseRecord.GetVouched(),", ","}, {"region/lease/keeper.go", "Established: !k.founding", "Established: !k.founding && !k.leaseRecord.GetVouched()"}},
-		catcher{"internal/core", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze"},
+		catcher{"test/stories/olddisks", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze"},
 	},
 	{
 		"let a vouch cancel an epoch bump",
 		[]edit{{"region/lease/amend.go", "c.GetEpochBumpOwed() || k.waiting()", "false"}},
-		catcher{"internal/core", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches"},
+		catcher{"test/stories/olddisks", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches"},
 	},
 	{
 		"concede while an epoch bump is owed",
 		[]edit{{"region/lease/uptime.go", " && !k.leaseRecord.GetEpochBumpOwed()", ""}},
-		catcher{"internal/core", "TestARegionThatOwesAnEpochBumpGrantsNothing"},
+		catcher{"test/stories/olddisks", "TestARegionThatOwesAnEpochBumpGrantsNothing"},
 	},
 	{
 		"let a shard that went back alone write under its old epochs",
 		[]edit{{"shard/takeover.go", " || !c.shardState.Hollow", ""}},
-		catcher{"internal/core", "TestNoTwoWritesHaveOneEpochAndSeqThoughOnlyTheirShardWentBack"},
+		catcher{"test/stories/olddisks", "TestNoTwoWritesHaveOneEpochAndSeqThoughOnlyTheirShardWentBack"},
 	},
 	{
 		"take a shard that is empty in both regions for new",
 		[]edit{{"shard/takeover.go", "m.HasServed && StartsAfresh", "false && StartsAfresh"}},
-		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
+		catcher{"test/stories/olddisks", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
 	},
 	{
 		"let an empty shard start before it has heard its directory",
 		[]edit{{"shard/mirror/hello.go", " && shard.StartsAfresh", " && false && shard.StartsAfresh"}},
-		catcher{"internal/core", "TestAClusterIsFoundedOnlyWithEveryFounder"},
+		catcher{"test/stories/olddisks", "TestAClusterIsFoundedOnlyWithEveryFounder"},
 	},
 	{
 		"take an empty shard for new though its peer shard had its entries",
 		[]edit{{"shard/mirror/hello.go", " || peerShard.Inbox.End > 0", ""}},
-		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
+		catcher{"test/stories/olddisks", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
 	},
 	{
 		"take the shards of a recalled cluster map for new",
 		[]edit{{"region/directory/census.go", " || len(st.clusterMap().Groups) == 0", ""}},
-		catcher{"internal/core", "TestAShardThatLosesItsDisksWithBothDirectoriesListsALoss"},
+		catcher{"test/stories/olddisks", "TestAShardThatLosesItsDisksWithBothDirectoriesListsALoss"},
 	},
 	{
 		"take the shards for new in a region that is founded over their replicas",
 		[]edit{{"region/directory/census.go", " || st.sighting(uint32(id)).replicas > 0", " && id > 0"}},
-		catcher{"internal/core", "TestAShardThatLosesItsDisksWithBothDirectoriesListsALoss"},
+		catcher{"test/stories/olddisks", "TestAShardThatLosesItsDisksWithBothDirectoriesListsALoss"},
 	},
 	{
 		"afresh: take a bump from between the two losses for a new one",
 		[]edit{unaskedRecovery, {"shard/mirror/upkeep.go", "max(s.lagProbes.opened, s.afreshSeen)", "s.lagProbes.opened"}},
-		catcher{"internal/core", "TestAShardThatLosesItsDisksInTurnPassesTheEpochsOfTheTimeBetween"},
+		catcher{"test/stories/olddisks", "TestAShardThatLosesItsDisksInTurnPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
 		"afresh: ask only the shard's own directory whether it has served",
 		[]edit{unaskedRecovery, {"shard/mirror/hello.go", "served || h.LostItsDisks || peerShard.StartedAfresh", "served"}},
-		catcher{"internal/core", "TestAShardThatLosesItsDisksInTurnPassesTheEpochsOfTheTimeBetween"},
+		catcher{"test/stories/olddisks", "TestAShardThatLosesItsDisksInTurnPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
 		"afresh: take over from old records without a new bump",
 		[]edit{unaskedRecovery, {"shard/takeover.go", "ownership.TakeOver && !a.Hollow &&", "ownership.TakeOver && false &&"}},
-		catcher{"internal/core", "TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween"},
+		catcher{"test/stories/olddisks", "TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
 		"afresh: let two shards on old disks confirm each other without a new bump",
 		[]edit{unaskedRecovery, {"shard/takeover.go", "(peerShard.NeedsEpochBump || peerShard.Hollow)", "peerShard.Hollow"}},
-		catcher{"internal/core", "TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween"},
+		catcher{"test/stories/olddisks", "TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
 		"afresh: add no margin to a takeover that stands in for the bump",
 		[]edit{{"shard/takeover.go", "t.OldRecords || awaitsBumpForBoth(a)", "t.OldRecords"}},
-		catcher{"internal/core", "TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot"},
+		catcher{"test/stories/olddisks", "TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot"},
 	},
 	{
 		"afresh: take old records in a re-seed, but neither their need for a bump nor a margin",
@@ -896,12 +896,12 @@ var mutants = []mutant{
 	{
 		"believe an offset that a loss may have given out twice",
 		[]edit{{"shard/readlog.go", "w.AfterOffset < after {", "w.AfterOffset < after && false {"}},
-		catcher{"internal/core", "TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost"},
+		catcher{"test/stories/olddisks", "TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost"},
 	},
 	{
 		"forget an order that was cancelled",
 		[]edit{{"shard/handover.go", "		return w.cancel(c, m)\n", "		return c.outcomeOf(&shardpb.OrderRecord{Term: c.shardState.Term, Cancelled: true})\n"}},
-		catcher{"internal/core", "TestAMoveThatFailedDoesNotRunAgainOnOldDisks"},
+		catcher{"test/stories/moves", "TestAMoveThatFailedDoesNotRunAgainOnOldDisks"},
 	},
 	{
 		"call a move done that left a tenant behind",
@@ -916,22 +916,22 @@ var mutants = []mutant{
 	{
 		"give an empty page for a mark that nobody was asked about",
 		[]edit{{"frontdoor/router/read.go", "	case r.inquireFirst(j, s, response):\n", ""}},
-		catcher{"internal/core", "TestAReaderWhoseMarkIsPastTheEndIsToldThatItsEntriesWereLost"},
+		catcher{"test/stories/olddisks", "TestAReaderWhoseMarkIsPastTheEndIsToldThatItsEntriesWereLost"},
 	},
 	{
 		"raise a tenant twice for one epoch bump",
 		[]edit{{"shard/raise.go", " + r.epoch - r.firstEpoch - r.importedEpochs", ""}},
-		catcher{"internal/core", "TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay"},
+		catcher{"test/stories/olddisks", "TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay"},
 	},
 	{
 		"take a restored tenant's first epoch for a raise",
 		[]edit{{"shard/raise.go", "r.epoch - r.firstEpoch - r.importedEpochs", "r.epoch"}},
-		catcher{"internal/core", "TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot"},
+		catcher{"test/stories/olddisks", "TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot"},
 	},
 	{
 		"leave a tenant that was on its way unraised",
 		[]edit{{"shard/inbox.go", "w.handovers.raiseArrivals(c, e)", ""}},
-		catcher{"internal/core", "TestATenantThatArrivesAfterTheRaiseIsRaisedToo"},
+		catcher{"test/stories/olddisks", "TestATenantThatArrivesAfterTheRaiseIsRaisedToo"},
 	},
 	{
 		"let a forgotten takeover win when its disks come back",
@@ -946,27 +946,27 @@ var mutants = []mutant{
 	{
 		"put back: switch banks though the leader has set nothing aside",
 		[]edit{{"shard/mirror/reseed.go", "if setAside == nil {", "if setAside == nil || true {"}},
-		catcher{"internal/core", "TestAReseedWaitsUntilItsShardCanSetItsTrimmedWritesAside"},
+		catcher{"test/stories/olddisks", "TestAReseedWaitsUntilItsShardCanSetItsTrimmedWritesAside"},
 	},
 	{
 		"put back: set trimmed writes aside on the leader's disk alone",
 		[]edit{{"shard/staging.go", "rc.setAsideTrimmed(c, s)", ""}},
-		catcher{"internal/core", "TestTheTrimmedWritesOfAReseedOutlastItsLeadersDisk"},
+		catcher{"test/stories/olddisks", "TestTheTrimmedWritesOfAReseedOutlastItsLeadersDisk"},
 	},
 	{
 		"put back: salvage the end of a trimmed branch",
 		[]edit{{"shard/reseed.go", "inboxCommon; a.TrimmedPast(survivor) {", "max(inboxCommon, a.Inbox.Trimmed); true {\nc.state.Common = max(common, a.Outbox.Trimmed)\n} else {"}},
-		catcher{"internal/core", "TestAReseedShowsNoWriteOfATrimmedTenantToAnotherOfItsName"},
+		catcher{"test/stories/olddisks", "TestAReseedShowsNoWriteOfATrimmedTenantToAnotherOfItsName"},
 	},
 	{
 		"put back: set trimmed writes aside into room that is promised",
 		[]edit{{"raft/replica/unfiled.go", "g.host.Room().Deletes < 0 {", "false {"}},
-		catcher{"internal/core", "TestTheTrimmedWritesOfAReseedTakeNoRoomThatTheDiskLacks"},
+		catcher{"test/stories/olddisks", "TestTheTrimmedWritesOfAReseedTakeNoRoomThatTheDiskLacks"},
 	},
 	{
 		"let a forgotten takeover win because its term was used again",
 		[]edit{{"shard/ownership/reconcile.go", "!b.rejoined(a)", "b.Term != a.Term"}},
-		catcher{"internal/core", "TestAForgottenTakeoverGivesWayThoughItsTermWasUsedAgain"},
+		catcher{"test/stories/olddisks", "TestAForgottenTakeoverGivesWayThoughItsTermWasUsedAgain"},
 	},
 	{
 		"let a restarted survivor give way to a shard that has rejoined it",
@@ -976,22 +976,22 @@ var mutants = []mutant{
 	{
 		"take over without a lease",
 		[]edit{{"region/failover/decide.go", "case due && !f.HoldsLease:", "case false:"}},
-		catcher{"internal/core", "TestASurvivorWithoutALeaseStrandsNothing"},
+		catcher{"test/stories/takeovers", "TestASurvivorWithoutALeaseStrandsNothing"},
 	},
 	{
 		"call a write stranded without a lease",
 		[]edit{{"frontdoor/router/read.go", "answer == shard.Provisional && r.fence.unconfirmed()", "false"}},
-		catcher{"internal/core", "TestASurvivorWithoutALeaseStrandsNothing"},
+		catcher{"test/stories/takeovers", "TestASurvivorWithoutALeaseStrandsNothing"},
 	},
 	{
 		"ignore the epoch that a write asks for",
 		[]edit{{"shard/commit.go", "if r.Epoch != 0 && r.Epoch != t.epoch {", "if false {"}},
-		catcher{"internal/core", "TestStrandedWritesAreFiledUndoneAndResolved"},
+		catcher{"test/stories/takeovers", "TestStrandedWritesAreFiledUndoneAndResolved"},
 	},
 	{
 		"judge the owner only before proposing",
 		[]edit{{"shard/commit.go", "if c.authority(r.Tenant).owner != c.here {", "if false {"}},
-		catcher{"internal/core", "TestWritesInFlightBehindAMoveGoToTheNewOwner"},
+		catcher{"test/stories/requests", "TestWritesInFlightBehindAMoveGoToTheNewOwner"},
 	},
 
 	// The assertions that stay on in production. Each of these ends in its assertion's panic, as does "apply a batch twice".
@@ -1025,7 +1025,7 @@ var mutants = []mutant{
 	{
 		"forget idempotency keys across the link",
 		[]edit{{"shard/kind_write.go", "if e.IdempotencyKey != \"\" {\n\t\tc.keepIdempotencyRecord(", "if e.IdempotencyKey != \"\" && origin == c.here {\n\t\tc.keepIdempotencyRecord("}},
-		catcher{"internal/core", "TestACutRefusesRemoteWritesAndReportsLag"},
+		catcher{"test/stories/requests", "TestACutRefusesRemoteWritesAndReportsLag"},
 	},
 	{
 		"expire keys while a region is deposed",
@@ -1035,17 +1035,17 @@ var mutants = []mutant{
 	{
 		"serve a token that has not arrived",
 		[]edit{{"shard/ownership/shard_state.go", "return NotYet", "return Served"}},
-		catcher{"internal/core", "TestAWriteIsReadInTheOtherRegionWithItsToken"},
+		catcher{"test/stories/requests", "TestAWriteIsReadInTheOtherRegionWithItsToken"},
 	},
 	{
 		"reuse an incarnation",
 		[]edit{{"shard/takeover.go", "c.shardState.Incarnation = r.Nonce", "c.shardState.Incarnation = max(c.shardState.Incarnation, 1)"}},
-		catcher{"internal/core", "TestOldDisksNeverGiveOneTokenToTwoWrites"},
+		catcher{"test/stories/olddisks", "TestOldDisksNeverGiveOneTokenToTwoWrites"},
 	},
 	{
 		"take any disk with the right name for current",
 		[]edit{{"raft/replica/watermark.go", "h.logs.replayed.position() >= durableTo", "h.logs.replayed.position()<<8 >= durableTo"}},
-		catcher{"internal/core", "TestOldDisksNeverLoseAWriteInSilence"},
+		catcher{"test/stories/olddisks", "TestOldDisksNeverLoseAWriteInSilence"},
 	},
 	{
 		"let the watermark prove a replica that has never caught up",
@@ -1062,47 +1062,47 @@ var mutants = []mutant{
 	{
 		"give a tenant up without a round trip",
 		[]edit{{"shard/mirror/roundtrip.go", "s.roundTrip.began > since", "since > 0"}},
-		catcher{"internal/core", "TestAnAcceptedMoveGivesUpNoTenantOnceTheLinkIsCut"},
+		catcher{"test/stories/moves", "TestAnAcceptedMoveGivesUpNoTenantOnceTheLinkIsCut"},
 	},
 	{
 		"give up a write that has been proposed",
 		[]edit{{"frontdoor/router/job.go", "return max(limits.OutcomeWait, ", "return max(0, "}},
-		catcher{"internal/core", "TestAFloodOnSlowMachinesIsServedOrShed"},
+		catcher{"test/stories/requests", "TestAFloodOnSlowMachinesIsServedOrShed"},
 	},
 	{
 		"take a busy owner for a silent one",
 		[]edit{{"shard/mirror/remotewrite.go", "return max(a.Began, a.to.reachedAt)", "return a.Began"}},
-		catcher{"internal/core", "TestAForwardedWriteOutlastsABusyOwner"},
+		catcher{"test/stories/requests", "TestAForwardedWriteOutlastsABusyOwner"},
 	},
 	{
 		"send a flood as it comes",
 		[]edit{{"call/turns.go", "return q.window.flying+q.size < q.window.bytes", "return true"}},
-		catcher{"internal/core", "TestACredentialThatFillsANarrowLinkFailsNobodyElse"},
+		catcher{"test/stories/budgets", "TestACredentialThatFillsANarrowLinkFailsNobodyElse"},
 	},
 	{
 		"drop a remote write's expiry",
 		[]edit{{"shard/mirror/remotewrite.go", "expiry := machine.Instant(w.Expiry)", "expiry := mr.m.Now().Add(time.Second)"}},
-		catcher{"internal/core", "TestARemoteWriteThatIsDeliveredLateIsNotApplied"},
+		catcher{"test/stories/requests", "TestARemoteWriteThatIsDeliveredLateIsNotApplied"},
 	},
 	{
 		"order a large remote write after a pause",
 		[]edit{{"shard/mirror/largewrite.go", "if ack.GetStored() && mr.m.Now() < until() {", "if a.Began = mr.m.Now(); ack.GetStored() {"}},
-		catcher{"internal/core", "TestALargeRemoteWriteThatWaitedInAFrozenNodeIsNotApplied"},
+		catcher{"test/stories/requests", "TestALargeRemoteWriteThatWaitedInAFrozenNodeIsNotApplied"},
 	},
 	{
 		"wait out a cut with a large remote write",
 		[]edit{{"shard/mirror/remotewrite.go", "return min(a.AnswerBy, a.silentSince().Add(limits.RemoteWriteWait))", "return a.AnswerBy"}},
-		catcher{"internal/core", "TestALargeRemoteWriteInACutIsRefusedPromptlyAndNeverAppliedLate"},
+		catcher{"test/stories/requests", "TestALargeRemoteWriteInACutIsRefusedPromptlyAndNeverAppliedLate"},
 	},
 	{
 		"take a slow link for a lost batch",
 		[]edit{{"shard/mirror/send.go", "askAfter {\n\t\ts.askForGap()", "askAfter {\n\t\ts.rewind(s.delivered + 1)\n\t\ts.peer.data.Kick()"}},
-		catcher{"internal/core", "TestABacklogCrossesASlowLinkOnce"},
+		catcher{"test/stories/mirroring", "TestABacklogCrossesASlowLinkOnce"},
 	},
 	{
 		"go on leading a shard that is stalled",
 		[]edit{{"shard/mirror/stall.go", "return mr.unreached(id) + 1", "return mr.unreached(id)"}},
-		catcher{"internal/core", "TestAShardThatStaysStalledTriesOtherLeaders"},
+		catcher{"test/stories/mirroring", "TestAShardThatStaysStalledTriesOtherLeaders"},
 	},
 	{
 		"judge a node by its mean sync, which callers can raise",
@@ -1127,7 +1127,7 @@ var mutants = []mutant{
 	{
 		"take no notice of unanswered probes",
 		[]edit{{"shard/mirror/reach.go", "count++", "count += 0"}},
-		catcher{"internal/core", "TestALeaderWithABadLinkHandsOverOnce"},
+		catcher{"test/stories/mirroring", "TestALeaderWithABadLinkHandsOverOnce"},
 	},
 	{
 		"return leadership as readily every time",
@@ -1142,12 +1142,12 @@ var mutants = []mutant{
 	{
 		"report no lag while the log is idle",
 		[]edit{{"shard/mirror/lag.go", "age := now.Sub(t.reached.at)", "age := now.Sub(t.reached.at) * time.Duration(min(len(t.ahead), 1))"}},
-		catcher{"internal/core", "TestACutRefusesRemoteWritesAndReportsLag"},
+		catcher{"test/stories/requests", "TestACutRefusesRemoteWritesAndReportsLag"},
 	},
 	{
 		"report no lag when none is known",
 		[]edit{{"shard/mirror/lag.go", "return pb.UnknownLag", "return 0 * pb.UnknownLag"}},
-		catcher{"internal/core", "TestARegionThatRestartsInACutDoesNotKnowItsLag"},
+		catcher{"test/stories/mirroring", "TestARegionThatRestartsInACutDoesNotKnowItsLag"},
 	},
 	{
 		"never learn the lag",
@@ -1157,7 +1157,7 @@ var mutants = []mutant{
 	{
 		"take a replaced leader's heartbeat for news",
 		[]edit{{"raft/replica/rollcall.go", "reachedByMost(instants)", "slices.Max(instants)"}},
-		catcher{"internal/core", "TestALeaderThatWakesFromAPauseBringsNoNews"},
+		catcher{"test/stories/mirroring", "TestALeaderThatWakesFromAPauseBringsNoNews"},
 	},
 
 	// P6 Faults cost time
@@ -1199,12 +1199,12 @@ var mutants = []mutant{
 	{
 		"acknowledge a write under a later lease than it was proposed under",
 		[]edit{{"frontdoor/router/fence.go", " || w.lease.Lapses() != j.lapses", ""}},
-		catcher{"internal/core", "TestAWriteIsNotAcknowledgedUnderALaterLease"},
+		catcher{"test/stories/requests", "TestAWriteIsNotAcknowledgedUnderALaterLease"},
 	},
 	{
 		"let a vouch cover disks that came after it",
 		[]edit{{"region/failover/decide.go", " && f.Standing.VouchedAt > f.Opened", ""}},
-		catcher{"internal/core", "TestAVouchDoesNotCoverAShardThatLosesPowerLater"},
+		catcher{"test/stories/olddisks", "TestAVouchDoesNotCoverAShardThatLosesPowerLater"},
 	},
 	{
 		"let voters that are all empty compare logs among themselves",
@@ -1269,12 +1269,12 @@ var mutants = []mutant{
 	{
 		"be ready without a link to the other follower",
 		[]edit{{"raft/replica/current.go", " && len(pv.brokenLinks()) == 0", ""}},
-		catcher{"internal/core", "TestFollowersThatCannotReachEachOtherAreNotReady"},
+		catcher{"test/stories/requests", "TestFollowersThatCannotReachEachOtherAreNotReady"},
 	},
 	{
 		"take a dead voter for a broken link",
 		[]edit{{"raft/replica/current.go", " && !slices.Contains(s.Missing, other)", ""}},
-		catcher{"internal/core", "TestANodeThatDiesAndReturnsLeavesTheOthersReady"},
+		catcher{"test/stories/requests", "TestANodeThatDiesAndReturnsLeavesTheOthersReady"},
 	},
 	{
 		"erase a replica as soon as it hears that a vouch left it out",
@@ -1294,7 +1294,7 @@ var mutants = []mutant{
 	{
 		"let a shard on unproved disks go on because its peer shard's nodes are up and it has no leader",
 		[]edit{{"shard/mirror/upkeep.go", "switch failover.Decide(", "if standing.LinkUp && s.m.Now().Sub(s.began) > time.Minute {\nstanding.Vouched, standing.VouchedAt = true, s.m.Now()\n}\nswitch failover.Decide("}},
-		catcher{"internal/core", "TestWestWaitsForTheMachineThatMayHaveItsLastWrites"},
+		catcher{"test/stories/olddisks", "TestWestWaitsForTheMachineThatMayHaveItsLastWrites"},
 	},
 	{
 		"let a standing word cover an emptied disk",
@@ -1319,32 +1319,32 @@ var mutants = []mutant{
 	{
 		"follow a leader whose entries do not arrive",
 		[]edit{{"raft/replica/rollcall.go", "p.clogged = true", "p.clogged = false"}},
-		catcher{"internal/core", "TestALeaderWhoseEntriesDoNotArriveIsReplaced"},
+		catcher{"test/stories/moves", "TestALeaderWhoseEntriesDoNotArriveIsReplaced"},
 	},
 	{
 		"answer the other region's read without owning the tenant",
 		[]edit{{"frontdoor/router/remoteread.go", "return owner == r.region &&", "return owner.Valid() &&"}},
-		catcher{"internal/core", "TestOnlyTheOwnerAnswersAReadThatIsPassedOn"},
+		catcher{"test/stories/mirroring", "TestOnlyTheOwnerAnswersAReadThatIsPassedOn"},
 	},
 	{
 		"answer the read of a region that has taken this one over",
 		[]edit{{"frontdoor/router/remoteread.go", "case term < j.AskerTerm || !r.speaksFor(", "case !r.speaksFor("}},
-		catcher{"internal/core", "TestNoReadIsPassedToARegionThatHasNotHeardOfItsDeposition"},
+		catcher{"test/stories/requests", "TestNoReadIsPassedToARegionThatHasNotHeardOfItsDeposition"},
 	},
 	{
 		"pass a read on from a replica that is not ready",
 		[]edit{{"frontdoor/router/remoteread.go", "s == nil || !s.Status().Ready ||", "s == nil ||"}},
-		catcher{"internal/core", "TestNoReadIsPassedToARegionThatHasNotHeardOfItsDeposition"},
+		catcher{"test/stories/requests", "TestNoReadIsPassedToARegionThatHasNotHeardOfItsDeposition"},
 	},
 	{
 		"answer the read of a region that has not accepted the takeover",
 		[]edit{{"frontdoor/router/remoteread.go", "case term > j.AskerTerm:", "case false:"}},
-		catcher{"internal/core", "TestAReadIsPassedToASurvivorOnceItsTakeoverIsAccepted"},
+		catcher{"test/stories/requests", "TestAReadIsPassedToASurvivorOnceItsTakeoverIsAccepted"},
 	},
 	{
 		"pass a first read on to any follower",
 		[]edit{{"frontdoor/router/remoteread.go", "q.Latest = q.Floor == 0 || j.needsRemoteLeader", "q.Latest = j.needsRemoteLeader"}},
-		catcher{"internal/core", "TestAReadThatIsPassedOnShowsNoLessThanBefore"},
+		catcher{"test/stories/mirroring", "TestAReadThatIsPassedOnShowsNoLessThanBefore"},
 	},
 	{
 		"refuse reads while catching up, and look again at a fixed pause",
@@ -1358,22 +1358,22 @@ var mutants = []mutant{
 	{
 		"pass every read on, though the backlog needs the link",
 		[]edit{{"frontdoor/router/remoteread.go", " || !r.mirror.AdmitRemoteRead()", ""}},
-		catcher{"internal/core", "TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp"},
+		catcher{"test/stories/mirroring", "TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp"},
 	},
 	{
 		"stay outrun after catching up",
 		[]edit{{"shard/mirror/outrun.go", "k.outrun = k.outrun && k.latelyBehind(now)", ""}},
-		catcher{"internal/core", "TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp"},
+		catcher{"test/stories/mirroring", "TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp"},
 	},
 	{
 		"let reads crowd out the backlog of a region that is not catching up",
 		[]edit{{"shard/mirror/outrun.go", "return k.lag(now) >= normalLag", "return k.catchingUp() && k.lag(now) >= normalLag"}},
-		catcher{"internal/core", "TestReadsWithTokensDoNotKeepARegionBehind"},
+		catcher{"test/stories/mirroring", "TestReadsWithTokensDoNotKeepARegionBehind"},
 	},
 	{
 		"serve after a restart, unconfirmed",
 		[]edit{{"shard/takeover.go", "a.Waiting = true", ""}},
-		catcher{"internal/core", "TestARegionThatRestartsDuringACutAnswersNothing"},
+		catcher{"test/stories/olddisks", "TestARegionThatRestartsDuringACutAnswersNothing"},
 	},
 	{
 		"give a stranded write a token of no key",
@@ -1383,7 +1383,7 @@ var mutants = []mutant{
 	{
 		"call a token invalid whose key was lost",
 		[]edit{{"shard/ownership/token.go", "if l.hadIncarnation(claimed.Incarnation) {", "if true {"}},
-		catcher{"internal/core", "TestATokenWhoseKeyWasLostIsLostAndNotInvalid"},
+		catcher{"test/stories/requests", "TestATokenWhoseKeyWasLostIsLostAndNotInvalid"},
 	},
 	{
 		"finish an upgrade while a member is down",
@@ -1398,17 +1398,17 @@ var mutants = []mutant{
 	{
 		"take a retry in a later term for an older use of its key",
 		[]edit{{"shard/namesakes.go", "if term > w.Term {", "if false {"}},
-		catcher{"internal/core", "TestARetryUnderALowerEpochIsNotMadeTwice"},
+		catcher{"test/stories/retries", "TestARetryUnderALowerEpochIsNotMadeTwice"},
 	},
 	{
 		"take two creations with one home for one tenant",
 		[]edit{{"shard/scope.go", "binary.LittleEndian.Uint64(h[:]) | 1", "binary.LittleEndian.Uint64(h[:])&0 | 1"}},
-		catcher{"internal/core", "TestTwoClientsWhoCreateOneNameWithOneHomeAreNotMixed"},
+		catcher{"test/stories/requests", "TestTwoClientsWhoCreateOneNameWithOneHomeAreNotMixed"},
 	},
 	{
 		"take over with the keys that the other region has let expire",
 		[]edit{{"shard/takeover.go", " KeysThrough: keysEndedByTakeover(c.state),", ""}},
-		catcher{"internal/core", "TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledged"},
+		catcher{"test/stories/retries", "TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledged"},
 	},
 	{
 		"answer from a key that the other region may have used again",
@@ -1418,52 +1418,52 @@ var mutants = []mutant{
 	{
 		"count a long wait toward the age of the keys that come after it",
 		[]edit{{"shard/mirror/upkeep.go", "min(now.Sub(s.ticked), longestTick)", "now.Sub(s.ticked)"}},
-		catcher{"internal/core", "TestALongWaitForAReseedDoesNotAgeTheKeysThatItBrings"},
+		catcher{"test/stories/retries", "TestALongWaitForAReseedDoesNotAgeTheKeysThatItBrings"},
 	},
 	{
 		"take a key that was held up on its way for young",
 		[]edit{{"shard/key_ages.go", "since -= int64(c.late)", "since -= 0"}},
-		catcher{"internal/core", "TestAKeyThatWasHeldUpOnItsWayIsNotTakenForYoung"},
+		catcher{"test/stories/retries", "TestAKeyThatWasHeldUpOnItsWayIsNotTakenForYoung"},
 	},
 	{
 		"take a key that the witness held up for young",
 		[]edit{{"shard/mirror/parcel.go", "uint64(s.lagProbes.lag(s.m.Now())/time.Second)", "0"}},
-		catcher{"internal/core", "TestAKeyThatTheWitnessHeldUpIsNotTakenForYoung"},
+		catcher{"test/stories/retries", "TestAKeyThatTheWitnessHeldUpIsNotTakenForYoung"},
 	},
 	{
 		"answer from a key that a lost write may have used again",
 		[]edit{{"shard/takeover.go", "c.doubtKeysBeforeLoss()", ""}},
-		catcher{"internal/core", "TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey"},
+		catcher{"test/stories/retries", "TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey"},
 	},
 	{
 		"believe no calendar that says a key from before a possible loss is old",
 		[]edit{{"shard/key_doubts.go", "return byCalendar || r.within(", "return byCalendar && false || r.within("}},
-		catcher{"internal/core", "TestAnOldKeyIsRefusedAfterAVouch"},
+		catcher{"test/stories/retries", "TestAnOldKeyIsRefusedAfterAVouch"},
 	},
 	{
 		"call a write of a later term lost because another entry has its offset",
 		[]edit{{"shard/ownership/shard_state.go", " && p.Term <= Term(log.Head().Term)", ""}},
-		catcher{"internal/core", "TestAWriteOfALaterTermIsNotCalledLostBecauseItsOffsetIsTaken"},
+		catcher{"test/stories/requests", "TestAWriteOfALaterTermIsNotCalledLostBecauseItsOffsetIsTaken"},
 	},
 	{
 		"make the repeat of a change of quota again",
 		[]edit{{"shard/quota.go", "quotaKey(e)); first == nil {", "quotaKey(e)); true {"}},
-		catcher{"internal/core", "TestARepeatedChangeOfQuotaDoesNotUndoALaterOne"},
+		catcher{"test/stories/budgets", "TestARepeatedChangeOfQuotaDoesNotUndoALaterOne"},
 	},
 	{
 		"believe one machine's calendar",
 		[]edit{{"shard/key_doubts.go", "c.calendarAgreed && ", ""}},
-		catcher{"internal/core", "TestOneWrongCalendarRefusesNoRepeat"},
+		catcher{"test/stories/retries", "TestOneWrongCalendarRefusesNoRepeat"},
 	},
 	{
 		"answer from an old key before the peer shard has told of its losses",
 		[]edit{{"shard/key_doubts.go", " || a.Inbox.EpochBumps < a.Outbox.EpochBumps", ""}},
-		catcher{"internal/core", "TestAnOldKeyIsRefusedBeforeThePeerShardHasToldOfItsLoss"},
+		catcher{"test/stories/retries", "TestAnOldKeyIsRefusedBeforeThePeerShardHasToldOfItsLoss"},
 	},
 	{
 		"answer from an old key while the peer shard is re-seeded",
 		[]edit{{"shard/key_doubts.go", "|| reseeding ||", "|| reseeding && false ||"}},
-		catcher{"internal/core", "TestAnOldKeyIsRefusedWhileThePeerShardIsReseeded"},
+		catcher{"test/stories/retries", "TestAnOldKeyIsRefusedWhileThePeerShardIsReseeded"},
 	},
 	{
 		"count no time for a region that was down",
@@ -1473,7 +1473,7 @@ var mutants = []mutant{
 	{
 		"count an abandoned log as delivered",
 		[]edit{{"shard/retention.go", "proto.Uint64(knownDelivered(state))", "proto.Uint64(a.Outbox.End)"}},
-		catcher{"internal/core", "TestAnAbandonedLogDoesNotCountAsDelivered"},
+		catcher{"test/stories/mirroring", "TestAnAbandonedLogDoesNotCountAsDelivered"},
 	},
 	{
 		"use a feature level before every member has recorded it",
@@ -1488,12 +1488,12 @@ var mutants = []mutant{
 	{
 		"trust credentials again without asking the other region",
 		[]edit{{"region/directory/credential_lease.go", "case now < g.until && !st.mayHaveForgotten():", "case !st.mayHaveForgotten():"}},
-		catcher{"internal/core", "TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile"},
+		catcher{"test/stories/credentials", "TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile"},
 	},
 	{
 		"trust the credentials on old disks in a cut",
 		[]edit{{"region/directory/credential_lease.go", " && alone && (vouched || !st.mayHaveForgotten())", " && (alone || vouched || true)"}},
-		catcher{"internal/core", "TestARegionThatRestartsInACutJudgesNoSecretUntilItIsVouchedFor"},
+		catcher{"test/stories/credentials", "TestARegionThatRestartsInACutJudgesNoSecretUntilItIsVouchedFor"},
 	},
 	{
 		"acknowledge a revocation that a node lacks",

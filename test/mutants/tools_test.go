@@ -15,12 +15,12 @@ var toolMutants = []mutant{
 	{
 		"tools: keep it from the other region that writes are yet to be filed",
 		[]edit{{"shard/mirror/mirror.go", "mr.tellRescuing()", ""}},
-		catcher{"internal/core", "TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile"},
+		catcher{"test/stories/ledger", "TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile"},
 	},
 	{
 		"tools: call the ledger complete while filed writes cross the link",
 		[]edit{{"shard/mirror/rescuing.go", "k.lag(now) <= now.Sub(k.peerRescuingUntil)", "now >= k.peerRescuingUntil"}},
-		catcher{"internal/core", "TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink"},
+		catcher{"test/stories/olddisks", "TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink"},
 	},
 	{
 		"tools: take the other region's answer for a region's own",
@@ -35,7 +35,7 @@ var toolMutants = []mutant{
 	{
 		"credentials: take a word for the disks from before a restart",
 		[]edit{{"region/lease/vouched_disks.go", "GetDisksVouchedFor() == l.keeper.incarnation", "GetDisksVouchedFor() != 0"}},
-		catcher{"internal/core", "TestOnlyAWordSinceItsRestartLetsASurvivorJudgeSecrets"},
+		catcher{"test/stories/credentials", "TestOnlyAWordSinceItsRestartLetsASurvivorJudgeSecrets"},
 	},
 	{
 		"tools: force an item over the replay of a later one",
@@ -60,7 +60,7 @@ var toolMutants = []mutant{
 	{
 		"tools: believe that filed writes cross the link in two seconds",
 		[]edit{{"shard/mirror/rescuing.go", "k.lag(now) <= now.Sub(k.peerRescuingUntil)", "now >= k.peerRescuingUntil"}},
-		catcher{"internal/core", "TestTheLedgerIsNotCalledCompleteWhileFiledWritesHaveYetToCross"},
+		catcher{"test/stories/ledger", "TestTheLedgerIsNotCalledCompleteWhileFiledWritesHaveYetToCross"},
 	},
 	{
 		"tools: order a lost delete by its offset in a log that was used again",

@@ -1,0 +1,41 @@
+package olddisks
+
+import (
+	"testing"
+
+	. "tidewell.dev/homeport/test/stories"
+)
+
+func TestWithDates(t *testing.T) {
+	RunWithDates(t,
+		TestNoEpochFallsThoughATakeoverIsForgotten,
+		TestATenantThatArrivesAfterTheRaiseIsRaisedToo,
+		TestFormerMachinesThatNeverRebootedUndoNoLaterWrite,
+		TestAForgottenTakeoverThatComesBackGivesWay,
+		TestAForgottenTakeoverGivesWayThoughItsTermWasUsedAgain,
+		TestATakeoverIncludesAnEpochBumpThatItsRegionHadOnlyReserved,
+		TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch,
+		TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze,
+		TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches,
+		TestARegionThatOwesAnEpochBumpGrantsNothing,
+		TestATenantThatBeganAtAHighEpochIsRaisedToo,
+		TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot,
+		TestATenantIsCreatedAboveOneOfItsNameThatWasForgottenWithATakeover,
+		TestAnOrderToTakeOverDoesNotVouchForOldDisks,
+		TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords,
+		TestATakeoverThatFollowsAFalseVouchPassesTheDeadSurvivorsEpochs,
+		TestATenantThatOldDisksLackIsCreatedAgainAboveItsEpochs,
+		TestASurvivorsShardOnOldDisksGoesOnByTrueWords,
+		TestALaterRivalPassesATakeoverOnVouchedDisks,
+		TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks,
+		TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump,
+		TestARepeatedFailoverGivesANewTermToAShardThatForgotTheTakeover,
+		TestNoEpochIsUsedAgainThoughAShardForgetsATakeoverTwice,
+		TestATakeoverFromBeforeAnEpochBumpSaysThatEpochsMayHaveFallen,
+		TestNoEpochFallsThoughAVouchCutsAnAgreementShort,
+		TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort,
+		TestAVouchEndsAShardsWaitForAnEpochBump,
+		TestTheMarginsOfManyTakeoversAreNotTakenForAnEpochBump,
+		TestAnOrderEndsASurvivorsShardsWaitForAnEpochBump,
+	)
+}
