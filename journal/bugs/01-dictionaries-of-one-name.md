@@ -16,7 +16,7 @@ no longer has the dictionary and a re-seed has brought the other. Nothing in a d
 
 A longer name would have mended this bug alone, but not [63](63-a-shared-dictionary-showed-a-neighbours-data.md). A dictionary for each tenant would take 100 KB of memory for each of 40,000.
 
-**The tests.** `TestNoChoiceOfDocumentsHaltsAShard` and `TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces`, in `internal/core`. The tests of repair that need a dictionary
+**The tests.** `TestNoChoiceOfDocumentsHaltsAShard` and `TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces`, in `test/stories`. The tests of repair that need a dictionary
 now write as earlier versions did, with dictionaries from `testdata`. A cluster of 600,000 records that `cd3f5b49` wrote was started on the new binary, and a tenant's export was the same.
 Other fixes then [raised the disk format](../decisions/a-new-format-for-the-fixes.md), so such a folder is now refused, and its records move by a backup.
 

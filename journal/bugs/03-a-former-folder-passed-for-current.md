@@ -11,7 +11,7 @@ of a later disk than its own loses its proof, takes a higher ID, and compares lo
 
 The new timing showed an older hole. A replica that had ruled a loss out, and then had to compare again because the best log had gone with its disk, did not report that loss. It does now (`conclude` in `replica/compare.go`, shown by `TestRandomLossesAreReported`).
 
-**Test.** `TestAFormerFolderDoesNotPassForCurrent`, in `internal/core`.
+**Test.** `TestAFormerFolderDoesNotPassForCurrent`, in `test/stories`.
 
 **Cost.** Heartbeats are about 30 bytes longer for each peer. A node hears a peer that has rebooted only after one small file is synced, so not while its own disk hangs. `copies/NAME` has a new format, and the first start on an old one is like a reboot.
 An ID starts from the calendar. If that has gone back, and a voter that was left out returns with a higher ID of an earlier disk, the node compares its logs once more, and a possible loss may be listed needlessly.

@@ -7,7 +7,7 @@
 **Fix.** That of [bug 3](03-a-former-folder-passed-for-current.md). The replacement counts only once the other voters have recorded its disk, and they never hear an earlier one again. A process that learns that it was replaced by one that still runs exits, and says why.
 If it is started again it is an old disk. It is not heard until the other machine has been silent for 2 s, and then compares logs with every voter before it counts.
 
-**Test.** `TestAMachineThatWasReplacedIsNoSecondVoter`, in `internal/core`.
+**Test.** `TestAMachineThatWasReplacedIsNoSecondVoter`, in `test/stories`.
 
 **Cost.** A node that moves to another address is heard no sooner than 2 s after it was last heard at the old one.
 

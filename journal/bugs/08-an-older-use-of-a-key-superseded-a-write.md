@@ -80,7 +80,7 @@ A false `vouch region` or `vouch-after`, with wrong calendars, still gives the o
 **Only a refusal could close it.** Say a survivor was down, and is sent a write under a key that it has. If it was down for a minute, that is a repeat, and must write nothing. If it was down for two hours, it may be the retry of a second use, and must be written.
 Its disks and its messages are the same in both, so it can be right in both only by refusing until it meets the other region. Rivals that were up could do with less: no key is used again before 77 minutes, and a survivor refuses those that are between 61 and 77. That was not built.
 
-**The tests.** Those of `expired_key_test.go`, `doubted_key_test.go`, `key_dates_test.go` and `lost_key_use_test.go` in `internal/core`, and of `key_model_test.go` in `internal/core/shard`.
+**The tests.** Those of `expired_key_test.go`, `doubted_key_test.go`, `key_dates_test.go` and `lost_key_use_test.go` in `test/stories`, and of `key_model_test.go` in `internal/core/shard`.
 
 **What it cost.** A repeat reads the ledger's index if some item is open. Each region adds one small entry to the log of a busy shard every quarter of an hour, and a long cut holds up to twice as many keys.
 A write with a key is up to six bytes longer in the log, and a batch about twelve. A shard goes on ticking for up to 77 minutes after one, and a busy shard's state has about 4 KB of dates. None of this was measured.

@@ -7,7 +7,7 @@ and nodes of East honoured the old secret until the two met. A plain cut shows t
 
 **Fix.** Every `PUT` is provisional until the other region has recorded all that this one knows of the name, and honours no other secret of it (`agrees` in `directory/credential_lease.go`).
 
-**Tests.** `TestARotationOfANameThatTheRegionLacksIsProvisional` and `TestOfTwoPutsInACutOnlyTheOneThatPrevailsBecomesFinal`, in `internal/core`.
+**Tests.** `TestARotationOfANameThatTheRegionLacksIsProvisional` and `TestOfTwoPutsInACutOnlyTheOneThatPrevailsBecomesFinal`, in `test/stories`.
 
 **Cost.** Making a credential waits for a round trip over the link, or for up to a second. In a cut a name that is truly new is called provisional too, since the region cannot tell.
 

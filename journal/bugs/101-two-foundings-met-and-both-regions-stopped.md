@@ -9,7 +9,7 @@ West took it for a stranger, since its old disks name the founders' addresses ([
 **Fix.** A replica of a directory asks for no Restart if the winner sits on other machines (`isOtherFounding` in `replica/rival.go`). A directory lists no losses, and the winner has forgotten nothing. The shards still restart and list theirs.
 If West has dealt with the second founding, it takes the first over as before.
 
-**Test.** `TestARegionThatMeetsItsSecondFoundingNeedsNoOperator`, in `internal/core`: with a witness on empty disks and on copies, and between two sites on empty disks.
+**Test.** `TestARegionThatMeetsItsSecondFoundingNeedsNoOperator`, in `test/stories`: with a witness on empty disks and on copies, and between two sites on empty disks.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ A new write with `both` is refused while the link is down, but a repeat only wai
 **Fix.** A shard that abandons its log records how far the other region had it, until that region has been re-seeded past the floor. A new leader, the wait of a `both` write or a discard, and the backlog in the status
 all go by that (`knownDelivered` in `shard/outbox.go`).
 
-**Test.** `TestAnAbandonedLogDoesNotCountAsDelivered`, in `internal/core`.
+**Test.** `TestAnAbandonedLogDoesNotCountAsDelivered`, in `test/stories`.
 
 **Cost.** One more field in the shard's state.
 

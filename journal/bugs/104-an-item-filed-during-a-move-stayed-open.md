@@ -10,7 +10,7 @@ A replay looks for the retry first, so it would have written nothing. But the it
 **A hole in the fix.** The same happened if the tenant came by a takeover. After the rejoin a survivor matched older items only if an earlier takeover had stranded something, and a returning disk's items belong to none.
 It now does so whenever it had open items as it took over.
 
-**Tests.** `TestARetryClosesAnItemThatIsFiledWhileItsTenantMoves`, in `internal/core`, and `TestARetryClosesAnItemThatIsRescuedJustBeforeATakeover`, in `internal/core/shard`.
+**Tests.** `TestARetryClosesAnItemThatIsFiledWhileItsTenantMoves`, in `test/stories`, and `TestARetryClosesAnItemThatIsRescuedJustBeforeATakeover`, in `internal/core/shard`.
 
 **Cost.** After such a move, a failback included, the shard reads its ledger once from that tenant on, in steps. Its idempotency records do not expire meanwhile.
 

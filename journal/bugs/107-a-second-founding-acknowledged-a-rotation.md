@@ -24,7 +24,7 @@ The last row could also be closed by having every region stop judging when it ha
 **What this does not cover.** If both regions go back to disks from before a revocation, nobody that they deal with has it, just as with a write. They list a possible loss. And a second founding of which
 neither the other region nor the witness can know is bug 26.
 
-**Tests.** `stranger_revocation_test.go`, in `internal/core`, has a story for each row, and one of a region that only lost its disks or its power and needs no word.
+**Tests.** `stranger_revocation_test.go`, in `test/stories`, has a story for each row, and one of a region that only lost its disks or its power and needs no word.
 
 **Cost.** After a power loss, and in a new cluster, tokens are judged and credentials can be made only once the directory is confirmed or vouched for. A region that was founded again on other machines needs an operator's word before
 credentials can be changed. One that has moved its directory in a cut and lost its lease refuses reads too. The lease record has two more fields, the bulletin one, and the directories' exchange three.

@@ -8,7 +8,7 @@ A replica that is merging is not stuck, and a reassembly needs all three to be s
 **The fix.** A lost page stays lost in later checkpoints. So a replica makes no merge for a minute, at any index, once one with all the others has found keys that none can read, or after four such failures with fewer (`noteFutile` in `replica/merge.go`).
 The same story now gives way after 29 s.
 
-**The test** is `TestAShardThatHasLostOnePageOnEveryReplicaStopsMergingAndGivesWay`, in `internal/core`.
+**The test** is `TestAShardThatHasLostOnePageOnEveryReplicaStopsMergingAndGivesWay`, in `test/stories`.
 
 **What it cost.** A merge that has only just become possible may wait for a minute.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The shard looks at all its takeovers (`WasReseeded` in `shard/takeover.go`).
 
-**Test.** `TestAForgottenReplacementMakesNoSecondWriterAfterALaterFailover`, in `internal/core`.
+**Test.** `TestAForgottenReplacementMakesNoSecondWriterAfterALaterFailover`, in `test/stories`.
 
 **Cost.** A shard that was ever re-seeded waits for its peer shard after each power loss of either region, unless a region is deposed or was vouched for.
 

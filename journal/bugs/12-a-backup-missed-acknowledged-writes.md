@@ -10,7 +10,7 @@ lag proves that all earlier writes have crossed the link. Otherwise it warns.
 **A hole in the first fix.** A gateway took a `latest` read to the other region while its own was unavailable. A backup or a [restore](10-restore-trusted-a-stale-copy.md) that was pointed at a gateway could then take the old copy
 for the latest. Such a read now stays in the region that it was put to.
 
-**Tests.** `TestALatestReadIsNotAnsweredByTheOtherRegion` in `client`, `TestALatestReadMissesNoAcknowledgedWrite` in `internal/core`, `TestABackupFromOneRegionHasWhatTheOtherHadAcknowledged` in `test/commands`, and the end of `restore-in-a-cut.txtar` there.
+**Tests.** `TestALatestReadIsNotAnsweredByTheOtherRegion` in `client`, `TestALatestReadMissesNoAcknowledgedWrite` in `test/stories`, `TestABackupFromOneRegionHasWhatTheOtherHadAcknowledged` in `test/commands`, and the end of `restore-in-a-cut.txtar` there.
 
 **Cost.** One quorum read for each shard and page of tenants, and about one round trip of waiting with `--region`. Two fields were added to the gRPC API.
 

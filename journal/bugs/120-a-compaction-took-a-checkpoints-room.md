@@ -11,7 +11,7 @@
 **And by one on its way.** The room was checked only at the offer. Another shard's writes were accepted during the transfer, and the snapshot then filled the disk.
 Each chunk is now checked, and counts as used until the next measurement. The snapshot gives way, and is offered again. To hold its room back would have refused the writes of every other shard on the node.
 
-**Tests.** `TestACompactionLeavesTheRoomThatACheckpointNeeds`, `TestASnapshotLeavesTheRoomThatACheckpointNeeds` and `TestASnapshotOnItsWayLeavesTheRoomOfWritesThatCameSince`, in `internal/core`.
+**Tests.** `TestACompactionLeavesTheRoomThatACheckpointNeeds`, `TestASnapshotLeavesTheRoomThatACheckpointNeeds` and `TestASnapshotOnItsWayLeavesTheRoomOfWritesThatCameSince`, in `test/stories`.
 
 **Cost.** On a nearly full disk, snapshots and compactions wait for checkpoints, and compactions write no more in a second than is free. Writes may wait for the next measurement while one runs.
 

@@ -6,7 +6,7 @@
 
 **The fix.** A tick adds at most 20 s (`mirror/upkeep.go`). A shard's age may be too little, but never too much.
 
-**The test.** `TestALongWaitForAReseedDoesNotAgeTheKeysThatItBrings`, in `internal/core`.
+**The test.** `TestALongWaitForAReseedDoesNotAgeTheKeysThatItBrings`, in `test/stories`.
 
 **What it cost.** The time that a shard waits no longer counts toward the retention of its logs and keys.
 

@@ -15,7 +15,7 @@ The rule only delays a comparison. No proof has changed, and none rests on a clo
 At first a survivor never waited, so that no takeover was held up, and it then needed an operator. But a shard that suspects a loss neither writes nor takes over while the other region is silent.
 So it now waits too, unless the takeover was decided after its process started.
 
-**Tests.** `TestProcessesThatRestartSecondsApartInACutNeedNoOperator`, `TestProcessesOfASurvivorThatRestartSecondsApartNeedNoOperator` and `TestTheWaitForADeadMachineInACutEnds`, in `internal/core`.
+**Tests.** `TestProcessesThatRestartSecondsApartInACutNeedNoOperator`, `TestProcessesOfASurvivorThatRestartSecondsApartNeedNoOperator` and `TestTheWaitForADeadMachineInACutEnds`, in `test/stories`.
 
 **Cost.** While it waits, the group has no leader. If it is the directory, it records nothing, such as a change of credentials. The status names the missing node and `vouch disks`, after which it asks for `vouch region`; the latter alone does too.
 Nodes have one more question for each other.

@@ -7,7 +7,7 @@
 
 **Fix.** A surrender names no founding, and so is answered by no takeover, unless the shard is placed on its leader's node by a map whose directory sits where that founding does (`founding` in `mirror/hello.go`). A damaged shard is excepted, since it may be unable to move.
 
-**Test.** `TestTheEmptyShardsOfASecondFoundingDoNotSurrenderForTheFirst`, in `internal/core`. It shows the re-seed.
+**Test.** `TestTheEmptyShardsOfASecondFoundingDoNotSurrenderForTheFirst`, in `test/stories`. It shows the re-seed.
 
 **The two answers** have a cause of their own, which needs no second founding. West had taken over on old disks, and so used offsets again that East had from before. A replica called a token `lost` whenever another entry had its offset,
 even if the token was of a later term than any that it had seen. It now waits for that write, and asks the token's region (`Fate` in `ownership/shard_state.go`). `TestAWriteOfALaterTermIsNotCalledLostBecauseItsOffsetIsTaken` shows such an answer.

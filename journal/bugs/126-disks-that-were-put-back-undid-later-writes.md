@@ -11,7 +11,7 @@ calls expected to fail now pass, with that choice. The rest of the page is what 
 **The fix.** `supersedes`, in `ownership/reconcile.go`, asks that before either surrenders. The later history is that of a shard which is known to be current: it has been on the same disks since its peer shard confirmed it.
 If both are, or neither is, it is the one with the later epoch bump. Only a later bump passes a later term. The later shard goes on serving, and the other surrenders and is re-seeded. What only the former disks had goes to the ledger.
 
-**The test** is `TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince`, in `internal/core`. `model/reseed.pml` has one restore, and so does not cover this rule.
+**The test** is `TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince`, in `test/stories`. `model/reseed.pml` has one restore, and so does not cover this rule.
 
 **The cost.** None in service, and no format changes. A command to reconcile two such shards that is already in a Raft log is judged by the new rule.
 

@@ -6,7 +6,7 @@
 
 **Fix.** No failover does (`hurries` in `router/gather.go`). None needs to: a region that has taken over waits no longer, and a directory that gave up waiting would refuse the order until `vouch disks`, which ends the wait itself.
 
-**Test.** `TestAFailoverThatIsNotCarriedOutEndsNoWaitForAMachine`, in `internal/core`.
+**Test.** `TestAFailoverThatIsNotCarriedOutEndsNoWaitForAMachine`, in `test/stories`.
 
 **Cost.** While the directory waits so, a failover and its dry run get no answer but `unavailable`. The status names the missing node and `vouch disks`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** If the vouch found one of the shard's voters silent, it counts for a restart in the next 30 s, unless a voter has been started since it was given (`noticeRestart` in `mirror/upkeep.go`).
 
-**Test.** `TestOneVouchEndsTheWaitOfAShardForADeadMachine`, in `internal/core`.
+**Test.** `TestOneVouchEndsTheWaitOfAShardForADeadMachine`, in `test/stories`.
 
 **Cost.** None.
 

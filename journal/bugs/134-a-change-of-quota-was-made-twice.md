@@ -8,7 +8,7 @@
 **Fix.** A change of quota has an idempotency key. The Go client draws one, or else the first node does. The entry carries a hash of it, and both regions keep an idempotency record (`setQuota` in `shard/quota.go`).
 A repeat changes nothing, and is answered with the tenant as it then is.
 
-**Tests.** `TestARepeatedChangeOfQuotaDoesNotUndoALaterOne` and `TestAChangeOfQuotaIsMadeOnceAcrossATakeover` in `internal/core`, and `TestTheRetryOfAQuotaDoesNotUndoAnotherCallersLaterOne` in `client`.
+**Tests.** `TestARepeatedChangeOfQuotaDoesNotUndoALaterOne` and `TestAChangeOfQuotaIsMadeOnceAcrossATakeover` in `test/stories`, and `TestTheRetryOfAQuotaDoesNotUndoAnotherCallersLaterOne` in `client`.
 
 **Cost.** One idempotency record for each change. The request and the entry have a new field. The HTTP route took no key until [bug 172](172-the-quota-route-refused-a-key.md).
 

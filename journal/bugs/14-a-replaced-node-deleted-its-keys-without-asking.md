@@ -8,7 +8,7 @@ A replica with an empty log that is placed elsewhere then passed for one that he
 
 **The fix.** A replica that has kept its keys is not empty. It waits for its leader's report, like any other that has moved away, and stays while the leader has damage.
 
-**The test** is `TestAReplacedNodeThatMissedAPowerLossAsksBeforeItDeletesItsKeys` in `internal/core`.
+**The test** is `TestAReplacedNodeThatMissedAPowerLossAsksBeforeItDeletesItsKeys` in `test/stories`.
 
 **The cost.** Such a replica takes up its disk until its shard has a leader that reports no damage.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It raises an alarm that names the wait and its end, also for a dead machine that is not replaced. `node drain` itself still only counts.
 
-**Test.** `TestACutDuringADrainStopsNoWrites`, in `internal/core`.
+**Test.** `TestACutDuringADrainStopsNoWrites`, in `test/stories`.
 
 **Cost.** None.
 

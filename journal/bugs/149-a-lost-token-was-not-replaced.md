@@ -6,7 +6,7 @@
 
 **Fix.** `Shard.LostToken` reads the tenant and adds its token, unless the caller's secret is for another tenant of the name. The question to the other region carries that scope too.
 
-**Test.** `TestATokenWhoseKeyWasLostIsReplacedByOneOfWhatTheTenantIsNow` in `internal/core`.
+**Test.** `TestATokenWhoseKeyWasLostIsReplacedByOneOfWhatTheTenantIsNow` in `test/stories`.
 
 **Cost.** One more read for each such refusal.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A read that is `Unconfirmed` is never `forbidden` for that reason. It is passed on, or waits, or is `not_caught_up` (`deniesCaller` in `router/read.go`).
 
-**Test.** `TestARegionThatHasYetToRejoinForbidsNoTokenOfANewerTenant` in `internal/core`.
+**Test.** `TestARegionThatHasYetToRejoinForbidsNoTokenOfANewerTenant` in `test/stories`.
 
 **Cost.** In a region without a lease, the secret of an undone tenant gets 503 in place of 403. It is shown nothing either way.
 

@@ -7,7 +7,7 @@
 **Fix.** A decision records the last epoch bump in its log. A loss of disks brings a bump, so a decision with none after the takeover's fork offset is from before the loss, and gives way (`wasCutOff` in `shard/lost_decisions.go`). The same goes for a home.
 Counts of bumps would not do, since the lost history and the one in force count their own.
 
-**Test.** `TestALostQuotaReplacesOneThatItsTakeoverHadCutOff` in `internal/core`.
+**Test.** `TestALostQuotaReplacesOneThatItsTakeoverHadCutOff` in `test/stories`.
 
 **Cost.** One more field in each decision.
 

@@ -7,7 +7,7 @@
 **Fix.** A takeover's item looks for a rescued one with the same time, content and offset (`rescuedEarlier` in `shard/namesakes.go`). Whichever is made first supersedes the other, or has its replay write nothing.
 The write is still listed twice, as one with a key is. To leave the second item out would make the ledger depend on the order in which each region files.
 
-**Test.** `TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce` in `internal/core`.
+**Test.** `TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce` in `test/stories`.
 
 **Cost.** One more read to judge a stranded write that has no key.
 

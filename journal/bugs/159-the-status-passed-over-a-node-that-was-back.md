@@ -6,7 +6,7 @@
 
 **Fix.** A survey also asks those whose heartbeats arrive.
 
-**Test.** `TestTheNodeThatStayedUpNamesTheOneThatIsAwaited` in `internal/core`.
+**Test.** `TestTheNodeThatStayedUpNamesTheOneThatIsAwaited` in `test/stories`.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ Likewise a delete whose entry was destroyed in three outboxes was missing from t
 Before a salvage goes without an entry, each replica sets aside the commands that lie between those of the writes on either side of it in its Raft log. They are filed as `outcome_unknown`, since some may have been refused.
 At first only the leader searched, and then every replica that applied a command to do so. Neither was enough: the same damage holds the followers, and they are sent snapshots. So the state names the place, and a replica also searches as it loads that.
 
-**The tests** are `TestAStrandedWriteThatOnlyAReplacedNodeHasReachesTheLedger` and `TestTheCommandOfADeleteWhoseEntryIsLostReachesTheLedger` in `internal/core`.
+**The tests** are `TestAStrandedWriteThatOnlyAReplacedNodeHasReachesTheLedger` and `TestTheCommandOfADeleteWhoseEntryIsLostReachesTheLedger` in `test/stories`.
 
 **A hole in the fix.** A write may be in the ledger twice, once `incomplete` and once whole, and forcing both made it twice. Now the whole item, which is listed first, supersedes the other once it has been made again
 (`TestAWriteThatIsFiledIncompleteAndWholeIsReplayedOnce`). The reverse is allowed, since only the whole item has the deletes. A command from a Raft log has no `seq`, so nothing links it to an `incomplete` item, and it is listed after the takeover's items.

@@ -7,7 +7,7 @@
 **Fix.** A node that has such writes tells the replicas of the peer shard at each heartbeat (`mirror/rescuing.go`). They count that as their own, until their inbox has all that the other region had written 2 s after they last heard it.
 A first fix waited only for those 2 s, and two other testers beat it: with 60,000 writes, and with 30 MB on a narrow link.
 
-**Test.** `TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile`, `TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink` and `TestTheLedgerIsNotCalledCompleteWhileFiledWritesHaveYetToCross`, in `internal/core`.
+**Test.** `TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile`, `TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink` and `TestTheLedgerIsNotCalledCompleteWhileFiledWritesHaveYetToCross`, in `test/stories`.
 
 **Cost.** The other region's shard is called settled 2 s later, and not while a cut or a backlog holds those writes back.
 

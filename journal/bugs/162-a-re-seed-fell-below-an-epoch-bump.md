@@ -9,7 +9,7 @@ A shard's takeover for a re-seed counted only those that the shard had been rais
 **Fix.** A shard does not take over for a re-seed until it allows for every bump that its directory has agreed (`holdReseedForEpochBump` in `mirror/upkeep.go`).
 After 10 s it asks for a bump, since whoever proposed the last may have given it up. Asking at once gave a plain re-seed two bumps.
 
-**Tests.** `TestAReseedPassesAnEpochBumpThatOnlyTheLostDisksHadUsed` and `TestAReseedDoesNotWaitForAnEpochBumpThatWasGivenUp`, in `internal/core`.
+**Tests.** `TestAReseedPassesAnEpochBumpThatOnlyTheLostDisksHadUsed` and `TestAReseedDoesNotWaitForAnEpochBumpThatWasGivenUp`, in `test/stories`.
 
 **Cost.** Such a re-seed waits until the directories have agreed a bump, which may be one more than before. The directory's bulletin and a shard's command each have a new field.
 

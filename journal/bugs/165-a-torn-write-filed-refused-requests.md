@@ -7,7 +7,7 @@
 
 **Fix.** Each command now carries its own restart ID. See [bug 170](170-damage-filed-items-that-no-loss-explains.md), which had the same cause.
 
-**Test.** `TestEntriesWithNoRestartIDAreNotFiledIfTheLeaderSendsThemAgain` and `TestEntriesWithNoRestartIDAreNotFiledIfTheirReplicaCatchesUpByASnapshot`, in `internal/core`.
+**Test.** `TestEntriesWithNoRestartIDAreNotFiledIfTheLeaderSendsThemAgain` and `TestEntriesWithNoRestartIDAreNotFiledIfTheirReplicaCatchesUpByASnapshot`, in `test/stories`.
 
 **Cost.** That of bug 170.
 

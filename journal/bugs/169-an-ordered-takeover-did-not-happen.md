@@ -9,7 +9,7 @@ A process heeds only the witness's first answer, so the false record stayed. The
 
 **Fix.** A claim names the witness's last answer, and replaces the record only if that is still the record (`JudgeClaim` in `replica/witnessed.go`). A process that has ended cannot have seen the record of one that came after it.
 
-**Test.** `TestALateWordOfALostDiskDoesNotStopATakeover`, in `internal/core`.
+**Test.** `TestALateWordOfALostDiskDoesNotStopATakeover`, in `test/stories`.
 
 **Cost.** The witness records a new disk one round trip later, and only if the node can hear it.
 

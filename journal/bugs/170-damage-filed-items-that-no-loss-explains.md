@@ -8,7 +8,7 @@
 **Fix.** Each command carries the restart ID of the history that it was proposed in (`RestartID` in `replica/rescue.go`). Whatever is intact enough to be filed therefore says where it belongs.
 Three ways of working that out afterwards are gone: from the log's heads, from its applied entries, and from the shard's having never listed a loss.
 
-**Test.** `TestDamageToTheStartOfARaftLogFilesNoRefusedWrite`, in `internal/core`.
+**Test.** `TestDamageToTheStartOfARaftLogFilesNoRefusedWrite`, in `test/stories`.
 
 **Cost.** Each command is 6 bytes longer. One that was logged before this change has no ID, and if it is given up, it is filed unless the outbox shows that the shard has it.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Such a replay is answered as a creation is: with the creation's token (`describeCreation` in `shard/handover.go`), and once the region that passed it on has the tenant.
 
-**Test.** `TestATenantWhoseCreationWasReplayedIsFound` in `internal/core`.
+**Test.** `TestATenantWhoseCreationWasReplayedIsFound` in `test/stories`.
 
 **Cost.** Such a replay takes one more commit. As with a creation, a repeat after the tenant's first write has no token. At first it did not wait either, which another tester showed.
 

@@ -8,7 +8,7 @@ A replica went back only to its last sealed checkpoint, so it could no longer st
 
 **Fix.** A replica that is held now drops such a checkpoint, as a restart would, and goes back to the last that is durable (`mayStopAt`). It does so only if it has all the entries since in memory, and no save is under way.
 
-**Test.** `TestAShardThatUndoesItsWritesBeforeItIsMergedIsNotReseeded`, in `internal/core`, is the former story, in which that replica is now made to miss a checkpoint. There is a planted bug.
+**Test.** `TestAShardThatUndoesItsWritesBeforeItIsMergedIsNotReseeded`, in `test/stories`, is the former story, in which that replica is now made to miss a checkpoint. There is a planted bug.
 
 **Cost.** The replica applies those entries once more.
 

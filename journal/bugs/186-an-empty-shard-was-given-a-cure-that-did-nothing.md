@@ -12,7 +12,7 @@ regions had could go to the ledger, where waiting would have kept them in force.
 
 The wait breaks no promise. East has none of the shard's data, and West, which may have it, is still down. The wait ends as soon as West's nodes start, on any disks.
 
-**Test.** `TestAnEmptyShardWhosePeerIsDeadNamesACureThatWorks` in `internal/core`.
+**Test.** `TestAnEmptyShardWhosePeerIsDeadNamesACureThatWorks` in `test/stories`.
 
 **Cost.** None. As before, the shard waits for West's machines, and a backup of all tenants fails meanwhile.
 

@@ -6,7 +6,7 @@
 
 **Fix.** An item is marked if either region marked it (`enactRescue` in `shard/rescue.go`). No other field was seen to differ, and none is merged.
 
-**Test.** `TestAShardThatIsStoppedInBothRegionsGivesTheLedgerWhatEitherCanRead` in `internal/core`.
+**Test.** `TestAShardThatIsStoppedInBothRegionsGivesTheLedgerWhatEitherCanRead` in `test/stories`.
 
 **Cost.** None.
 

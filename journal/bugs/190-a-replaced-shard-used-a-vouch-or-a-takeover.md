@@ -10,7 +10,7 @@ They wrote under a lower epoch for as long as that lasted, if the new East had t
 **Fix.** The directory's leader tells each node which shards it keeps there (`lease/placed.go`). A shard from before the directory's restart raises its epochs, takes over or uses a vouch only once it has been named so, since that restart.
 Until it has raised its epochs the lease does not cover it, so its reads are marked.
 
-**Tests.** `TestAReplacedShardHasNoUseOfItsSuccessorsLease` and `TestAShardThatWasNotReplacedGoesOnWithoutWest` in `internal/core`.
+**Tests.** `TestAReplacedShardHasNoUseOfItsSuccessorsLease` and `TestAShardThatWasNotReplacedGoesOnWithoutWest` in `test/stories`.
 
 **Cost.** After a directory has lost power, a shard's reads are marked, and its writes wait, until the directory has found the shard and the shard has raised its epochs. A share has a new field.
 

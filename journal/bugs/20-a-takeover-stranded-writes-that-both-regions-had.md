@@ -9,7 +9,7 @@ writes that had been acknowledged as `both`. One run on real processes undid 545
 ordered it (`failover/decide.go`). It goes on with its own tenants, and the region's other shards take over as usual. When the other region returns, the entries arrive and the shard takes over with nothing of them stranded.
 If that region is gone for good, `homeport vouch disks` ends the wait, and an alarm says so. The rule is the shard's and not the directory's, because a shard may be confirmed only after its region has decided.
 
-**Tests.** `TestAShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad`, `TestAShardThatIsBehindTakesOverOnceItsDisksAreAllThatIsLeft` and `TestAShardThatOnlyLagsAfterARestartTakesOverByItself`, in `internal/core`.
+**Tests.** `TestAShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad`, `TestAShardThatIsBehindTakesOverOnceItsDisksAreAllThatIsLeft` and `TestAShardThatOnlyLagsAfterARestartTakesOverByItself`, in `test/stories`.
 
 **Cost.** If a region loses power, and the other dies before it has caught up again, the dead region's tenants in the shards that are behind wait for it or for an operator. That is so even if the disks were in fact current, since nothing shows it.
 A restart on proved disks costs nothing. The shard's state has a new field, `forgot_nothing`; without it a shard counts as behind.

@@ -15,7 +15,7 @@ A ration of bytes would not do either, since the size of an answer that comes to
 The second fix held only while the region was catching up. But a read with a token is passed on whenever the lag is longer than its wait. With 30 such reads of 40 KB a second, East relapsed as soon as its lag was under 2 s,
 and after a cut it never gained at all. So the rule now goes by lag alone, and outlasts it. Lag alone also stopped reads on an ample link that lost the entries, which an older test caught.
 
-**Test.** `TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp` in `internal/core`, with small documents and with large. On real processes East now serves fully about 20 s after its start, under the same load.
+**Test.** `TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp` in `test/stories`, with small documents and with large. On real processes East now serves fully about 20 s after its start, under the same load.
 `TestReadsWithTokensDoNotKeepARegionBehind` has tokens, after a kill and after a cut: on real processes East's lag is back at 0.1 s 25 to 40 s after either. `TestReadsArePassedOnWhileTheyDoNotHoldUpTheBacklog` has the cases in which nothing may change.
 
 **Cost.** On such a link reads in the region that is behind get its older records, or `not_caught_up`, until it has caught up. So they do if writes are too much for the link by themselves, or if the link loses the entries and a read also goes unanswered.

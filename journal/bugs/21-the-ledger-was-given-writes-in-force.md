@@ -15,7 +15,7 @@ It did so as soon as it could write, even if it had not heard from the other reg
 
 We did not let the leader judge by Raft terms alone whether an entry was committed. A rival history may have used the same terms, and a mistake would drop an acknowledged write.
 
-**The tests** are `TestAnOldDiskFilesNoWriteThatIsInForce`, `TestARegionThatWasVouchedForFilesNoWriteThatTheOtherHas`, `TestAnItemSaysThatItMayBeInForceIfNothingTells` and `TestARuinedDiskFilesNothingIfItsGroupHasLostNothing` in `internal/core`.
+**The tests** are `TestAnOldDiskFilesNoWriteThatIsInForce`, `TestARegionThatWasVouchedForFilesNoWriteThatTheOtherHas`, `TestAnItemSaysThatItMayBeInForceIfNothingTells` and `TestARuinedDiskFilesNothingIfItsGroupHasLostNothing` in `test/stories`.
 
 **A hole in the fix.** Seed 1006600022 of the simulator, at `0ad1e098`, filed a record that had long been overwritten, and did not mark it. A replica that could not read its state was left behind, and dropped its log's summary of that state as well.
 All its entries and records then seemed to be of incarnation zero, which no log has, so all passed for writes that were out of force. Now the summary is kept, and the entries themselves say what it does not. A write whose incarnation

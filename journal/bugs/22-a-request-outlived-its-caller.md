@@ -12,7 +12,7 @@
 2. Each node counted the timeout afresh. The router now turns it into an instant on arrival, and translates that to the receiver's clock at each hop (`router/expiry.go`). Operators' orders obey it too.
 3. Both HTTP servers notice a hang-up by reading on, and stop at the first byte. Now the kernel is asked, before a write starts and every 25 ms while it is held (`api/hangup.go`).
 
-**The tests.** `TestAnEarlierAttemptAtAQuotaDoesNotUndoALaterCall` in `client`, `TestAWriteThatWaitsForAnElectionDiesWithItsTimeout` and `TestAChangeThatArrivesAfterItsExpiryIsNotMade` in `internal/core`,
+**The tests.** `TestAnEarlierAttemptAtAQuotaDoesNotUndoALaterCall` in `client`, `TestAWriteThatWaitsForAnElectionDiesWithItsTimeout` and `TestAChangeThatArrivesAfterItsExpiryIsNotMade` in `test/stories`,
 and `TestAGatewayGivesUpTheWritesOfACallerThatPipelinedAndHungUp` in `internal/node/api`.
 
 **What it cost.** A system call and a timer for each write over HTTP. A caller that closes its sending side before it has its answer now always counts as gone; before, that was a race.

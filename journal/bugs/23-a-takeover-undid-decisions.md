@@ -25,7 +25,7 @@ or of the same term and a later epoch bump (`decidedSince` in `shard/decisions.g
 
 A quota or a home that was set in a cut is out of force from the takeover until the deposed region is back, as a stranded write is. A takeover names at most 20 such tenants of a shard, but counts and restores them all.
 
-**The tests.** Those of `decisions_test.go`, in `internal/core` and in `internal/core/shard`.
+**The tests.** Those of `decisions_test.go`, in `test/stories` and in `internal/core/shard`.
 
 **What it cost.** A discard takes a round trip of the link, and is not acknowledged in a cut or while the other region is down, though it is saved. So `homeport stranded discard` now sends many of a tenant's at once. The console still sends them in turn.
 

@@ -9,6 +9,6 @@ The retry of the lost write was then answered from the key's first use, and neve
 
 **What it cost.** Once a shard has restarted or been re-seeded after a recovery, or a fork was chosen, no word ends the refusal. It ends as the keys expire, within about an hour.
 
-**The test** is `TestAWordForALaterRestartLeavesEarlierKeysRefused` in `internal/core`.
+**The test** is `TestAWordForALaterRestartLeavesEarlierKeysRefused` in `test/stories`.
 
 **Found by** an independent review of the five rules.

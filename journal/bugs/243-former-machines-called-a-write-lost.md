@@ -6,6 +6,6 @@
 
 **The fix.** It also needs its part of the lease (`hasWholeLog` in `router/inquiry.go`). Without that, the read is answered as if the write had yet to arrive.
 
-**The test** is `TestFormerMachinesCallNoWriteOfTheirSuccessorsLost` in `internal/core`.
+**The test** is `TestFormerMachinesCallNoWriteOfTheirSuccessorsLost` in `test/stories`.
 
 **Found by** an independent check on real processes.

@@ -8,6 +8,6 @@
 
 **Why it stays.** A fix would loosen that rule, which guards against [bug 3](03-a-former-folder-passed-for-current.md).
 
-**The test** is `TestBetweenTwoSitesOneRebootDuringARestartNeedsNobody` in `internal/core`, which is marked.
+**The test** is `TestBetweenTwoSitesOneRebootDuringARestartNeedsNobody` in `test/stories`, which is marked.
 
 **Found by** an independent review, and by a check on real processes.

@@ -8,7 +8,7 @@ It took one of three things: the answer came from a leader that West had replace
 **Fix.** A shard first commits the incarnation of a peer shard that waits, and echoes only what it has committed (`notePeerRestart` in `shard/takeover.go`). The same command draws a random *inbox key*.
 Batches carry the key that their sender last heard, and the inbox refuses any other. Comparing incarnations alone would not do: they have no order, so a late greeting of the earlier run could reopen the inbox to it.
 
-**Tests.** `TestAReplacedLeaderDoesNotConfirmARestartedPeerShard`, `TestAShardDoesNotConfirmItsPeerWhileItIsStillCommittingThatPeersEntries` and `TestAShardTakesNoEntriesFromARunOfItsPeerThatItHasConfirmedTheEndOf`, in `internal/core`.
+**Tests.** `TestAReplacedLeaderDoesNotConfirmARestartedPeerShard`, `TestAShardDoesNotConfirmItsPeerWhileItIsStillCommittingThatPeersEntries` and `TestAShardTakesNoEntriesFromARunOfItsPeerThatItHasConfirmedTheEndOf`, in `test/stories`.
 
 **Cost.** A confirmation takes one more commit in the other region, so a shard that cannot commit there confirms nobody. There is a new command, two new fields in a shard's state, and up to ten bytes more in each batch and heartbeat.
 

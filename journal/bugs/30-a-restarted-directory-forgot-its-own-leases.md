@@ -9,7 +9,7 @@ It conceded to East within a second, and for the rest of that lease both regions
 for as long. If the other region holds a lease of its own, no takeover can be in effect, and there is no wait.
 An epoch bump can now come seconds after the link is back, so a shard is not `settled` until both regions have raised its epochs.
 
-**Test.** `TestARestartedDirectoryWaitsOutTheLeasesOfItsOwnNodes`, in `internal/core`.
+**Test.** `TestARestartedDirectoryWaitsOutTheLeasesOfItsOwnNodes`, in `test/stories`.
 
 **Cost.** After a power loss of both regions, or of one while the other has no lease, writes resume after 5.25 s and not after about one.
 

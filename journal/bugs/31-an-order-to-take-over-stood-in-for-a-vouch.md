@@ -7,7 +7,7 @@ epoch 9 was followed by 3, and a `both` write read `not_found`.
 
 **Fix.** That shortcut is gone (`failover/decide.go`). The shard waits, and an alarm names `homeport vouch disks`, on which it takes over with its epochs raised as in [bug 32](32-a-reseed-was-given-up-under-old-epochs.md).
 
-**Test.** `TestAnOrderToTakeOverDoesNotVouchForOldDisks`, in `internal/core`.
+**Test.** `TestAnOrderToTakeOverDoesNotVouchForOldDisks`, in `test/stories`.
 
 **Cost.** One more command, when a region loses power during its rejoin and the survivor then dies.
 

@@ -9,7 +9,7 @@ Fixed if the date of a recovery is right. With a wrong date or none epochs can s
 **Fix.** A directory that waits now takes over directly, on `vouch disks` and then `failover --confirm-down` (`lease/unconfirmed.go`). Both can be true, and nothing is written before the takeover. Its shards then ask for `vouch disks` in their turn,
 as in [bug 31](31-an-order-to-take-over-stood-in-for-a-vouch.md). `confirm_down` alone would not do, since it says nothing of the disks, which also hold the credentials. And a takeover that does follow `vouch region` now leaves out 50 terms, in case that word was mistaken. A first attempt left out 100, as an absent region does, and a later rival then no longer passed a region whose vouch had been true.
 
-**Tests.** `TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords` and `TestATakeoverThatFollowsAFalseVouchPassesTheDeadSurvivorsEpochs`, in `internal/core`.
+**Tests.** `TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords` and `TestATakeoverThatFollowsAFalseVouchPassesTheDeadSurvivorsEpochs`, in `test/stories`.
 
 **Cost.** Three commands in place of two. The witness does not believe a directory that waits, so it must be stopped or restarted for this order.
 

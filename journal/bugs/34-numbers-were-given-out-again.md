@@ -7,7 +7,7 @@ And a reader that followed a log by `after` missed writes, with no error.
 
 **Fix.** Every restart in which a directory may have lost entries now costs an epoch bump (`needsEpochBump` in `lease/epoch_bump.go`). The simulator and its checker no longer excuse a lost takeover that rested on a false word.
 
-**Tests.** `TestNoTwoWritesAreAcknowledgedWithOneEpochAndSeq` and `TestNoEpochFallsForGoodAfterATakeoverOnAFalseWordIsLost`, in `internal/core`.
+**Tests.** `TestNoTwoWritesAreAcknowledgedWithOneEpochAndSeq` and `TestNoEpochFallsForGoodAfterATakeoverOnAFalseWordIsLost`, in `test/stories`.
 
 **Cost.** When a region returns from a power loss, every tenant's epoch in both regions rises by 1,000,000, and [since bug 32](32-a-reseed-was-given-up-under-old-epochs.md) by 10¹³. A client that names an epoch is told `stale_epoch` once, and writes in the other region wait for one commit of their shard.
 A bump no longer makes a survivor wait out the old lease again.

@@ -6,7 +6,7 @@
 
 **Fix.** It now begins above every item that the ledger has for the name, open or closed, and above any epoch that was undone in this region (`create` in `shard/handover.go`).
 
-**Test.** `TestARepeatOfAStrandedCreationPassesTheEpochThatItUsed`, in `internal/core`.
+**Test.** `TestARepeatOfAStrandedCreationPassesTheEpochThatItUsed`, in `test/stories`.
 
 **Cost.** Two more look-ups for each creation. The command has a new field, `above_stranded`, and applies as before without it.
 

@@ -36,7 +36,7 @@ And two followers that each had some room, but too little for one large entry, e
 
 Those runs and three like them then left every node up, and every refusal said that nothing was applied. All but six were `disk_full` or `overloaded`. Each is one run.
 
-**The tests.** `TestWritesThatAreNotYetOnTheDiskCountAsUsed`, `TestDeletesAreRefusedBelowAFloor` and `TestTheOtherRegionsWritesDoNotTakeTheLastOfADisk`, in `internal/core`.
+**The tests.** `TestWritesThatAreNotYetOnTheDiskCountAsUsed`, `TestDeletesAreRefusedBelowAFloor` and `TestTheOtherRegionsWritesDoNotTakeTheLastOfADisk`, in `test/stories`.
 The holes have `TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority` and `TestTheRepeatOfAWriteIsNeverCalledNotAppliedForWantOfRoom`.
 The fullest follower has `TestAFollowerTakesNoMoreThanItsDiskHasRoomFor` and `TestAFullFollowerFallsBehindAndCatchesUpOnceItCan`.
 The last two holes have `TestALeaderCountsWhatItsFollowersHaveYetToMeasure`, `TestFollowersDeclineWhatTheyHaveNoRoomForThoughTheyAreNeeded` and `TestTwoFullFollowersDoNotLeaveALargeEntryToEachOther`.

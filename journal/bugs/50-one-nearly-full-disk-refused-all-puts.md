@@ -6,7 +6,7 @@
 
 **Fix.** A nearly full disk is a handicap of its own, less grave than a full one (`replica/succession.go`). If all three disks are nearly full, nothing moves.
 
-**Test.** `TestLeadershipLeavesANearlyFullDisk`, in `internal/core`.
+**Test.** `TestLeadershipLeavesANearlyFullDisk`, in `test/stories`.
 
 **Cost.** The node goes on taking its shards' entries as a follower, as it always did where it did not lead. If nobody makes room it stops when its disk is full, and the other two go on.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Erasing a replica that has moved away leaves the watermark armed (`giveUp` in `replica/erase.go`). What is left of that replica says that it has not caught up, so the proof does not cover it.
 
-**Test.** `TestGivingUpAReplicaLeavesTheOthersTheirProof`, in `internal/core`.
+**Test.** `TestGivingUpAReplicaLeavesTheOthersTheirProof`, in `test/stories`.
 
 **Cost.** None. A replica that is erased while it is still placed on the node disarms the watermark as before.
 

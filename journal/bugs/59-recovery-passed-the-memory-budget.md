@@ -20,7 +20,7 @@ There are now three bounds for the whole node, each a part of the memory that ta
 | Following | A follower declines a message of over 128 KiB while more than that memory is committed and waits to be applied, in all its shards together | `replica/largejobs.go` |
 
 With the first two, the worst node of the same rejoin had 206 MiB. `TestARejoinOfManyShardsWithLargeCommitsStaysWithinTheBudget` measures that. It takes minutes and several GB of disk, so it runs only with `HOMEPORT_HEAVY_TESTS=1`.
-`TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits`, in `internal/core`, always runs, and fails without either of the first two. The third has `TestAFollowerDeclinesLargeEntriesWhileTooManyAwaitMemory`, in `replica`.
+`TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits`, in `test/stories`, always runs, and fails without either of the first two. The third has `TestAFollowerDeclinesLargeEntriesWhileTooManyAwaitMemory`, in `replica`.
 
 **A hole in the third.** It counted only the next entry of each shard, and declined only those of over 1 MiB. A follower of 256 MiB that was let run for a fifth of the time, beside commits of 3 MB to 24 shards, held two for each and reached 374.
 It now counts all that is committed, and the same run had 258, and 297 on a leader. These are single runs.

@@ -9,7 +9,7 @@ compressed best. It found 8 of 9 prices.
 text into a neighbour's large document, such as a buyer's remark, could learn from its compressed size what else it holds. So `/metrics` shows the counts of bytes sent and received
 only to a token that may read every tenant anyway, and gives the disk's free room only to a thousandth of its size.
 
-**The tests.** `TestWhatADocumentTakesDoesNotDependOnANeighbours` in `internal/core`, and `TestOnlyThoseWhoReadEveryTenantSeeHowManyBytesWereSent` in `internal/node/api`.
+**The tests.** `TestWhatADocumentTakesDoesNotDependOnANeighbours` in `test/stories`, and `TestOnlyThoseWhoReadEveryTenantSeeHowManyBytesWereSent` in `internal/node/api`.
 
 **What it cost.** The disk that 01 gives. The dashboard's panel of bytes over the link is empty unless Prometheus scrapes with a token.
 

@@ -20,8 +20,8 @@ other region for. A read now keeps only an answer of up to 2 KiB, and is otherwi
 **Another.** The bound on replays and discards was only for each credential. With 24 tokens, discards of one item of 9.6 MB took a node of 512 MiB to 900 MiB, and a neighbour's requests failed.
 A node now proposes two at a time, whoever asks, and the rest take turns (`router/admit.go`). The same attack then took under 490 MiB, in two runs.
 
-**The tests.** `TestAFollowerKeepsNoPagesWhileItAsksTheLeader` and `TestManyCredentialsHaveNoMoreDiscardsUnderWayThanOne` in `internal/core`, for the holes.
-`TestUnreadAnswersStayWithinTheirTenantsShare` in `internal/node/api`, and `TestAPageOfALogIsBoundedByWhatItTakesOnceDecoded` in `internal/core`.
+**The tests.** `TestAFollowerKeepsNoPagesWhileItAsksTheLeader` and `TestManyCredentialsHaveNoMoreDiscardsUnderWayThanOne` in `test/stories`, for the holes.
+`TestUnreadAnswersStayWithinTheirTenantsShare` in `internal/node/api`, and `TestAPageOfALogIsBoundedByWhatItTakesOnceDecoded` in `test/stories`.
 
 **What it cost.** A page of a log has about 16,000 operations at most. Replays and discards under several credentials no longer go faster than under one.
 

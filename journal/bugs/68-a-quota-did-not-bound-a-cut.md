@@ -14,7 +14,7 @@ Such a tenant could take the same room with records. So its puts are `disk_full`
 The room is that of the leader or of its roomiest follower, whichever is less, since that is where everybody's puts stop. Each node tells its room in its heartbeats.
 The count is in the leader's memory. A new leader counts from nothing, but allows only a part of the room that is left by then.
 
-**The tests.** `TestATenantWithAQuotaCannotFillTheDisksDuringACut`, `TestATenantWithNoQuotaCannotFillTheDisksDuringACut` and `TestATenantWithNoQuotaLeavesRoomForItsNeighbours`, in `internal/core`.
+**The tests.** `TestATenantWithAQuotaCannotFillTheDisksDuringACut`, `TestATenantWithNoQuotaCannotFillTheDisksDuringACut` and `TestATenantWithNoQuotaLeavesRoomForItsNeighbours`, in `test/stories`.
 `TestABusyTenantWithAQuotaWritesThroughACut` and `TestATenantWithNoQuotaIsLoadedAtAnySpeedDuringACut` show that honest tenants go on.
 
 **What it cost.** While the other region is cut off, down or far behind, a tenant with a quota is held to about 1.5 to 2 MB of documents a second, once it has written 64 MiB or its quota.

@@ -9,7 +9,7 @@ takes the rest, and everything that it then asks for is taken for a flood.
 (`quota.Account.ForWrite`), both where they enter and at their leader.
 
 **The tests.** `TestNobodyCanNameATenantThatIsTakenForANeighbour` and `TestASmallWriteIsServedBesideLargeOnesAndANeighboursFlood` in `internal/node/api`, and
-`TestALeaderServesASmallWriteBesideLargeOnesAndANeighboursFlood` in `internal/core`.
+`TestALeaderServesASmallWriteBesideLargeOnesAndANeighboursFlood` in `test/stories`.
 
 **What it cost.** A tenant that floods with both kinds of request can hold three fifths of the memory for requests, where it could hold half.
 

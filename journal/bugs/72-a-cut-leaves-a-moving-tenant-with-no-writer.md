@@ -16,7 +16,7 @@ And "arrived" is of no use without the entries before the move, which hold the t
 
 **What still waited.** A parcel went only between the two leaders that had last met. That is [bug 110](110-a-move-in-a-cut-needed-its-leaders.md).
 
-**Tests.** `TestATenantThatACutCaughtInTransitGetsAWriter` and `TestTheWitnessPassesOnTheLogUpToAMoveAndCannotReadOrChangeIt` in `internal/core`, and `TestTheWitnessFinishesAMoveThatACutCaught` in `test/faults`.
+**Tests.** `TestATenantThatACutCaughtInTransitGetsAWriter` and `TestTheWitnessPassesOnTheLogUpToAMoveAndCannotReadOrChangeIt` in `test/stories`, and `TestTheWitnessFinishesAMoveThatACutCaught` in `test/faults`.
 `TestATimeoutNeverForcesAMove` demanded that the tenant have no writer beside a witness. It now makes the same demands of two sites.
 
 **Cost.** Sealed writes pass through the third site in that case. The witness must be allowed to connect to the nodes, which it never needed before. There is one more topic on the wire.

@@ -8,7 +8,7 @@ The frozen leader woke, and answered from its old list before it found that it n
 **The fix.** The nonce is repeated only after a barrier (`answerCatchUp`, in `directory/credential_lease.go`). The region that asked also keeps the list that came with that answer, and has not caught up until it has committed all of it.
 A replaced leader's later message could otherwise take that list away before it was merged.
 
-**The test.** `TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp`, in `internal/core`.
+**The test.** `TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp`, in `test/stories`.
 
 **What it cost.** One round of heartbeats in the other region, and one more message, each time that a region catches up.
 

@@ -8,7 +8,7 @@ So replicas of one shard could write different entries, and the name could show 
 
 **Fix.** The name is copied. Every other scan was read for the same mistake, and none has it. Under test a scan now lends a copy, and writes over that as soon as it has been visited (`spoiling` in `storage/readview.go`), so the next such mistake fails every time.
 
-**Test.** `TestAStrandedDiscardThatIsFoundInTheLedgerKeepsItsActor`, in `internal/core`.
+**Test.** `TestAStrandedDiscardThatIsFoundInTheLedgerKeepsItsActor`, in `test/stories`.
 
 **Cost.** None. A name that has already been spoiled is not mended.
 

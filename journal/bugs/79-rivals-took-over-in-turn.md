@@ -7,7 +7,7 @@
 **Fix.** A node's answer to a probe says whether it holds a lease, and each node passes that on to its directory's leader. A survivor does not take over again while any node of the other region is known to hold one (`mustRetake` in `lease/takeover.go`).
 A rival whose directory has died loses its lease, and is taken over as before.
 
-**Test.** `TestRivalsWhoseDirectoriesCannotTalkDoNotTakeOverInTurn`, in `internal/core`.
+**Test.** `TestRivalsWhoseDirectoriesCannotTalkDoNotTakeOverInTurn`, in `test/stories`.
 
 **Cost.** A rival whose directory dies while its other nodes run is taken over up to one lease later. Two messages each have one more flag.
 

@@ -9,7 +9,7 @@ That was listed as unavoidable.
 What it wrote meanwhile goes to the ledger, and none of that can have been acknowledged as `both`. For East's own entries, West's inbox shows what both had. For West's, only West's record of East's answer does,
 so a `both` write is now acknowledged only once that record is committed (`RecordDelivery` in `shard/before.go`). Without it, a true word would have to give way too, to any such write that was on its way.
 
-**Tests.** `TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad` and `TestTrulyVouchedDisksDoNotGiveWay`, in `internal/core`.
+**Tests.** `TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad` and `TestTrulyVouchedDisksDoNotGiveWay`, in `test/stories`.
 
 **Cost.** A `both` write waits for one more commit in its own region, unless another write has carried the record meanwhile. After a false word the ledger may get many writes in place of a few.
 

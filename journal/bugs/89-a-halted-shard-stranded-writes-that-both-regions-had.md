@@ -9,7 +9,7 @@
 Our first version judged that only on a hello, and none is sent while the link is healthy, so the shard stayed halted. It now greets. That version also gave way to a peer shard on old disks, which lacked entries
 that had been trimmed here. It now gives way only to one that can re-seed it without loss. The other kind gives way itself.
 
-**Tests.** `TestAHaltedShardDoesNotGiveWayToOneThatLacksWhatItHasTrimmed` in `shard/ownership`; `TestAHaltedShardThatIsBehindGivesWayOverALiveLinkAndKeepsItsUnsentWrite`, `TestAHaltedShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad` and `TestAHaltedShardThatIsBehindTakesOverOnceItsDisksAreAllThatIsLeft`, in `internal/core`.
+**Tests.** `TestAHaltedShardDoesNotGiveWayToOneThatLacksWhatItHasTrimmed` in `shard/ownership`; `TestAHaltedShardThatIsBehindGivesWayOverALiveLinkAndKeepsItsUnsentWrite`, `TestAHaltedShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad` and `TestAHaltedShardThatIsBehindTakesOverOnceItsDisksAreAllThatIsLeft`, in `test/stories`.
 
 **Cost.** Such a shard is re-seeded without an operator, so its own unsent writes go to the ledger, and only the nodes' logs say afterwards why it halted.
 

@@ -9,7 +9,7 @@ and it goes with the first checkpoint that has no stand-ins. It keeps nothing if
 
 The replica still refuses the snapshot while its disk will not read the place where the record would be, or if it has no room for the snapshot beside its keys.
 
-**Tests.** `TestAReplicaThatHasTheRecordOfAStandInStillGivesItsShardAQuorum`, `TestAReplicaWithARecordThatNoKeptBankHasStillGivesItsShardAQuorum`, `TestTheLastCopyOfARecordOutlivesASnapshotAndARestart` and `TestARecordThatNoKeptBankHasComesBackOnceTheThirdNodeStarts`, in `internal/core`.
+**Tests.** `TestAReplicaThatHasTheRecordOfAStandInStillGivesItsShardAQuorum`, `TestAReplicaWithARecordThatNoKeptBankHasStillGivesItsShardAQuorum`, `TestTheLastCopyOfARecordOutlivesASnapshotAndARestart` and `TestARecordThatNoKeptBankHasComesBackOnceTheThirdNodeStarts`, in `test/stories`.
 
 **Cost.** A new field in a snapshot's chunks, one more read for each stand-in that is sent, and a new kind of key in a replica's store.
 

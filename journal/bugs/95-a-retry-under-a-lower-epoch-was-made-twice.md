@@ -8,7 +8,7 @@ and a `seq` from before the item's branch began. It then passed for an older use
 
 **Fix.** A write of a later term than the item's is never an older use, whatever its epoch and `seq`. The log has the term of every offset.
 
-**Test.** `TestARetryUnderALowerEpochIsNotMadeTwice`, in `internal/core`.
+**Test.** `TestARetryUnderALowerEpochIsNotMadeTwice`, in `test/stories`.
 
 **Cost.** None.
 

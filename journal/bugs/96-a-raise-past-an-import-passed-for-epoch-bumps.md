@@ -10,7 +10,7 @@ Its disks then went back. The epoch bump that followed left the tenant as it was
 At first the tenant was only lifted to just above the import, which swallowed whatever it had gained for bumps and takeovers. A survivor that forgot that raise made it again, after its bump, under the same epoch.
 So did one that forgot a creation above the import. And a takeover that knew of the import and of a bump passed each, but not both together. Now the difference between the two creations is added to the epoch, so the order does not matter.
 
-**Tests.** `TestARaisePastAnImportIsNotTakenForEpochBumps` and `TestCreatingAboveAnImportAgainDoesNotSwallowAnEpochBump`, in `internal/core`.
+**Tests.** `TestARaisePastAnImportIsNotTakenForEpochBumps` and `TestCreatingAboveAnImportAgainDoesNotSwallowAnEpochBump`, in `test/stories`.
 `TestAnEpochBumpCountsThoughAnImportIsPassedAfterIt` and `TestATakeoverPassesAnImportAndAnEpochBumpTogether`, in `internal/core/shard`.
 
 **What it cannot do.** A survivor that has forgotten the import itself writes below it until the other region has sent it again. Nothing bounds an import, as [nothing bounds the bumps](33-a-failover-asked-for-a-false-vouch.md), and the same alarm says so.

@@ -8,7 +8,7 @@ It wrote under the same epoch as before, and gave out a `seq` again. The runbook
 **Fix.** The shard cannot remember the first time, so the directory does. The lease record notes a survivor's first `vouch disks` of each term, before any shard uses it (`lease/vouched_disks.go`). Only a replica that was open by then may take over
 on that word. One that opened later waits, and an alarm asks for the failover to be repeated. That begins a new term (`vouchIsSpent` in `failover/takeover.go`), which is worth more epochs than the forgotten takeover added.
 
-**Tests.** `TestNoEpochIsUsedAgainThoughAShardForgetsATakeoverTwice` and `TestARepeatedFailoverGivesANewTermToAShardThatForgotTheTakeover`, in `internal/core`.
+**Tests.** `TestNoEpochIsUsedAgainThoughAShardForgetsATakeoverTwice` and `TestARepeatedFailoverGivesANewTermToAShardThatForgotTheTakeover`, in `test/stories`.
 
 **Cost.** A shard that restarts after a `vouch disks`, without its region's takeover, needs two commands in place of one. So may one that changes its leader, or whose directory does, between that word and its use.
 The word now takes a commit in the directory. The lease record, a share and a bulletin have new fields, whose absence says that no word was given.

@@ -8,7 +8,7 @@ took a new ID, and was from then on a newcomer that waits for its namesake to fa
 
 **The fix.** A process that a peer has admitted before does not act on that peer's plain heartbeat. It sends its own, and waits for the refusal (`admits`, in `replica/namesake.go`).
 
-**The test.** `TestAMachineThatWasReplacedIsNoSecondVoter/it_wakes`, in `internal/core`. It fails without the fix, but does not itself force the order of the two messages.
+**The test.** `TestAMachineThatWasReplacedIsNoSecondVoter/it_wakes`, in `test/stories`. It fails without the fix, but does not itself force the order of the two messages.
 
 **What it cost.** A running process learns of a later disk one round trip later, and does not hear that peer meanwhile.
 

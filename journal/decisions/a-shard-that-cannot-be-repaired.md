@@ -170,7 +170,7 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
     But the one that we followed to a lost value stayed in two logs for half a second or more after both replicas knew of some damage. A replica writes over its retired files even then, and does not check the rest of its store first. That has [since been mended](../bugs/18-the-log-was-reused-before-the-store-was-checked.md).
   - In 1061003835 the fault was wrong too. One old disk had 41 entries of a shard and the others had 8, and the faults ruined the first one's index and both its manifests. The shard stopped and kept all that it had, as it should.
     A ruined store is now never copied to an old disk without its neighbours, and while a region is catching up from old disks of different moments, only the oldest may be ruined.
-    That has a price: the kept seeds reached a reassembly by that broken promise, and the stories in `internal/core` remain its tests.
+    That has a price: the kept seeds reached a reassembly by that broken promise, and the stories in `test/stories` remain its tests.
     Over the 300 seeds from 1,000,000,000 the two changes cost little, and no run reached a reassembly with them or without:
 
     | | Flips | Taken back | Ruined stores | Merges of checkpoints | Searches of the logs | Values that those found |

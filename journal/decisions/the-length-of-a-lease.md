@@ -61,4 +61,4 @@ It meets the 8 s, and **misses the aim of 4 s.** Only a lease under 3 s reaches 
 A death comes seldom, and then costs four seconds more. A false takeover strands acknowledged writes, which someone must reconcile, and we have no figures on how
 often a real region stalls. An operator who has them can set `--lease 2s`, and watch `homeport_lease_lapses`.
 
-With a default of 4 s every story in `internal/core` passed unchanged, but that would gain 1.2 s and still miss the aim. With 3 s, two failed.
+With a default of 4 s every story in `test/stories` passed unchanged, but that would gain 1.2 s and still miss the aim. With 3 s, two failed.

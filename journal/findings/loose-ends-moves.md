@@ -26,7 +26,7 @@ Then West's history is given up as in the second run, and [no design avoids that
 ## How the operator is told
 
 Of two rivals, at least one took over without the witness's vote, and it has an alarm until they meet. That alarm spoke only of a false word. It now also says that the other region may have taken over on a true one, and that the loser's answers are then undone.
-`TestOnlyTheLosersAnswersAreUndoneAndTheOperatorIsTold`, in `internal/core`, tells the second run.
+`TestOnlyTheLosersAnswersAreUndoneAndTheOperatorIsTold`, in `test/stories`, tells the second run.
 
 ## A failure that both regions have lost
 
