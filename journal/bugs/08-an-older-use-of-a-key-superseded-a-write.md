@@ -65,7 +65,9 @@ It was suspected that a loss of only two replicas made no key doubtful. It does:
 so only a refusal is right in both. [A recovery](../decisions/forks-wait-for-a-choice.md) now records where both logs end, and both regions refuse the keys up to there until they expire, or until each region is vouched for. So does a takeover on `vouch disks`, whose doubts used to end at the rejoin.
 A peer shard that remembers, but whose processes have restarted and cannot say when it last had the whole log, now marks the loss as in the fifth fix. The tests are in `test/stories/olddisks/forks_test.go`.
 
-A false `vouch region` or `vouch-after`, with wrong calendars, still gives the older answer. So does a marked loss of one region that an operator has cleared.
+A false `vouch region` or `vouch-after`, with wrong calendars, still gives the older answer.
+
+**The eighth fix.** Clearing a marked loss ended its refusals, and the retry then got the older answer. But to clear a loss only says that somebody has seen it. The keys are now refused until they expire.
 
 | Way out | Why it was not taken |
 |---|---|

@@ -176,7 +176,7 @@ func (s *Shard) RefusesKeys() bool {
 //  2. It comes back on disks from between the two. To East that is like any power loss, and the key is young.
 //
 // But West knows when it last had all of East's log. If that was LongBehind ago, or its processes have restarted and
-// cannot say, the keys on those disks are refused for as long as the possible loss is open, or until they expire.
+// cannot say, the keys on those disks are refused until they expire. To clear the loss does not say that nothing was lost.
 
 // LongBehind is less than any key is kept, with a margin for clocks that drift.
 const LongBehind = 58 * time.Minute
@@ -193,10 +193,13 @@ func (c *change) doubtKeysBeforeLoss() {
 	}
 }
 
-// lossThatMayHaveUsed returns an open loss in which a key may have been used again, or nil. After a re-seed, offsets are used again in a later term.
+// lossThatMayHaveUsed returns a loss in which a key may have been used again, or nil. After a re-seed, offsets are used again in a later term.
 func (c *change) lossThatMayHaveUsed(r *idempotencyRecord) *pb.Loss {
 	for _, record := range c.state.Losses {
-		if loss := record.Loss; record.KeysDoubtedIn != 0 && !loss.Cleared && r.origin == loss.Region && r.offset <= loss.Window.AfterOffset &&
+		if record.Loss.Cleared && !record.KeysStayDoubted {
+			continue
+		}
+		if loss := record.Loss; record.KeysDoubtedIn != 0 && r.origin == loss.Region && r.offset <= loss.Window.AfterOffset &&
 			uint64(c.shardState.Position(r.origin, r.offset).Term) <= record.KeysDoubtedIn {
 			return loss
 		}
@@ -206,7 +209,8 @@ func (c *change) lossThatMayHaveUsed(r *idempotencyRecord) *pb.Loss {
 
 func errKeyBeforeLoss(loss *pb.Loss) *pb.Error {
 	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key is in force, but may be over an hour old, and %s may have made another with it and lost that. "+
-		"Read the records, and use a new key if you still want the write; or try again once an operator has cleared the possible loss %s", loss.Region.Name(), loss.Id)
+		"Read the records, and use a new key if you still want the write. "+
+		"The key expires within about an hour, and a repeat is then a new write. See the possible loss %s", loss.Region.Name(), loss.Id)
 }
 
 // West's word is not always to be had. It may have been down too, or East may go on by a vouch, or have lost a whole

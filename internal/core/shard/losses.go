@@ -208,7 +208,9 @@ func (l *lossLog) clearLosses(c *change, order *shardpb.ClearLosses) Result {
 		}
 	}
 	for _, id := range order.Ids {
-		if loss := c.state.Losses[indexOfLoss(c.state.Losses, id)].Loss; !loss.Cleared {
+		record := c.state.Losses[indexOfLoss(c.state.Losses, id)]
+		if loss := record.Loss; !loss.Cleared {
+			record.KeysStayDoubted = c.afterFirstRelease && record.KeysDoubtedIn != 0
 			loss.Cleared, loss.ClearedBy, loss.ClearedUnixMs, c.restated = true, strings.Clone(order.Actor), c.unixMs, true
 		}
 	}

@@ -112,7 +112,7 @@ func TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
 	Equal(c, "the record", c.Document("acme", "a"), "1")
 }
 
-func TestAPowerLossRefusesRepeatsOnlyAfterALongSilenceAndUntilItsLossIsCleared(t *testing.T) {
+func TestAPowerLossRefusesRepeatsOnlyAfterALongSilenceAndUntilTheyExpire(t *testing.T) {
 	c := NewCluster(t, ManualFailover, func(config *core.Config) { config.Shards = 1 })
 	c.Create("acme", East)
 	for _, down := range []time.Duration{5 * time.Minute, time.Hour} {
@@ -121,11 +121,15 @@ func TestAPowerLossRefusesRepeatsOnlyAfterALongSilenceAndUntilItsLossIsCleared(t
 		c.Kill(East)
 		c.Run(down)
 		c.BringBack(East)
-		if down == time.Hour {
-			c.Expect(pb.Code_CODE_UNAVAILABLE, East, write)
-			c.Must(East, ClearLosses(c.Losses(East)...))
+		if down < time.Hour {
+			Equal(c, "the answer to a repeat", c.Must(East, write).GetCommit().Token, first)
+			continue
 		}
-		Equal(c, "the answer to a repeat", c.Must(East, write).GetCommit().Token, first)
+		c.Expect(pb.Code_CODE_UNAVAILABLE, East, write)
+		c.Must(East, ClearLosses(c.Losses(East)...))
+		c.Expect(pb.Code_CODE_UNAVAILABLE, East, write)
+		c.Run(80 * time.Minute)
+		Equal(c, "that a repeat is a new write", c.Must(East, write).GetCommit().Token != first, true)
 	}
 }
 
@@ -149,6 +153,19 @@ func TestTheRetryOfAWriteThatIsLostInABlackoutIsNotAnsweredFromAnOlderUseOfItsKe
 		t.Fatalf("the retry was answered with seq %d, and a=%s", retry.Seq, c.Document("acme", "a"))
 	}
 	c.WantTheRetryRefused(East)
+	c.Run(80 * time.Minute)
+	c.Must(East, HourlyJob())
+	Equal(c, "the record, once the key has expired", c.Document("acme", "a"), "1")
+}
+
+// To clear a loss says that somebody has seen it, and not that nothing was lost.
+func TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOnceTheLossIsCleared(t *testing.T) {
+	c := LoseTheSecondUseOfAKey(t, func(*Cluster) {})
+	c.Must(East, ClearLosses(c.Losses(East)...))
+	c.Converge()
+	if retry := c.Do(East, HourlyJob()).GetCommit(); retry != nil && c.Document("acme", "a") != "1" {
+		t.Fatalf("the retry was answered with seq %d, and a=%s", retry.Seq, c.Document("acme", "a"))
+	}
 	c.Run(80 * time.Minute)
 	c.Must(East, HourlyJob())
 	Equal(c, "the record, once the key has expired", c.Document("acme", "a"), "1")

@@ -5758,8 +5758,10 @@ type LossRecord struct {
 	Loss   *homeportv1.Loss `protobuf:"bytes,2,opt,name=loss,proto3" json:"loss,omitempty"`
 	// Unless zero, the lost writes may have used again the keys of the log's earlier writes, up to this term. See key_doubts.go.
 	KeysDoubtedIn uint64 `protobuf:"varint,440,opt,name=keys_doubted_in,json=keysDoubtedIn,proto3" json:"keys_doubted_in,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// That holds though the loss is cleared. Release 0.1.0 ended the doubt then, and its logs must apply as they did.
+	KeysStayDoubted bool `protobuf:"varint,3,opt,name=keys_stay_doubted,json=keysStayDoubted,proto3" json:"keys_stay_doubted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LossRecord) Reset() {
@@ -5811,6 +5813,13 @@ func (x *LossRecord) GetKeysDoubtedIn() uint64 {
 		return x.KeysDoubtedIn
 	}
 	return 0
+}
+
+func (x *LossRecord) GetKeysStayDoubted() bool {
+	if x != nil {
+		return x.KeysStayDoubted
+	}
+	return false
 }
 
 type Losses struct {
@@ -6467,12 +6476,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tinbox_end\x18\x03 \x01(\x04R\binboxEnd\x12!\n" +
 	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes\x12\x1c\n" +
 	"\tdelivered\x18\x05 \x01(\x04R\tdelivered\x12:\n" +
-	"\x19logged_before_undelivered\x18\x06 \x01(\x04R\x17loggedBeforeUndelivered\"t\n" +
+	"\x19logged_before_undelivered\x18\x06 \x01(\x04R\x17loggedBeforeUndelivered\"\xa0\x01\n" +
 	"\n" +
 	"LossRecord\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12%\n" +
 	"\x04loss\x18\x02 \x01(\v2\x11.homeport.v1.LossR\x04loss\x12'\n" +
-	"\x0fkeys_doubted_in\x18\xb8\x03 \x01(\x04R\rkeysDoubtedIn\">\n" +
+	"\x0fkeys_doubted_in\x18\xb8\x03 \x01(\x04R\rkeysDoubtedIn\x12*\n" +
+	"\x11keys_stay_doubted\x18\x03 \x01(\bR\x0fkeysStayDoubted\">\n" +
 	"\x06Losses\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.homeport.shard.LossRecordR\arecords\"5\n" +
 	"\vClearLosses\x12\x10\n" +

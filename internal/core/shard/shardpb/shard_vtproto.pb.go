@@ -1975,6 +1975,7 @@ func (m *LossRecord) CloneVT() *LossRecord {
 	r := new(LossRecord)
 	r.Serial = m.Serial
 	r.KeysDoubtedIn = m.KeysDoubtedIn
+	r.KeysStayDoubted = m.KeysStayDoubted
 	if rhs := m.Loss; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Loss }); ok {
 			r.Loss = vtpb.CloneVT()
@@ -7659,6 +7660,16 @@ func (m *LossRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.KeysStayDoubted {
+		i--
+		if m.KeysStayDoubted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Loss != nil {
 		if vtmsg, ok := interface{}(m.Loss).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -10122,6 +10133,9 @@ func (m *LossRecord) SizeVT() (n int) {
 			l = proto.Size(m.Loss)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeysStayDoubted {
+		n += 2
 	}
 	if m.KeysDoubtedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeysDoubtedIn))
@@ -22956,6 +22970,26 @@ func (m *LossRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysStayDoubted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeysStayDoubted = bool(v != 0)
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeysDoubtedIn", wireType)
@@ -36005,6 +36039,26 @@ func (m *LossRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysStayDoubted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeysStayDoubted = bool(v != 0)
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeysDoubtedIn", wireType)
