@@ -120,6 +120,9 @@ func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
 		if vf.compared && r.Term >= vf.term() && !holdsRestartID(r, lastRestartID(vf.applied.Lineage)) && (!vf.historian.mayBeRival(from.name) || vf.historian.outvoted(r.Term)) {
 			vf.historian.noteFork(r)
 			vf.eraser.erase("its leader has another history")
+		} else if from == vf.leader && vf.historian.mayBeRival(from.name) {
+			// It was elected by copies of the other voters. While this one believed in it, those could elect nobody.
+			vf.elector.forgetLeader()
 		}
 	case !r.MembershipAnnounced:
 		// The others may still need this replica, should the leader die now.
