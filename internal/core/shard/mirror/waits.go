@@ -36,6 +36,7 @@ func (s *stream) waits() []*pb.Wait {
 	a, facts := s.shard.ShardState(), s.facts(standing)
 	one := func(code, detail string) []*pb.Wait { return []*pb.Wait{s.mirror.wait(s.shard.ID, code, detail)} }
 	survivor := standing.Deposed == a.Region.Other()
+	unheard := facts.PeerSilent || !standing.LinkUp // a new leader has yet to find the peer shard silent
 	switch {
 	case !s.granted(), s.emptyAndAlone(standing):
 		return nil // no word ends that
@@ -67,7 +68,7 @@ func (s *stream) waits() []*pb.Wait {
 	case a.Forked && facts.PeerSilent && !survivor:
 		return one(pb.WaitShardUnconfirmed, "some shards take no writes, because they have met "+
 			"another history in OTHER, which may still be serving. Start OTHER, or mend the link")
-	case a.Waiting && !a.Proved && facts.PeerSilent && (!survivor || standing.OldLeaseExpired):
+	case a.Waiting && !a.Proved && unheard && (!survivor || standing.OldLeaseExpired):
 		return one(pb.WaitShardUnconfirmed, "some shards take no writes, because they restarted on disks that may be old, "+
 			"and their peer shards in OTHER have not confirmed them. Start those, or mend the link")
 	default:
