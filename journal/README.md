@@ -389,6 +389,8 @@ what that cost, which test shows it and who found it.
 - [221. The key of a stranded quota was noted differently in each region](bugs/221-a-stranded-quota-key-differed-between-the-regions.md)
 - [230. A copy reported a revocation for its original](bugs/230-a-copy-reported-a-revocation-for-its-original.md)
 - [231. Running nodes never found their directory again](bugs/231-running-nodes-never-found-their-directory-again.md)
+- [232. Originals listed no loss for what their copies had written](bugs/232-originals-listed-no-loss-for-their-copies-writes.md)
+- [233. A leader that copies had elected stayed in office](bugs/233-a-leader-that-copies-had-elected-stayed-in-office.md)
 - [240. A loss window ended before the former machines had stopped](bugs/240-a-loss-window-ended-before-the-former-machines-stopped.md)
 - [241. A late process made a restart need an operator](bugs/241-a-late-process-made-a-restart-need-an-operator.md)
 - [242. A word for a later restart ended the refusal of earlier keys](bugs/242-a-word-for-a-later-restart-cleared-an-earlier-recovery.md)
