@@ -80,7 +80,10 @@ func (t *tenant) mayHaveBeenStranded(w *write, call *Call) bool {
 			return false
 		}
 		ack := other.firstAck()
-		return other.epoch > w.epoch && ack.End < call.Start ||
+		// A rival that was down all along knows no more of the writer's own takeover than of the write.
+		unknownToRival := writerOf(other.epoch) != taker && call.Region == taker &&
+			t.during(Rivals, call.Start, call.End) != nil
+		return other.epoch > w.epoch && ack.End < call.Start && !unknownToRival ||
 			other.epoch == w.epoch && other.sent > call.End && t.during(FalseWord, other.sent, ack.End) == nil
 	})
 }

@@ -229,6 +229,9 @@ func (r *run) closeRift(rf *rift, region pb.Region, keepsOriginals bool) {
 			loser = rf.copies[i]
 			r.seat(loser, original)
 			original.sinceRest.swapDisk()
+			if r.regionLost == region { // its disks were emptied, and this one is an old one
+				(&fault{run: r}).noteLasting(history.OldDisks, region)
+			}
 		}
 		r.log.Warn("FAULT power_off", "target", loser.label)
 		r.kill(loser, true)
