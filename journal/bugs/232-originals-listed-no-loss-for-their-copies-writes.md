@@ -5,13 +5,12 @@ The copies' writes were gone, and their tokens said `lost`, but no possible loss
 
 **Cause.** A shard that had run all along only had to meet its peer shard again. An empty peer cannot tell it that it had a successor. Only the directory knew, from the witness.
 
-**Fix.** When a directory begins a history because it was retired, each of its shards begins one too, and so lists a possible loss (`hasMissedWrites` in `lease/grantor.go`).
+**Open.** It needs both regions to lose the disks that had those writes.
 
-**What is left.** Only the directory's leader knows why the history began. If it is replaced in the few seconds before the shards have claimed their grants, they list nothing, as before.
-Nor do they if the witness has forgotten the successor too, or there is none. The other region's log then still has a possible loss.
+**A fix that was tried.** When a directory begins a history because it was retired, each of its shards begins one too. That is the commit "lease: the shards of a directory that finds itself retired begin a history".
+It mended the seed and the test, but was reverted. It moved the timing of `TestADirectoryThatForgotAReplacementMakesNoSecondWriter`, in which East then got no lease after its `vouch region`, and West listed other waits.
+Nobody wrote, and the cause of that was not found. The fix was also partial: only the directory's leader knew why the history had begun, and only if the witness or the other region had told it.
 
-**Test.** `TestOriginalsListTheLossOfWhatTheirCopiesWrote`.
-
-**Cost.** A possible loss is listed even if the successor wrote nothing.
+**Test.** `TestOriginalsListTheLossOfWhatTheirCopiesWrote`, which is expected to fail.
 
 **Found by** the simulator's copies: seed 3000023210.

@@ -3,11 +3,6 @@ package mutants
 // copyMutants are the bugs that show only when a node runs twice.
 var copyMutants = []mutant{
 	{
-		"copies: let the shards of a retired directory go on in their histories",
-		[]edit{{"region/lease/grantor.go", "return g.l.keeper.hadSuccessor && ", "return false && "}},
-		catcher{"test/stories/copies", "TestOriginalsListTheLossOfWhatTheirCopiesWrote"},
-	},
-	{
 		"copies: presume a predecessor dead, though it may be granting its own lease",
 		[]edit{{"region/lease/predecessor.go", "return c != noClaim", "return true"}},
 		catcher{"test/simulation", "TestCopiesAlone"},

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/knownissue"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -14,6 +15,7 @@ import (
 
 // East's shards run all along, and their peers come back empty. Only East's directory knows that it had a successor.
 func TestOriginalsListTheLossOfWhatTheirCopiesWrote(t *testing.T) {
+	knownissue.Expect(t, 232, "a loss of East's writes is listed is false")
 	c := NewClusterWithATenantEach(t, ManualFailover)
 	originals := slices.Clone(c.Nodes[East])
 	c.ReplaceAtTheSameAddressesOn((*Node).Synced, originals, new([]*Node))

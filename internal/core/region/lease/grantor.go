@@ -124,9 +124,6 @@ func (g *grantor) answer(name, address string, ask *leasepb.GrantAsk) *leasepb.G
 func (g *grantor) hear(now machine.Instant, claim *leasepb.Claim, placed func() bool) (ended bool) {
 	p, directory := g.page(claim.GetShard()), g.l.keeper.incarnation
 	verdict := judge(p.Histories, claim, directory, g.isCurrent(p))
-	if verdict == admitted && g.hasMissedWrites(claim) {
-		verdict = doubted
-	}
 	displacesNobody := claim.GetKind() == leasepb.Claim_NEW && p.GetDirectory() != directory
 	switch {
 	case verdict == upheld:
@@ -140,15 +137,6 @@ func (g *grantor) hear(now machine.Instant, claim *leasepb.Claim, placed func() 
 		return verdict == doubted || now.Sub(p.ledAt) >= Longest.Silence()
 	}
 	return false
-}
-
-// hasMissedWrites reports whether a shard that has run all along must begin a history, and so list a loss:
-//
-//  1. West's machines are cut off. West goes on from copies of their disks, and acknowledges writes.
-//  2. The copies are lost, and so are East's disks. The first West learns that it was retired, and is recovered.
-//  3. Its shards meet empty peers, which cannot tell them of the writes of step 1.
-func (g *grantor) hasMissedWrites(claim *leasepb.Claim) bool {
-	return g.l.keeper.hadSuccessor && claim.GetKind() != leasepb.Claim_NEW
 }
 
 // isCurrent reports whether a page that this incarnation did not write is known not to be old. Either no disk is ever

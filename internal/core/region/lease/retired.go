@@ -24,8 +24,6 @@ const witnessPatience = time.Second
 type retirement struct {
 	// retired says that the witness or the other region has answered that a later history took this one's place.
 	retired bool
-	// hadSuccessor says that this leader began the present history for that reason.
-	hadSuccessor bool
 	// remoteSince is when the other region began to answer without a break.
 	remoteSince machine.Instant
 	// witnessAnswered is when the latest ask was made that the witness answered in any way.
@@ -66,7 +64,6 @@ func (l *leadership) beginHistory() {
 // renewed returns the keeper of the history that this one has begun. Only what an operator has just said carries over.
 func (k *keeper) renewed(v *view, now machine.Instant) *keeper {
 	next := newKeeper(k.config, v, now)
-	next.hadSuccessor = k.retired || k.hadSuccessor
 	next.declaredAt = k.declaredAt
 	next.vouchUnixMs = k.vouchUnixMs
 	next.wishes = wishes{order: k.order, vouch: k.vouch, disksVouched: k.disksVouched}
