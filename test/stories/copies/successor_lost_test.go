@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/knownissue"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
