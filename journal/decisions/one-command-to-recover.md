@@ -23,4 +23,7 @@ The cost: a cluster that has lost every disk needs `init` before a restore. `hom
 
 ## The rescheduling on real processes
 
-`TestRescheduling` cuts off two of East's machines, and starts their nodes again under the same addresses. Two clients write for 25 s. Between two sites, 59cbc9ed acknowledged 283 of 676 writes under a stale epoch on empty disks, and 317 of 703 on copies. Now none is.
+`TestRescheduling` cuts off two of East's machines, and starts their nodes again under the same addresses. Two clients write for 25 s. Between two sites, 59cbc9ed acknowledged 283 of 676 writes under a stale epoch on empty disks, and 317 of 703 on copies.
+At a survivor with a witness it was 448 of 898, and 443 of 893. Now none is.
+
+The rules cost time after `vouch disks`: service returns after 5.7 s, where the audit had demanded 3.

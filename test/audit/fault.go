@@ -17,6 +17,7 @@ import (
 //	false-word  an operator confirmed a live region down, so P2 is not promised
 //	lost-disks  what the target region acknowledged in this time may be gone with its disks
 //	waiting     the target region restarted, and has nobody to confirm it
+//	waiting-out the target region has begun a history, whose predecessor's grants have yet to run out
 //	vouched     the target region was vouched for, truthfully, just before START
 //	winning     each region has taken over from the other, and the target's term is the one that must win
 //

@@ -16,7 +16,8 @@ func (j *judge) checkWords() {
 				continue
 			}
 			switch {
-			case f.kind == "waiting":
+			case f.kind == "waiting-out" && k.shownBy() != f.target: // It has its directory, and passes reads on to their owner.
+			case f.kind == "waiting" || f.kind == "waiting-out":
 				j.demand("P6 a region that waits for a word answers nothing", !k.served(), k)
 			case f.kind == "vouched" && k.Start.Sub(f.start) > recovery:
 				j.checkVouchedFor(k)
