@@ -41,7 +41,7 @@ compare:
 	benchmarks/compare/run -rounds $(ROUNDS)
 
 ## To change it.
-.PHONY: generate quick test generated lint unit simulated processes
+.PHONY: generate quick test generated lint core unit simulated processes
 
 # Regenerates the Go code of every .proto file.
 generate: OUTPUT := .
@@ -54,8 +54,8 @@ quick: TOPICS ?= requests takeovers
 quick:
 	GOGC=400 go test -skip 'Random|TestFaultsDuringMoves' $(addprefix ./test/stories/,$(TOPICS)) ./internal/core/... ./test/layers ./test/mutants
 
-# Runs the five targets below. Needs Go, and a C compiler for the race detector.
-test: generated lint unit simulated processes
+# Runs the six targets below. Needs Go, and a C compiler for the race detector.
+test: generated lint core unit simulated processes
 
 # Fails if `make generate` would change a file.
 generated:
@@ -69,9 +69,13 @@ lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run
 	GOOS=darwin go vet ./cmd/...
 
+# The core's own packages, which read no real clock.
+core:
+	GOGC=400 go test -race -timeout 30m ./internal/core/...
+
 # The checkers under test/ start no cluster, so their own tests run here.
 unit:
-	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e '/client$$') ./test/audit ./test/history/...
+	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e /internal/core -e '/client$$') ./test/audit ./test/history/...
 
 # The core's stories on simulated machines, a few random runs, and every seed that ever failed. Each has one
 # thread, so there is no race to detect.
