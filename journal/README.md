@@ -396,6 +396,7 @@ what that cost, which test shows it and who found it.
 - [242. A word for a later restart ended the refusal of earlier keys](bugs/242-a-word-for-a-later-restart-cleared-an-earlier-recovery.md)
 - [243. Former machines called a write of their successors lost](bugs/243-former-machines-called-a-write-lost.md)
 - [244. Between two sites, one reboot during a restart needs an operator](bugs/244-one-reboot-during-a-restart-needs-an-operator.md)
+- [262. A node that runs twice raises no alarm](bugs/262-a-node-that-runs-twice-raises-no-alarm.md)
 - [260. `homeport recover` asked for a false word](bugs/260-recover-asked-for-a-false-word.md)
 
 ## Old words and new

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -22,4 +23,17 @@ func TestARevocationWaitsOutTheOriginalOfANodeThatWasCopied(t *testing.T) {
 	Equal(c, "the original's verdict at first", original[0].Verdict("stolen"), "honoured")
 	c.Must(East, RevokeCredential("stolen"))
 	Equal(c, "the original's verdict", original[0].Verdict("stolen"), "unavailable")
+}
+
+func TestTheStatusNamesANodeThatRunsTwice(t *testing.T) {
+	knownissue.Expect(t, 262, "that an alarm names the node")
+	c := NewCluster(t)
+	c.Create("acme", East)
+	original := c.Nodes[East][0]
+	copied := &Node{Name: original.Name, Peer: original.Peer}
+	copied.Peer.Address = "later-" + original.Peer.Address
+	c.StartNode(East, copied, original.Synced())
+	c.Run(time.Minute)
+	c.Must(East, Put("acme", "x", "1", ""))
+	Equal(c, "that an alarm names the node", c.HasAlarm(East, original.Name), true)
 }

@@ -312,6 +312,15 @@ func TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss(t *testing.T) {
 	Equal(c, "the losses", len(c.Losses(East)), 0)
 }
 
+func TestProcessesThatRestartSecondsApartBetweenTwoSitesListNoLoss(t *testing.T) {
+	knownissue.Expect(t, 124, "the losses")
+	c := NewCluster(t, TwoSites)
+	c.Create("acme", East)
+	restartApart(c, c.Nodes[East][:2])
+	c.EpochOfAWrite(East, "acme")
+	Equal(c, "the losses", len(c.Losses(East)), 0)
+}
+
 // The second process returns in the end, so nothing need be suspected.
 func TestAFailoverThatIsNotCarriedOutEndsNoWaitForAMachine(t *testing.T) {
 	for name, order := range map[string]*pb.FailoverRequest{"a dry run": {From: West, DryRun: true}, "a refusal": {From: East}} {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -44,6 +46,14 @@ func TestAMachineMayDieWhileAReplicaThatMissedARestartIsRefilled(t *testing.T) {
 			c.Must(West, Put("shop", "y", "1", ""))
 		})
 	}
+}
+
+func TestBetweenTwoSitesAMachineMayDieWhileAReplicaIsRefilled(t *testing.T) {
+	knownissue.Expect(t, 208, "that West waits for a voter")
+	c := NewCluster(t, TwoSites)
+	loseAMachineAfterAMissedRestart(c, c.RestartProcessesOfWest, time.Minute)
+	Equal(c, "that West waits for a voter", c.WaitsFor(West, pb.WaitVotersMissing), false)
+	c.Must(West, Put("shop", "y", "1", ""))
 }
 
 // The two went on by an operator's word, after a power loss. In the end only one voter has anything.
