@@ -37,7 +37,7 @@ func (c *Cluster) proposeAsBefore(region pb.Region, command *shardpb.Command) {
 // AdoptDictionary gives a region's only shard a dictionary that an earlier version trained, in two entries as that did.
 func (c *Cluster) AdoptDictionary(region pb.Region, name string) *compression.Dictionary {
 	c.Helper()
-	stored, err := os.ReadFile("../testdata/dictionaries/" + name)
+	stored, err := os.ReadFile("../../../internal/core/testdata/dictionaries/" + name)
 	if err != nil {
 		c.Fatal(err)
 	}
