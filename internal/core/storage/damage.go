@@ -83,7 +83,7 @@ func ScanSaved(from segments.Reader, start, end []byte, visit func(key, value []
 	if err != nil {
 		return err
 	}
-	return errors.Join(readView{}.merge(saved, start, end, visit), saved.Close())
+	return errors.Join(readView{}.merge(saved, forward, start, end, visit), saved.Close())
 }
 
 // Omitting reads some damaged values as if their keys were missing.

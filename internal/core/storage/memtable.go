@@ -82,7 +82,7 @@ func (l *memtable) supersede(k ref, value []byte) {
 
 // deleteRange deletes the memtable's own keys one by one, so that ranges need no order among the values.
 func (l *memtable) deleteRange(start, end []byte) {
-	for c := l.within(start, end); c.key() != nil; {
+	for c := l.within(forward, start, end); c.key() != nil; {
 		l.supersede(c.take(), nil)
 	}
 	l.written.dropped = l.written.dropped.with(bytes.Clone(start), bytes.Clone(end))

@@ -42,8 +42,8 @@ func (o *order) all() []ref {
 }
 
 // within returns a cursor over the keys from start up to end.
-func (o *order) within(start, end []byte) *cursor {
-	c := &cursor{keys: o.keys}
+func (o *order) within(way direction, start, end []byte) *cursor {
+	c := &cursor{keys: o.keys, way: way}
 	_, rest := o.split(o.sorted, start)
 	c.next, _ = o.split(rest, end)
 	for _, k := range o.fresh {
@@ -59,25 +59,29 @@ func (o *order) within(start, end []byte) *cursor {
 // cursor goes through two sorted lists of keys as one.
 type cursor struct {
 	keys        arena
+	way         direction
 	next, other []ref
 }
 
 func (c *cursor) settle() {
-	if len(c.next) == 0 || len(c.other) > 0 && bytes.Compare(c.keys.bytes(c.other[0]), c.key()) < 0 {
+	if len(c.next) == 0 || len(c.other) > 0 && c.way.before(c.keyOf(c.other), c.key()) {
 		c.next, c.other = c.other, c.next
 	}
 }
 
 // key returns the next key, or nil after the last.
-func (c *cursor) key() []byte {
-	if len(c.next) == 0 {
+func (c *cursor) key() []byte { return c.keyOf(c.next) }
+
+func (c *cursor) keyOf(list []ref) []byte {
+	if len(list) == 0 {
 		return nil
 	}
-	return c.keys.bytes(c.next[0])
+	k, _ := c.way.cut(list)
+	return c.keys.bytes(k)
 }
 
 func (c *cursor) take() (k ref) {
-	k, c.next = c.next[0], c.next[1:]
+	k, c.next = c.way.cut(c.next)
 	c.settle()
 	return k
 }

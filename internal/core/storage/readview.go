@@ -16,6 +16,9 @@ type readView struct {
 	memtables []pinned
 }
 
+// visitor is lent each key of a scan with its value, and says whether to go on.
+type visitor = func(key, value []byte) bool
+
 type pinned struct {
 	memtable *memtable
 	order    order
@@ -52,7 +55,7 @@ func (m readView) get(key []byte) (value []byte, decided bool) {
 	return value, decided
 }
 
-func (s *Space) scan(at progress, start, end []byte, visit func(key, value []byte) bool) error {
+func (s *Space) scan(at progress, way direction, start, end []byte, visit func(key, value []byte) bool) error {
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
@@ -61,28 +64,28 @@ func (s *Space) scan(at progress, start, end []byte, visit func(key, value []byt
 	if err != nil {
 		return err
 	}
-	return errors.Join(m.merge(saved, start, end, visit), saved.Close())
+	return errors.Join(m.merge(saved, way, start, end, visit), saved.Close())
 }
 
 // merge visits the memtables' keys and the saved ones, in order.
-func (m readView) merge(saved *segments.Iterator, start, end []byte, visit func(key, value []byte) bool) error {
+func (m readView) merge(saved *segments.Iterator, way direction, start, end []byte, visit visitor) error {
 	if testing.Testing() {
 		visit = spoiling(visit)
 	}
 	cursors := make([]*cursor, len(m.memtables))
 	for i := range m.memtables {
-		cursors[i] = m.memtables[i].order.within(start, end)
+		cursors[i] = m.memtables[i].order.within(way, start, end)
 	}
-	for changed, more := takeLeast(cursors), saved.First(); ; {
-		more = more && m.skipDropped(saved)
+	for changed, more := takeNearest(way, cursors), way.first(saved); ; {
+		more = more && m.skipDropped(saved, way)
 		if !more && (changed == nil || saved.Error() != nil) {
 			return saved.Error()
 		}
-		if more && (changed == nil || bytes.Compare(saved.Key(), changed) < 0) {
+		if more && (changed == nil || way.before(saved.Key(), changed)) {
 			if value, err := saved.Value(); err != nil || !visit(saved.Key(), value) {
 				return err
 			}
-			more = saved.Next()
+			more = way.next(saved)
 			continue
 		}
 		value, decided := m.get(changed)
@@ -90,9 +93,9 @@ func (m readView) merge(saved *segments.Iterator, start, end []byte, visit func(
 			return nil
 		}
 		if decided && more && bytes.Equal(saved.Key(), changed) {
-			more = saved.Next()
+			more = way.next(saved)
 		}
-		changed = takeLeast(cursors)
+		changed = takeNearest(way, cursors)
 	}
 }
 
@@ -110,26 +113,26 @@ func spoiling(visit func(key, value []byte) bool) func(key, value []byte) bool {
 	}
 }
 
-// takeLeast moves the cursors past the least of their keys and returns it, or nil if they have none.
-func takeLeast(cursors []*cursor) (least []byte) {
+// takeNearest moves the cursors past the nearest of their keys and returns it, or nil if they have none.
+func takeNearest(way direction, cursors []*cursor) (nearest []byte) {
 	for _, c := range cursors {
-		if key := c.key(); key != nil && (least == nil || bytes.Compare(key, least) < 0) {
-			least = key
+		if key := c.key(); key != nil && (nearest == nil || way.before(key, nearest)) {
+			nearest = key
 		}
 	}
 	for _, c := range cursors {
-		if least != nil && bytes.Equal(c.key(), least) {
+		if nearest != nil && bytes.Equal(c.key(), nearest) {
 			c.take()
 		}
 	}
-	return least
+	return nearest
 }
 
 // skipDropped moves on from a saved key that a memtable has dropped, and reports whether there is another.
-func (m readView) skipDropped(saved *segments.Iterator) bool {
+func (m readView) skipDropped(saved *segments.Iterator, way direction) bool {
 	for i := 0; i < len(m.memtables); i++ {
 		if r := m.memtables[i].extent.dropped.around(saved.Key()); r != nil {
-			if !saved.SeekGE(r.End) {
+			if !way.skip(saved, r) {
 				return false
 			}
 			i = -1 // it may have landed in another memtable's range
@@ -150,7 +153,7 @@ func (s *Space) Snapshot() *Snapshot {
 	return &Snapshot{m, saved}
 }
 
-// Get implements Reader, as does Scan.
+// Get implements Reader, as do the scans.
 func (n *Snapshot) Get(key []byte) ([]byte, error) {
 	if value, decided := n.readView.get(key); decided {
 		return value, nil
@@ -159,6 +162,14 @@ func (n *Snapshot) Get(key []byte) ([]byte, error) {
 }
 
 func (n *Snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return n.scan(forward, start, end, visit)
+}
+
+func (n *Snapshot) ScanBackward(start, end []byte, visit func(key, value []byte) bool) error {
+	return n.scan(backward, start, end, visit)
+}
+
+func (n *Snapshot) scan(way direction, start, end []byte, visit visitor) error {
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
@@ -166,7 +177,7 @@ func (n *Snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) e
 	if err != nil {
 		return err
 	}
-	return errors.Join(n.readView.merge(saved, start, end, visit), saved.Close())
+	return errors.Join(n.readView.merge(saved, way, start, end, visit), saved.Close())
 }
 
 // Close releases the snapshot.

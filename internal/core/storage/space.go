@@ -15,6 +15,8 @@ type Reader interface {
 	// Scan visits the keys from start up to end, as they are at one moment, until visit returns
 	// false. It must copy what it keeps.
 	Scan(start, end []byte, visit func(key, value []byte) bool) error
+	// ScanBackward is Scan from the greatest of those keys to the least. Damage always ends it.
+	ScanBackward(start, end []byte, visit func(key, value []byte) bool) error
 }
 
 // Space is one replica's part of a store. It has one writer, and is read from any goroutine.
@@ -40,11 +42,15 @@ type progress func(*memtable) *extent
 func committed(l *memtable) *extent { return &l.committed }
 func written(l *memtable) *extent   { return &l.written }
 
-// Get implements Reader, as does Scan.
+// Get implements Reader, as do the scans.
 func (s *Space) Get(key []byte) ([]byte, error) { return s.get(committed, key) }
 
 func (s *Space) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	return s.scan(committed, start, end, visit)
+	return s.scan(committed, forward, start, end, visit)
+}
+
+func (s *Space) ScanBackward(start, end []byte, visit func(key, value []byte) bool) error {
+	return s.scan(committed, backward, start, end, visit)
 }
 
 // get may find in the engine a value that was set after it looked at the memtables. That is no less true.
@@ -80,11 +86,15 @@ type Batch struct{ space *Space }
 // Batch begins one. If it is not committed, the space must not be written again before Replace.
 func (s *Space) Batch() Batch { return Batch{s} }
 
-// Get implements Reader, as does Scan.
+// Get implements Reader, as do the scans.
 func (b Batch) Get(key []byte) ([]byte, error) { return b.space.get(written, key) }
 
 func (b Batch) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	return b.space.scan(written, start, end, visit)
+	return b.space.scan(written, forward, start, end, visit)
+}
+
+func (b Batch) ScanBackward(start, end []byte, visit func(key, value []byte) bool) error {
+	return b.space.scan(written, backward, start, end, visit)
 }
 
 // Set copies the key and the value.

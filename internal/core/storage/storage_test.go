@@ -60,6 +60,15 @@ func (m model) check(t *testing.T, who string, r Reader, start, end []byte) {
 	if !slices.Equal(got, want) {
 		t.Fatalf("%s scanned %q to %q as %q, want %q", who, start, end, got, want)
 	}
+	got = nil
+	must(t, r.ScanBackward(start, end, func(key, value []byte) bool {
+		got = append(got, string(key))
+		return m[string(key)] == string(value)
+	}))
+	slices.Reverse(want)
+	if !slices.Equal(got, want) {
+		t.Fatalf("%s scanned %q to %q backward as %q, want %q", who, start, end, got, want)
+	}
 }
 
 // trial does random things to a space and to models of it.

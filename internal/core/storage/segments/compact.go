@@ -173,7 +173,7 @@ func (st *step) move(key []byte, p payload) payload {
 	if st.moved++; st.moved%restEvery == 0 {
 		st.rest()
 	}
-	value, err := st.victims.read(st.from, key, p.location())
+	value, err := st.victims.read(st.from, key, p.location(), false)
 	if !st.readable(err) {
 		return p
 	}

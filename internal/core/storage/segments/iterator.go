@@ -23,7 +23,12 @@ type Iterator struct {
 	opened      int // pages
 	page        int
 	base, delta block
-	keys        overlay
+	keys        overlay // going forward
+	stretch     stretch // going backward
+
+	backward bool // the last move was
+	key      []byte
+	payload  payload
 
 	baseBuffer, deltaBuffer []byte
 	values                  windows
@@ -67,9 +72,6 @@ func (it *Iterator) load(h *handle, buffer *[]byte) (b block) {
 // First moves to the first key of the range.
 func (it *Iterator) First() bool { return it.SeekGE(it.within.Start) }
 
-// Last moves to its last key.
-func (it *Iterator) Last() bool { return it.SeekLT(it.within.End) }
-
 // SeekGE moves to the first key that is not less than this one.
 func (it *Iterator) SeekGE(key []byte) bool {
 	key = bytes.Clone(slices.MaxFunc([][]byte{key, it.within.Start}, bytes.Compare)) // it may be the iterator's own
@@ -81,6 +83,9 @@ func (it *Iterator) SeekGE(key []byte) bool {
 }
 
 func (it *Iterator) Next() bool {
+	if it.backward && !it.SeekGE(it.key) {
+		return false
+	}
 	it.keys.next()
 	return it.settle()
 }
@@ -92,40 +97,19 @@ func (it *Iterator) settle() bool {
 			return false
 		}
 	}
-	return bytes.Compare(it.Key(), it.within.End) < 0
-}
-
-// Prev costs a search within the page, since a block can only be decoded forward.
-func (it *Iterator) Prev() bool { return it.SeekLT(it.Key()) }
-
-// SeekLT moves to the last key that is less than this one.
-func (it *Iterator) SeekLT(bound []byte) bool {
-	bound = slices.MinFunc([][]byte{bound, it.within.End}, bytes.Compare)
-	for page := it.version.pageOf(bound); it.open(page); {
-		key := slices.MaxFunc([][]byte{it.base.keyBefore(bound), it.delta.keyBefore(bound)}, bytes.Compare)
-		if key == nil && bytes.Compare(it.version.pages[page].low, it.within.Start) > 0 {
-			page--
-			continue
-		}
-		if key == nil || bytes.Compare(key, it.within.Start) < 0 {
-			break
-		}
-		if it.keys.seek(it.base, it.delta, key); !it.keys.at.payload.deleted() {
-			return true
-		}
-		bound = key
-	}
-	return false
+	it.backward = false
+	it.key, it.payload = it.keys.at.key, it.keys.at.payload
+	return bytes.Compare(it.key, it.within.End) < 0
 }
 
 // Key lends its bytes until the next move, as does Value.
-func (it *Iterator) Key() []byte { return it.keys.at.key }
+func (it *Iterator) Key() []byte { return it.key }
 
 func (it *Iterator) Value() ([]byte, error) {
-	if p := it.keys.at.payload; p.inline() {
-		return p.value(), nil
+	if it.payload.inline() {
+		return it.payload.value(), nil
 	}
-	return it.values.read(it.version, it.Key(), it.keys.at.payload.location())
+	return it.values.read(it.version, it.key, it.payload.location(), it.backward)
 }
 
 // Error tells a move that failed from one that reached the end.

@@ -156,15 +156,16 @@ type window struct {
 
 // read returns a key's value, which lasts until the next read. After any failure it reads the value
 // by itself, since a bad sector beside it must not cost it.
-func (ws *windows) read(v *version, key []byte, at location) ([]byte, error) {
-	if value := ws[at.segment%uint64(len(ws))].reach(v, at); value != nil && at.holds(value) {
+func (ws *windows) read(v *version, key []byte, at location, backward bool) ([]byte, error) {
+	value := ws[at.segment%uint64(len(ws))].reach(v, at, backward)
+	if value != nil && at.holds(value) {
 		return value, nil
 	}
 	return v.read(key, at, nil)
 }
 
 // reach moves the window over a location if need be, and returns the bytes there unchecked, or nil.
-func (w *window) reach(v *version, at location) []byte {
+func (w *window) reach(v *version, at location, backward bool) []byte {
 	into, same, length := int(at.offset)-w.offset, w.segment == at.segment, int(at.size)
 	if same && into >= 0 && into+length <= len(w.data) {
 		return w.data[into : into+length]
@@ -174,16 +175,22 @@ func (w *window) reach(v *version, at location) []byte {
 		return nil
 	}
 	size := firstWindowBytes
-	if same && into >= 0 && into < 2*len(w.data) {
+	if same && -len(w.data) <= into && into < 2*len(w.data) {
 		size = min(2*len(w.data), mostWindowBytes)
 	}
-	size = max(length, min(size, int(seg.size)-int(at.offset)))
-	*w = window{offset: int(at.offset), data: slices.Grow(w.data[:0], size)[:size]}
-	if n, _ := seg.file.ReadAt(w.data, int64(at.offset)); n < size {
+	start, end := int(at.offset), int(at.offset)+length
+	if backward {
+		start = max(0, min(start, end-size))
+	} else {
+		end = max(end, min(start+size, int(seg.size)))
+	}
+	*w = window{offset: start, data: slices.Grow(w.data[:0], end-start)[:end-start]}
+	n, _ := seg.file.ReadAt(w.data, int64(start))
+	if n < len(w.data) {
 		return nil
 	}
 	w.segment = at.segment
-	return w.data[:length]
+	return w.data[int(at.offset)-start:][:length]
 }
 
 // reset readies the windows for another space.
