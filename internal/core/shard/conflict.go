@@ -164,13 +164,13 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 func (j judging) foundDocument(op int, compressed []byte) bool {
 	w := j.item.Write
 	if hash := hashBefore(w, op); hash != 0 {
-		return hash == hashDocument(j.decompress(compressed))
+		return hash == hashDocument(j.decompress(w.Tenant, compressed))
 	}
 	if bytes.Equal(compressed, parseRecord(w.Undo.Before[op]).compressed) {
 		return true
 	}
 	before, found := j.documentBefore(w, op)
-	return found && bytes.Equal(j.decompress(compressed), before)
+	return found && bytes.Equal(j.decompress(w.Tenant, compressed), before)
 }
 
 func (r record) place() itemPlace { return itemPlace{r.epoch, r.seq, r.offset} }

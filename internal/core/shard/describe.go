@@ -70,7 +70,7 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 	}
 	current, described.CurrentOmitted = column(func(op int) []byte {
 		if stored := s.get(s.record(w.Tenant, w.Ops[op].Key)); !isStandIn(stored) {
-			return s.decompress(parseRecord(stored).compressed)
+			return s.decompress(w.Tenant, parseRecord(stored).compressed)
 		}
 		lost = true
 		return nil
@@ -81,7 +81,8 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 	}
 	for i, op := range w.Ops {
 		described.Ops = append(described.Ops, &pb.StrandedOp{
-			Key: op.Key, Before: before[i], Value: s.decompress(op.Value), Current: current[i], IfMatch: op.IfMatch, IfAbsent: op.IfAbsent,
+			Key: op.Key, Before: before[i], Value: s.decompress(w.Tenant, op.Value), Current: current[i],
+			IfMatch: op.IfMatch, IfAbsent: op.IfAbsent,
 		})
 		nameNullDocuments(described.Ops[i])
 	}
@@ -129,11 +130,11 @@ func (s *source) documentBefore(w *shardpb.Entry, op int) (document []byte, foun
 		s.loadOps(&earlier)
 		before.compressed = documentLeft(earlier.Write, w.Ops[op].Key)
 	}
-	return s.decompress(before.compressed), true
+	return s.decompress(w.Tenant, before.compressed), true
 }
 
 // holdsAsShown reports whether stored records have the documents that a currentDigest names.
-func (s *source) holdsAsShown(stored [][]byte, digest string) bool {
-	return !slices.ContainsFunc(stored, isStandIn) &&
-		digest == currentDigest(len(stored), func(op int) []byte { return s.decompress(parseRecord(stored[op]).compressed) })
+func (s *source) holdsAsShown(tenant string, stored [][]byte, digest string) bool {
+	document := func(op int) []byte { return s.decompress(tenant, parseRecord(stored[op]).compressed) }
+	return !slices.ContainsFunc(stored, isStandIn) && digest == currentDigest(len(stored), document)
 }

@@ -56,10 +56,18 @@ func (s *source) dictionary(id compression.ID) (*compression.Dictionary, error) 
 	return d, nil
 }
 
-// decompress returns a document in memory of its own.
-func (s *source) decompress(compressed []byte) []byte { return s.appendDecompressed(nil, compressed) }
+// compress returns a tenant's document as an operation that is about to be written holds it. Every replica gets the
+// same bytes. They may be the document's own.
+func (*change) compress(_ string, document []byte) []byte { //nolint:unused // for operations that rewrite a document
+	return compression.Compress(nil, document)
+}
 
-func (s *source) appendDecompressed(to, compressed []byte) []byte {
+// decompress returns a tenant's document in memory of its own.
+func (s *source) decompress(tenant string, compressed []byte) []byte {
+	return s.appendDecompressed(nil, tenant, compressed)
+}
+
+func (s *source) appendDecompressed(to []byte, _ string, compressed []byte) []byte {
 	d, err := s.dictionary(compression.Needs(compressed))
 	s.check(err)
 	to, err = compression.Decompress(to, d, compressed)
@@ -71,7 +79,7 @@ func (s *source) appendDecompressed(to, compressed []byte) []byte {
 func (s *source) loosen(e *shardpb.Entry) {
 	e.Dictionaries = nil
 	for _, op := range e.Ops {
-		op.Value = compression.Compress(nil, s.decompress(op.Value))
+		op.Value = compression.Compress(nil, s.decompress(e.Tenant, op.Value))
 	}
 	for i, stored := range e.Undo.GetBefore() {
 		if r := parseRecord(stored); len(stored) > 0 && hashBefore(e, i) == 0 {

@@ -248,7 +248,8 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 	}
 	f := &r.found
 	f.get = pb.GetResponse{
-		Value: r.document(rec.compressed), Etag: r.position(rec.origin, rec.offset).ETag(), Token: token, Epoch: shown.epoch, Seq: shown.seq,
+		Value: r.document(q.Tenant, rec.compressed), Etag: r.position(rec.origin, rec.offset).ETag(),
+		Token: token, Epoch: shown.epoch, Seq: shown.seq,
 	}
 	f.response, f.body.Get = pb.Response{Body: &f.body}, &f.get
 	return &f.response
@@ -281,7 +282,8 @@ func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
 		}
 		rec := r.shown(key, value)
 		list.Items = append(list.Items, &pb.Record{
-			Key: string(key[skip:]), Value: r.document(rec.compressed), Etag: r.position(rec.origin, rec.offset).ETag(),
+			Key: string(key[skip:]), Value: r.document(q.Tenant, rec.compressed),
+			Etag: r.position(rec.origin, rec.offset).ETag(),
 		})
 		return true
 	})

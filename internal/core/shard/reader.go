@@ -120,15 +120,15 @@ const (
 )
 
 // document decompresses one for the response.
-func (r *reading) document(compressed []byte) []byte {
+func (r *reading) document(tenant string, compressed []byte) []byte {
 	room := compression.Size(compressed) + decompressionSlack
 	if room > sharedDocumentBytes/4 {
-		return r.decompress(compressed)
+		return r.decompress(tenant, compressed)
 	}
 	if room > cap(r.documents)-len(r.documents) {
 		r.documents = make([]byte, 0, min(2*max(cap(r.documents), room), sharedDocumentBytes))
 	}
 	start := len(r.documents)
-	r.documents = r.appendDecompressed(r.documents, compressed)
+	r.documents = r.appendDecompressed(r.documents, tenant, compressed)
 	return r.documents[start:len(r.documents):len(r.documents)]
 }

@@ -151,7 +151,7 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 		e, offset := &shardpb.Entry{}, after+1+uint64(i)
 		r.check(e.UnmarshalVTUnsafe(raw))
 		for _, op := range e.Ops {
-			op.Value = r.decompress(op.Value)
+			op.Value = r.decompress(e.Tenant, op.Value)
 		}
 		if !room.takeWhole(e.SizeVT() + limits.DecodedItemBytes*(1+len(e.Ops)+len(e.Handovers))) {
 			break

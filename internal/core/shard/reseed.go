@@ -70,7 +70,7 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
 			if e.Undo == nil && origin == s.region && r.hasSeq(e) && !salvage.Incomplete {
-				e.Undo = r.forLedger(undos.undoOf(p.Offset, e, p.Offset))
+				e.Undo = r.forLedger(e.Tenant, undos.undoOf(p.Offset, e, p.Offset))
 			}
 			// A rejoin undoes the newest first. If it broke off, a write may refer to one that it never came to file.
 			switch stamp(e, p); {

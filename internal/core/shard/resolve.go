@@ -158,7 +158,7 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 	if e != nil {
 		return e
 	}
-	if shown := r.Request.IfCurrent; shown != "" && !c.holdsAsShown(before, shown) {
+	if shown := r.Request.IfCurrent; shown != "" && !c.holdsAsShown(w.Tenant, before, shown) {
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "a record has changed since the item was read; read it again, and decide on what it holds now")
 	}
 	all := slices.Clone(w.Ops)

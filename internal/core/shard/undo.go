@@ -66,7 +66,7 @@ func (ul *undoLog) dropUndos(c *change) {
 // forLedger returns what the ledger keeps of an undo. The ledger shows no overwritten document of a write that has more than
 // limits.StrandedContextBytes of them, and needs them only to tell whether a record is unchanged. Hashes do for that, and spare every
 // replica of both regions an entry of up to 24 MiB, in its log and again in its ledger.
-func (s *source) forLedger(undo *shardpb.Undo) *shardpb.Undo {
+func (s *source) forLedger(tenant string, undo *shardpb.Undo) *shardpb.Undo {
 	size := 0
 	for _, stored := range undo.GetBefore() {
 		if !isStandIn(stored) {
@@ -80,7 +80,7 @@ func (s *source) forLedger(undo *shardpb.Undo) *shardpb.Undo {
 	var document []byte
 	for i, stored := range undo.Before {
 		if compressed := parseRecord(stored).compressed; len(compressed) > 0 && !isStandIn(stored) {
-			document = s.appendDecompressed(document[:0], compressed)
+			document = s.appendDecompressed(document[:0], tenant, compressed)
 			short.DocumentHashes[i], stored = hashDocument(document), stored[:len(stored)-len(compressed)]
 		}
 		short.Before = append(short.Before, bytes.Clone(stored))
@@ -179,7 +179,7 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 			return nil, nil, 0
 		}
 		whole := e.Undo
-		if kept = u.forLedger(whole); kept != whole {
+		if kept = u.forLedger(e.Tenant, whole); kept != whole {
 			u.followed += whole.SizeVT()
 		}
 		e.Undo = kept
