@@ -34,7 +34,9 @@ func (r *run) load(ctx context.Context) error {
 	w := r.Workload
 	for _, rank := range w.Split(r.Part, r.Parts) {
 		name := w.TenantName(rank)
-		r.tenants = append(r.tenants, &tenant{name: name, rank: rank, seal: oracle.Seal(name), keyBytes: w.KeyBytes})
+		r.tenants = append(r.tenants, &tenant{
+			name: name, rank: rank, seal: oracle.Seal(name), keyBytes: w.KeyBytes, shape: oracle.Shapes[w.Shape(rank)],
+		})
 	}
 	perCommit := min(max(loadCommitBytes/w.ValueBytes.Mean(), 1), limits.CommitOps)
 	commitBytes := 1 + min(perCommit, w.RecordsPerTenant)*w.ValueBytes.Mean()

@@ -16,6 +16,7 @@ type tenant struct {
 	seal uint64
 	// keyBytes is the workload's.
 	keyBytes int
+	shape    oracle.Shape
 	// epoch is the highest that any answer has shown.
 	epoch atomic.Uint64
 

@@ -107,7 +107,7 @@ func puts(t *tenant, keys []uint32, stamp oracle.Stamp, sizes workload.Sizes, ra
 	ops := make([]*pb.Op, len(keys))
 	room := limits.CommitBytes - len(keys)*oracle.SmallestDocument
 	for i, key := range keys {
-		doc := oracle.Document(random, min(sizes.Draw(random), room), t.seal, key, stamp)
+		doc := t.shape.Document(random, min(sizes.Draw(random), room), t.seal, key, stamp)
 		room -= len(doc) - oracle.SmallestDocument
 		ops[i] = &pb.Op{Key: t.keyName(key), Value: doc}
 	}

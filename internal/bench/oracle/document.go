@@ -60,12 +60,17 @@ func Open(doc []byte, seal uint64, key uint32) (Stamp, error) {
 
 // Document makes a wholesale order of the given size, or of SmallestDocument if that is larger.
 func Document(random *rand.Rand, size int, seal uint64, key uint32, stamp Stamp) []byte {
+	return Shape(appendOrder).Document(random, size, seal, key, stamp)
+}
+
+// Document is like the package's, for an order of this shape.
+func (s Shape) Document(random *rand.Rand, size int, seal uint64, key uint32, stamp Stamp) []byte {
 	var ref [16]byte
 	binary.BigEndian.PutUint32(ref[8:], stamp.Run)
 	binary.BigEndian.PutUint32(ref[12:], stamp.Serial)
 	doc := make([]byte, 0, max(size, SmallestDocument)+longestField)
 	doc = append(hex.AppendEncode(append(doc, opening...), ref[:]), '"')
-	doc = append(appendOrder(doc, random, size-len("}")), '}')
+	doc = append(s(doc, random, size-len("}")), '}')
 	binary.BigEndian.PutUint64(ref[:], sum(doc, seal, key))
 	hex.Encode(doc[sumAt:], ref[:8])
 	return doc

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -20,6 +21,22 @@ func TestDocumentsAreJSONOfTheSizeAskedFor(t *testing.T) {
 		if stamp, err := Open(doc, Seal("shop"), 7); err != nil || stamp != (Stamp{3, 4}) {
 			t.Fatalf("%s opens as %v, %v", doc, stamp, err)
 		}
+	}
+}
+
+func TestEveryShapeIsJSONOfTheSizeAskedFor(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, name := range workload.ShapeNames {
+		for size := range 1500 {
+			doc := Shapes[name].Document(random, size, Seal("shop"), 7, Stamp{3, 4})
+			if len(doc) != max(size, SmallestDocument) || !json.Valid(doc) || !utf8.Valid(doc) {
+				t.Fatalf("asked for %d bytes of %s, got %d: %s", size, name, len(doc), doc)
+			}
+			if stamp, err := Open(doc, Seal("shop"), 7); err != nil || stamp != (Stamp{3, 4}) {
+				t.Fatalf("%s opens as %v, %v", doc, stamp, err)
+			}
+		}
+		t.Logf("%s: %s", name, Shapes[name].Document(random, 500, 0, 0, Stamp{}))
 	}
 }
 

@@ -16,7 +16,21 @@ func (w *Workload) TenantName(rank int) string {
 	if w.KeyBytes > 0 {
 		data = fmt.Append(data, w.KeyBytes)
 	}
+	if len(w.Shapes) > 0 {
+		data = fmt.Append(data, w.Shapes)
+	}
 	return fmt.Sprintf("shop-%06x-%05d", crc32.ChecksumIEEE(data)>>8, rank)
+}
+
+// ShapeNames are the shapes that orders can have. The first is the default.
+var ShapeNames = []string{"wholesale", "storefront", "indented", "grid", "messages", "sealed"}
+
+// Shape deals the shapes out to the ranks two at a time, since neighbouring ranks have different homes.
+func (w *Workload) Shape(rank int) string {
+	if len(w.Shapes) == 0 {
+		return ShapeNames[0]
+	}
+	return w.Shapes[rank/2%len(w.Shapes)]
 }
 
 // Home deals the ranks out to the regions evenly, so that each gets its share of the busy tenants too.

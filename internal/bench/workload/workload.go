@@ -19,15 +19,16 @@ import (
 
 // Workload is a data set and the phases of traffic to run against it.
 type Workload struct {
-	Name             string  `json:"name"`
-	Description      string  `json:"description,omitempty"`
-	Seed             int64   `json:"seed"`
-	Tenants          int     `json:"tenants"`
-	RecordsPerTenant int     `json:"records_per_tenant"`
-	EastHomeShare    float64 `json:"east_home_share"`
-	KeyBytes         int     `json:"key_bytes,omitempty"`
-	ValueBytes       Sizes   `json:"value_bytes"`
-	Phases           []Phase `json:"phases"`
+	Name             string   `json:"name"`
+	Description      string   `json:"description,omitempty"`
+	Seed             int64    `json:"seed"`
+	Tenants          int      `json:"tenants"`
+	RecordsPerTenant int      `json:"records_per_tenant"`
+	EastHomeShare    float64  `json:"east_home_share"`
+	KeyBytes         int      `json:"key_bytes,omitempty"`
+	ValueBytes       Sizes    `json:"value_bytes"`
+	Shapes           []string `json:"shapes,omitempty"`
+	Phases           []Phase  `json:"phases"`
 }
 
 // Phase is a stretch of traffic of one shape. Rates are totals over both regions.
