@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewell.dev/homeport/internal/bench"
+	"tidewell.dev/homeport/internal/clusterfile"
+)
+
+// cluster is a local cluster of one cell a region, with its records loaded.
+type cluster struct {
+	layout *clusterfile.Layout
+	http   *http.Client
+	config bench.Config
+}
+
+// withCluster calls use with a fresh cluster, and leaves nothing behind.
+func withCluster(ctx context.Context, threads int, use func(*cluster) error) (err error) {
+	dir, err := os.MkdirTemp("", "homeport-cell-")
+	if err != nil {
+		return err
+	}
+	defer func() {
+		err = errors.Join(err, execute(exec.Command(*binary, "local", "down", "--dir", dir)), os.RemoveAll(dir))
+	}()
+	if err := start(dir, threads); err != nil {
+		return err
+	}
+	c := &cluster{config: bench.Config{Timeout: 5 * time.Minute, Progress: io.Discard}}
+	disconnect, err := c.connect(filepath.Join(dir, "cluster.json"))
+	if err != nil {
+		return err
+	}
+	defer disconnect()
+	if err := c.load(ctx); err != nil {
+		return err
+	}
+	return use(c)
+}
+
+func start(dir string, threads int) error {
+	up := exec.Command(*binary, "local", "up", "--dir", dir, "--base-port", strconv.Itoa(*basePort), "--tls", "--detach")
+	if *memory != "" {
+		up.Args = append(up.Args, "--memory", *memory)
+	}
+	if threads > 0 {
+		up.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threads))
+	}
+	if err := execute(up); err != nil {
+		return err
+	}
+	return pin(dir, up.Env)
+}
+
+// pin starts each node again on cores of its own, so that it takes them for its whole machine.
+func pin(dir string, environment []string) error {
+	nodes := []string{"east-0", "east-1", "east-2", "west-0", "west-1", "west-2"}
+	sets := strings.Fields(*cores)
+	if len(sets) > 0 && len(sets) != len(nodes) {
+		return fmt.Errorf("-cores must have a list for each of %d nodes", len(nodes))
+	}
+	for i, set := range sets {
+		if err := execute(exec.Command(*binary, "local", "kill", nodes[i], "--dir", dir)); err != nil {
+			return err
+		}
+		again := exec.Command("taskset", "-c", set, *binary, "local", "start", nodes[i], "--dir", dir)
+		again.Env = environment
+		if err := execute(again); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *cluster) connect(clusterFile string) (disconnect func(), err error) {
+	c.layout, err = clusterfile.Read(clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	c.http, err = c.layout.HTTPClient()
+	if err != nil {
+		return nil, err
+	}
+	return c.config.Connect(clusterFile, true)
+}
+
+func (c *cluster) load(ctx context.Context) (err error) {
+	c.config.Workload, err = peak.workload(peakRate, 1)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := bench.Load(ctx, c.config); err != nil {
+		return err
+	}
+	fmt.Printf("Loaded %d records in %.1f s.\n", *records, time.Since(began).Seconds())
+	return nil
+}
+
+func execute(command *exec.Cmd) error {
+	output, err := command.CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%v: %w\n%s", command, err, output)
+	}
+	return nil
+}

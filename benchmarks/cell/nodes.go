@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/clusterfile"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/system/clock"
+)
+
+// nodeUsage is a node's metrics at both ends of a phase.
+type nodeUsage struct {
+	node          clusterfile.Node
+	before, after map[string]float64
+}
+
+func (u nodeUsage) rise(metric string) float64 { return u.after[metric] - u.before[metric] }
+
+func (u nodeUsage) leads() bool {
+	return u.before["homeport_shards_led"] > u.before["homeport_copies"]/2
+}
+
+func (u nodeUsage) role() string {
+	if u.leads() {
+		return "leader"
+	}
+	return "follower"
+}
+
+// watchNodes reads every node's metrics now and after a time, and profiles a node of each role in between.
+func (c *cluster) watchNodes(ctx context.Context, trial string, length time.Duration) ([]nodeUsage, error) {
+	var nodes []nodeUsage
+	byRole := map[string]clusterfile.Node{}
+	for _, node := range c.layout.Nodes() {
+		before, err := c.metrics(ctx, node)
+		if err != nil {
+			return nil, err
+		}
+		u := nodeUsage{node: node, before: before}
+		nodes = append(nodes, u)
+		byRole[u.role()] = node
+	}
+	var watchers errgroup.Group
+	if *profiles != "" {
+		for role, node := range byRole {
+			name := trial + "-" + role
+			watchers.Go(func() error { return c.profile(ctx, node, "profile", length, name+"-cpu.pprof") })
+			watchers.Go(func() error { return c.profile(ctx, node, "allocs", length, name+"-allocs.pprof") })
+		}
+	}
+	clock.Sleep(ctx, length)
+	for i := range nodes {
+		watchers.Go(func() (err error) {
+			nodes[i].after, err = c.metrics(ctx, nodes[i].node)
+			return err
+		})
+	}
+	return nodes, watchers.Wait()
+}
+
+func printUsage(nodes []nodeUsage, p results.Phase) {
+	requests := served(p) * p.Seconds
+	fmt.Println("For each request to the cluster:")
+	for _, u := range nodes {
+		cpu := u.rise("process_cpu_seconds_total")
+		fmt.Printf("  %s %-8s %5.1f us, %5.1f allocations, %5.0f bytes; %.2f cores\n", u.node.Name, u.role(),
+			1e6*cpu/requests, u.rise("go_memstats_mallocs_total")/requests,
+			u.rise("go_memstats_alloc_bytes_total")/requests, cpu/p.Seconds)
+	}
+	for _, u := range nodes {
+		if u.leads() {
+			fmt.Printf("Mean ms at %s:%s\n", u.node.Name, u.stages())
+		}
+	}
+}
+
+func (u nodeUsage) stages() string {
+	var text strings.Builder
+	for stage := range machine.Stages {
+		label := fmt.Sprintf("{stage=%q}", stage)
+		count := u.rise("homeport_write_stage_seconds_count" + label)
+		fmt.Fprintf(&text, " %v %.2f", stage, 1000*u.rise("homeport_write_stage_seconds_sum"+label)/max(count, 1))
+	}
+	return text.String()
+}
+
+func (c *cluster) metrics(ctx context.Context, node clusterfile.Node) (map[string]float64, error) {
+	page, err := c.get(ctx, node, "/metrics")
+	metrics := map[string]float64{}
+	for line := range strings.SplitSeq(string(page), "\n") {
+		name, text, _ := strings.Cut(line, " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			metrics[name] = value
+		}
+	}
+	return metrics, err
+}
+
+func (c *cluster) profile(
+	ctx context.Context, node clusterfile.Node, kind string, length time.Duration, file string,
+) error {
+	content, err := c.get(ctx, node, fmt.Sprintf("/debug/pprof/%s?seconds=%.0f", kind, length.Seconds()))
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(*profiles, 0o750); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(*profiles, file), content, 0o600)
+}
+
+func (c *cluster) get(ctx context.Context, node clusterfile.Node, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.HTTP+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.layout.Token)
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s%s: %s", node.Name, path, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
