@@ -14,6 +14,11 @@ c.set(c.filedDeletes(e.Tenant, fmt.Sprint(e.Epoch, e.Seq)), nil)`}
 // ledgerMutants are in what a damaged or returning disk gives the ledger, and in the shard's tables and kinds of entry.
 var ledgerMutants = []mutant{
 	{
+		"take a write on the other side of a fork for an older use of its key",
+		[]edit{{"shard/parting.go", " && (f.GetPartedAt() == nil || r.within(f.PartedAt))", ""}},
+		catcher{"test/stories/olddisks", "TestARetryOnTheSideOfAForkThatGivesWayIsSupersededByItsFirstAttempt"},
+	},
+	{
 		"leave the pages of reassembled keys unmarked",
 		[]edit{unmarkedPages},
 		catcher{"test/stories/damage", "TestReassembledKeysThatHaveLostEveryTraceOfThatFileNoFalseDelete"},

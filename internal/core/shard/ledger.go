@@ -151,6 +151,7 @@ type filing struct {
 	settings []*shardpb.Entry  // oldest first
 	lost     []*shardpb.Item   // decisions that a returning replica had, oldest first
 	writes   []*shardpb.Item   // that it has filed
+	partedAt *shardpb.LogEnds  // as in the Salvage that brings them
 }
 
 func (f *filing) noteBase(tenant string, base uint64) {
@@ -166,6 +167,7 @@ func (l *ledger) fileReceived(c *change, f *filing, p ownership.Position, by own
 	f.rivals = append(f.rivals, e.Handovers...)
 	if item != nil {
 		f.writes = append(f.writes, item)
+		l.noteParting(c, item, f.partedAt)
 		l.noteIfDecided(c, f, item)
 	}
 	c.kindOf(e.Kind).answerStranded(c, l, f, p, e)

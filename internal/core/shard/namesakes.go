@@ -232,7 +232,7 @@ func (s *source) isOlderUse(r *idempotencyRecord, item *shardpb.Item, now presen
 	if term > w.Term {
 		return false
 	}
-	return r.epoch <= w.Epoch && r.seq <= findFork(s.watchOf(w.Tenant), item).GetAfterSeq() ||
+	return r.epoch <= w.Epoch && r.precedes(findFork(s.watchOf(w.Tenant), item)) ||
 		len(item.ReplayOf) == 0 && slices.ContainsFunc(s.namesakesOf(w.Tenant, replayKey(item)), func(earlier *shardpb.Item) bool {
 			return apartInBranch(earlier, item) && writtenBefore(earlier, item) && term <= earlier.Write.Term && len(earlier.ReplayOf) == 0
 		})

@@ -210,7 +210,7 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 			return refusedBatch("an entry cannot be filed: " + err.Error())
 		}
 	}
-	var filed filing
+	filed := filing{partedAt: s.PartedAt}
 	log, follows, branch, news := a.Log(s.Origin), s.Follows, a.Term, false
 	for i, e := range s.Entries {
 		p := stamped(s.Origin, s.First+uint64(i), e)

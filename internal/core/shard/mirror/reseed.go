@@ -185,6 +185,7 @@ func (s *stream) salvageWithout(lost shard.LostValues, term uint64, origin pb.Re
 			s.shard.Propose(&shardpb.Command{Body: preserve}, func(shard.Result) { s.reseeding = false })
 			return
 		}
+		salvage.PartedAt = s.shard.PartedAt()
 		send := func() {
 			s.ask(&mirrorpb.SeedQuestion{Term: term, Salvage: salvage}, func(*shardpb.Seed) {
 				s.salvage(term, origin, first+uint64(len(salvage.Entries)))

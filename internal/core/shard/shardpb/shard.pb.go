@@ -2207,7 +2207,9 @@ type Salvage struct {
 	// The entry before the first is still in force in the shard that is re-seeded, so these build on it.
 	FollowsInForce bool `protobuf:"varint,7,opt,name=follows_in_force,json=followsInForce,proto3" json:"follows_in_force,omitempty"`
 	// Some of the entries are lost to damage, and are only what their records still tell of them.
-	Incomplete    bool `protobuf:"varint,8,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,8,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// Set if the shard has entries of the survivor's own log that the survivor lacks: the last of each log that both have.
+	PartedAt      *LogEnds `protobuf:"bytes,9,opt,name=parted_at,json=partedAt,proto3" json:"parted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2296,6 +2298,13 @@ func (x *Salvage) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *Salvage) GetPartedAt() *LogEnds {
+	if x != nil {
+		return x.PartedAt
+	}
+	return nil
 }
 
 // LostEntries has each replica set aside the commands that may have made some entries of the outbox. See lost_entries.go.
@@ -4377,9 +4386,11 @@ func (x *WatchPeriod) GetMoves() int64 {
 type Fork struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The term that the first of them was written in.
-	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	AfterSeq      uint64 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
-	Branch        []byte `protobuf:"bytes,3,opt,name=branch,proto3" json:"branch,omitempty"`
+	Term     uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	AfterSeq uint64 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
+	Branch   []byte `protobuf:"bytes,3,opt,name=branch,proto3" json:"branch,omitempty"`
+	// As in the Salvage that brought them. The tenant's order may then have been left earlier, in the other log.
+	PartedAt      *LogEnds `protobuf:"bytes,4,opt,name=parted_at,json=partedAt,proto3" json:"parted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4431,6 +4442,13 @@ func (x *Fork) GetAfterSeq() uint64 {
 func (x *Fork) GetBranch() []byte {
 	if x != nil {
 		return x.Branch
+	}
+	return nil
+}
+
+func (x *Fork) GetPartedAt() *LogEnds {
+	if x != nil {
+		return x.PartedAt
 	}
 	return nil
 }
@@ -6107,7 +6125,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04word\x18\xb0\x04 \x01(\v2\x14.homeport.shard.WordR\x04word\":\n" +
 	"\x04Step\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\rR\aentries\"\x96\x02\n" +
+	"\aentries\x18\x02 \x01(\rR\aentries\"\xcc\x02\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12/\n" +
@@ -6119,7 +6137,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10follows_in_force\x18\a \x01(\bR\x0efollowsInForce\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\b \x01(\bR\n" +
-	"incomplete\"\xd1\x01\n" +
+	"incomplete\x124\n" +
+	"\tparted_at\x18\t \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"\xd1\x01\n" +
 	"\vLostEntries\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x16\n" +
@@ -6328,11 +6347,12 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x18\n" +
 	"\adeletes\x18\x03 \x01(\x03R\adeletes\x12\x16\n" +
 	"\x06quotas\x18\x04 \x01(\x03R\x06quotas\x12\x14\n" +
-	"\x05moves\x18\x05 \x01(\x03R\x05moves\"O\n" +
+	"\x05moves\x18\x05 \x01(\x03R\x05moves\"\x85\x01\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
-	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
+	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
+	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\fR\x05items\"\xa3\x15\n" +
 	"\x05State\x12?\n" +
@@ -6633,83 +6653,85 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	14,  // 41: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
 	27,  // 42: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
 	58,  // 43: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	37,  // 44: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	37,  // 45: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	37,  // 46: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	42,  // 47: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	26,  // 48: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	26,  // 49: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	35,  // 50: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 51: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	62,  // 52: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	33,  // 53: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	34,  // 54: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	35,  // 55: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	63,  // 56: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	37,  // 57: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	28,  // 58: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	44,  // 59: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	44,  // 60: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	29,  // 61: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	37,  // 62: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	51,  // 63: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	37,  // 64: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	0,   // 65: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	30,  // 66: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	30,  // 67: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	58,  // 68: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	30,  // 69: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	58,  // 70: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	58,  // 71: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	30,  // 72: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	32,  // 73: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	44,  // 74: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	44,  // 75: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	58,  // 76: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	58,  // 77: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	58,  // 78: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	58,  // 79: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	58,  // 80: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	64,  // 81: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	36,  // 82: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	27,  // 83: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	58,  // 84: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	64,  // 85: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	36,  // 86: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	61,  // 87: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	31,  // 88: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	58,  // 89: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	39,  // 90: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	40,  // 91: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	61,  // 92: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	50,  // 93: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	51,  // 94: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	51,  // 95: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	53,  // 96: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	52,  // 97: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	49,  // 98: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	48,  // 99: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	44,  // 100: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	44,  // 101: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	44,  // 102: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	45,  // 103: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	45,  // 104: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	44,  // 105: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	46,  // 106: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	63,  // 107: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	43,  // 108: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	20,  // 109: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	47,  // 110: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	44,  // 111: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	44,  // 112: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	63,  // 113: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	65,  // 114: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	53,  // 115: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	116, // [116:116] is the sub-list for method output_type
-	116, // [116:116] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	44,  // 44: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	37,  // 45: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	37,  // 46: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	37,  // 47: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	42,  // 48: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	26,  // 49: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	26,  // 50: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	35,  // 51: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 52: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	62,  // 53: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	33,  // 54: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	34,  // 55: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	35,  // 56: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	63,  // 57: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	37,  // 58: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	28,  // 59: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	44,  // 60: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	44,  // 61: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	29,  // 62: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	37,  // 63: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	51,  // 64: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	37,  // 65: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	0,   // 66: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	30,  // 67: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	30,  // 68: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	58,  // 69: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	30,  // 70: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	58,  // 71: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	58,  // 72: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	30,  // 73: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	32,  // 74: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	44,  // 75: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	44,  // 76: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	58,  // 77: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	58,  // 78: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	58,  // 79: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	58,  // 80: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	58,  // 81: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	64,  // 82: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	36,  // 83: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	27,  // 84: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	58,  // 85: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	64,  // 86: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	36,  // 87: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	61,  // 88: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	31,  // 89: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	58,  // 90: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	39,  // 91: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	40,  // 92: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	44,  // 93: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	61,  // 94: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	50,  // 95: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	51,  // 96: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	51,  // 97: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	53,  // 98: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	52,  // 99: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	49,  // 100: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	48,  // 101: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	44,  // 102: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	44,  // 103: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	44,  // 104: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	45,  // 105: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	45,  // 106: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	44,  // 107: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	46,  // 108: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	63,  // 109: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	43,  // 110: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	20,  // 111: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	47,  // 112: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	44,  // 113: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	44,  // 114: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	63,  // 115: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	65,  // 116: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	53,  // 117: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
