@@ -1,0 +1,119 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/clusterfile"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+type verb string
+
+const (
+	get  verb = "get"
+	list verb = "list"
+	put  verb = "put"
+)
+
+// requestKind is what callers ask, of records drawn evenly from a dataset.
+type requestKind struct {
+	name  string
+	verb  verb
+	data  *dataset
+	limit int // of a list
+	// callers send side by side. The Go client has goCallers, since it needs no connection or stream for each.
+	callers, goCallers int
+}
+
+var requestKinds = []requestKind{
+	{name: "get 400 B", verb: get, data: orders, callers: 128, goCallers: 2048},
+	{name: "get 50 KB", verb: get, data: catalogues, callers: 32, goCallers: 128},
+	{name: "list of 20", verb: list, data: orders, limit: 20, callers: 128, goCallers: 512},
+	{name: "list of 1000", verb: list, data: orders, limit: 1000, callers: 16, goCallers: 16},
+	{name: "put 400 B", verb: put, data: orders, callers: 128, goCallers: 1024},
+	{name: "put 50 KB", verb: put, data: catalogues, callers: 8, goCallers: 8},
+}
+
+// request asks about a record. A put gives it the document of another.
+func (k requestKind) request(record int) *pb.Request {
+	tenant, key := k.data.tenant(record), k.data.key(record)
+	switch k.verb {
+	case get:
+		return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: tenant, Key: key}}}
+	case list:
+		page := &pb.ListRequest{Tenant: tenant, Cursor: key, Limit: uint32(k.limit)}
+		return &pb.Request{Body: &pb.Request_List{List: page}}
+	default:
+		ops := []*pb.Op{{Key: key, Value: k.data.documents()[k.draw()]}}
+		return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant, Ops: ops}}}
+	}
+}
+
+// draw returns a record that has a whole page after it.
+func (k requestKind) draw() int {
+	return k.data.keys*rand.IntN(k.data.tenants) + rand.IntN(k.data.keys-k.limit)
+}
+
+// isRight judges the answer to the request about a record.
+func (k requestKind) isRight(record int, answer any) bool {
+	documents := k.data.documents()[record:]
+	switch answer := answer.(type) {
+	case *pb.GetResponse:
+		return bytes.Equal(answer.Value, documents[0])
+	case *pb.ListResponse:
+		holds := func(item *pb.Record, document []byte) bool { return bytes.Equal(item.Value, document) }
+		return slices.EqualFunc(answer.Items, documents[:k.limit], holds)
+	case *pb.CommitResponse:
+		return answer.Token != ""
+	}
+	return false
+}
+
+// way is an interface, and the process that is called through it.
+type way struct {
+	name    string
+	drive   func(context.Context, *cluster, clusterfile.Node, requestKind) (tally, error)
+	gateway bool
+}
+
+var ways = []way{
+	{name: "HTTP", drive: driveHTTP},
+	{name: "gRPC", drive: driveGRPC},
+	{name: "Go client", drive: driveClient},
+	{name: "HTTP, gateway", drive: driveHTTP, gateway: true},
+	{name: "gRPC, gateway", drive: driveGRPC, gateway: true},
+	{name: "Go client, gateway", drive: driveClient, gateway: true},
+}
+
+// settleTime lets the other region and the stores finish with earlier writes, which the next row would pay for.
+const settleTime = 2 * time.Second
+
+func measureRequests(ctx context.Context, binary string, kind requestKind) error {
+	name := func(w way) string { return kind.name + ", " + w.name }
+	ways := slices.DeleteFunc(slices.Clone(ways), func(w way) bool { return !chosen.MatchString(name(w)) })
+	if len(ways) == 0 {
+		return nil
+	}
+	return withCluster(ctx, binary, func(c *cluster) error {
+		if _, err := c.homeport(ctx, kind.data.lines(), "import"); err != nil {
+			return err
+		}
+		for i, w := range ways {
+			if i == 0 || kind.verb == put {
+				time.Sleep(settleTime)
+			}
+			to := c.Regions["east"][0]
+			if w.gateway {
+				to = c.Gateways["east"]
+			}
+			if err := c.row(name(w), func() (tally, error) { return w.drive(ctx, c, to, kind) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

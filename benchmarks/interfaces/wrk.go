@@ -1,0 +1,60 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+
+	"tidewell.dev/homeport/internal/clusterfile"
+)
+
+//go:embed wrk.lua
+var wrkScript []byte
+
+// wrkBytes bounds the documents of the requests that wrk draws from. Each of its threads loads them all.
+const wrkBytes = 8 << 20
+
+func driveHTTP(ctx context.Context, c *cluster, to clusterfile.Node, kind requestKind) (done tally, err error) {
+	var requests []byte
+	for range wrkBytes / kind.data.ofBytes {
+		requests = appendForWrk(requests, kind, kind.draw())
+	}
+	script, input := c.path("wrk.lua"), c.path("requests")
+	if err := errors.Join(os.WriteFile(script, wrkScript, 0o600), os.WriteFile(input, requests, 0o600)); err != nil {
+		return done, err
+	}
+	output, err := run(exec.CommandContext(ctx, "wrk", "-t", "4", "-c", strconv.Itoa(kind.callers),
+		"-d", strconv.Itoa(int(length.Seconds())), "-s", script, to.HTTP, "--", string(kind.verb), input, c.Token))
+	if err != nil {
+		return done, err
+	}
+	var wrong int
+	_, result, _ := bytes.Cut(output, []byte("RESULT"))
+	if _, err := fmt.Sscan(string(result), &done.served, &done.refused, &wrong, &done.took); err != nil {
+		return done, fmt.Errorf("wrk: %w\n%s", err, output)
+	}
+	if wrong > 0 {
+		return done, fmt.Errorf("%d wrong answers", wrong)
+	}
+	return done, nil
+}
+
+// appendForWrk adds a line with a path, and then the document to put, to be got, or to end the page.
+func appendForWrk(b []byte, kind requestKind, record int) []byte {
+	data := kind.data
+	b = fmt.Appendf(b, "/v1/tenants/%s/records", data.tenant(record))
+	switch kind.verb {
+	case get:
+		return fmt.Appendf(b, "/%s %s\n", data.key(record), data.documents()[record])
+	case list:
+		last := data.documents()[record+kind.limit-1]
+		return fmt.Appendf(b, "?cursor=%s&limit=%d %s\n", data.key(record), kind.limit, last)
+	default:
+		return fmt.Appendf(b, "/%s %s\n", data.key(record), data.documents()[kind.draw()])
+	}
+}
