@@ -39,7 +39,7 @@ func (p *pacer) startConditional(op operation) {
 	op.tenant.mu.Lock()
 	rd.key = p.drawKey(op.tenant)
 	op.tenant.mu.Unlock()
-	rd.dispatch()
+	rd.send(rd.request(new(wholeGet)), rd.answered)
 }
 
 func (c *conditional) proceed() {

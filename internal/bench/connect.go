@@ -41,7 +41,9 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 	if err != nil {
 		return nil, err
 	}
-	target, err := client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Token: layout.Token, TLS: tls})
+	target, err := client.New(client.Config{
+		East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Token: layout.Token, TLS: tls, Dial: dialQuietly,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"sync"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/oracle"
@@ -19,8 +20,32 @@ type read struct {
 	then func(seen *oracle.Sight, etag string)
 }
 
+// plainRead is a read that nothing follows. These are nearly all that a generator sends, so their memory is used again.
+type plainRead struct {
+	read
+	get  wholeGet
+	done func(client.Result)
+}
+
+var spareReads sync.Pool
+
+func newPlainRead(op operation) *plainRead {
+	rd, spare := spareReads.Get().(*plainRead)
+	if !spare {
+		rd = new(plainRead)
+		rd.done = rd.end
+	}
+	rd.read = read{operation: op}
+	return rd
+}
+
+func (rd *plainRead) end(result client.Result) {
+	rd.answered(result)
+	spareReads.Put(rd)
+}
+
 func (p *pacer) startRead(op operation, k kind) {
-	rd, t := &read{operation: op}, op.tenant
+	rd, t := newPlainRead(op), op.tenant
 	t.mu.Lock()
 	rd.key = p.drawKey(t)
 	if k == getWithToken {
@@ -30,28 +55,34 @@ func (p *pacer) startRead(op operation, k kind) {
 	if k == list {
 		rd.limit = p.plan.ListLimit
 	}
-	rd.dispatch()
+	rd.send(rd.request(&rd.get), rd.done)
 }
 
-func (rd *read) dispatch() {
-	if rd.limit > 0 {
-		prefix, _, _ := oracle.Group(rd.key, rd.limit)
-		list := &pb.ListRequest{Tenant: rd.tenant.name, Prefix: prefix, Limit: uint32(rd.limit)}
-		rd.send(&pb.Request{Body: &pb.Request_List{List: list}}, rd.answered)
-		return
+// request makes a get in the room that it is given.
+func (rd *read) request(room *wholeGet) *pb.Request {
+	if rd.limit == 0 {
+		return room.of(rd.tenant, rd.key, rd.after.text)
 	}
-	rd.send(getRequest(rd.tenant, rd.key, rd.after.text), rd.answered)
+	prefix, _, _ := oracle.Group(rd.key, rd.limit)
+	list := &pb.ListRequest{Tenant: rd.tenant.name, Prefix: prefix, Limit: uint32(rd.limit)}
+	return &pb.Request{Body: &pb.Request_List{List: list}}
 }
 
-// getRequest makes a get in one allocation, and its key in another.
+// wholeGet is all the parts of a request in one piece of memory.
+type wholeGet struct {
+	request pb.Request
+	body    pb.Request_Get
+	get     pb.GetRequest
+}
+
+func (w *wholeGet) of(t *tenant, key uint32, after string) *pb.Request {
+	w.get = pb.GetRequest{Tenant: t.name, Key: t.keyName(key), After: after}
+	w.request.Body, w.body.Get = &w.body, &w.get
+	return &w.request
+}
+
 func getRequest(t *tenant, key uint32, after string) *pb.Request {
-	all := &struct {
-		request pb.Request
-		body    pb.Request_Get
-		get     pb.GetRequest
-	}{get: pb.GetRequest{Tenant: t.name, Key: t.keyName(key), After: after}}
-	all.request.Body, all.body.Get = &all.body, &all.get
-	return &all.request
+	return new(wholeGet).of(t, key, after)
 }
 
 func (rd *read) series() results.Series {
