@@ -30,6 +30,7 @@ func newClients(r *run, seed uint64) *clients {
 	c := &clients{r: r}
 	c.market, c.creations = market.New(seed, "shop", r.tenants)
 	c.market.Reconcile, c.market.Pad = true, r.damaging
+	c.market.Alike = r.seed >= firstAlikeSeed
 	return c
 }
 

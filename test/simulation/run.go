@@ -36,6 +36,12 @@ const firstStorySeed, endOfStorySeeds = 2_000_000_000, 3_000_000_000
 // Those from firstLoneRiftSeed on have no other fault beside it.
 const firstCopiesSeed, firstLoneRiftSeed = endOfStorySeeds, 4_000_000_000
 
+// The seeds from firstAlikeSeed on repeat all those kinds, with documents that a tenant's dictionary compresses.
+const firstAlikeSeed = 10_000_000_000
+
+// kindOf returns a seed of the same kind that is below firstAlikeSeed.
+func kindOf(seed uint64) uint64 { return seed % firstAlikeSeed }
+
 var regions = [...]pb.Region{pb.East, pb.West}
 
 // Result is what one run showed.
@@ -96,9 +102,10 @@ type run struct {
 func drawRun(seed uint64, logs slog.Handler) *run {
 	r := newRun(seed, logs, func(plan *rand.Rand) setting {
 		s := drawSetting(plan)
-		s.damaging = seed >= firstDamagingSeed && seed < 2*firstDamagingSeed
-		if seed >= firstStorySeed && seed < endOfStorySeeds {
-			s.openWith(&stories[(seed-firstStorySeed)%uint64(len(stories))])
+		kind := kindOf(seed)
+		s.damaging = kind >= firstDamagingSeed && kind < 2*firstDamagingSeed
+		if kind >= firstStorySeed && kind < endOfStorySeeds {
+			s.openWith(&stories[(kind-firstStorySeed)%uint64(len(stories))])
 		}
 		return s
 	})
@@ -110,10 +117,10 @@ func drawRun(seed uint64, logs slog.Handler) *run {
 func Run(seed uint64, logs slog.Handler) Result {
 	r := drawRun(seed, logs)
 	copies := func() { r.sufferCopies(rand.New(rand.NewPCG(seed, 81))) }
-	if seed >= firstLoneRiftSeed {
+	if kindOf(seed) >= firstLoneRiftSeed {
 		return r.through(r.sufferCopiesAlone)
 	}
-	if seed >= firstCopiesSeed {
+	if kindOf(seed) >= firstCopiesSeed {
 		return r.through(copies)
 	}
 	ordeals := []func(){r.suffer}

@@ -59,6 +59,16 @@ func TestSeedsWithStories(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithDictionaries(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/20, 1) {
+		for _, kind := range []uint64{0, firstDamagingSeed, firstStorySeed, firstCopiesSeed} {
+			list = append(list, firstAlikeSeed+kind+*from+i)
+		}
+	}
+	runAll(t, list)
+}
+
 func TestSeedsWithCopies(t *testing.T) {
 	var list []uint64
 	for i := range *seeds {

@@ -27,6 +27,8 @@ type Market struct {
 	Reconcile bool
 	// Pad makes most documents too large to lie in a store's index, and gives each a PaddingTag.
 	Pad bool
+	// Alike makes most documents such that a tenant's dictionary compresses them. Their shape changes now and then.
+	Alike bool
 
 	rand    *rand.Rand
 	prefix  string

@@ -51,6 +51,9 @@ func (m *Market) write(region pb.Region) *pb.Request {
 	if m.chance(0.25) {
 		count = 2 + m.rand.IntN(4)
 	}
+	if m.Alike && m.chance(0.02) { // enough to bring a dictionary of its own
+		count = keysPerTenant
+	}
 	for i, first := 0, m.skewed(keysPerTenant); i < count; i++ {
 		commit.Ops = append(commit.Ops, m.op(t, keyName((first+i)%keysPerTenant)))
 	}
@@ -88,11 +91,25 @@ func (m *Market) document() []byte {
 	if m.chance(0.01) {
 		return fmt.Appendf(nil, `{"n":%d,"note":"%s"}`, m.serial, strings.Repeat("x", m.rand.IntN(8<<10)))
 	}
+	if m.Alike && m.serial%5 != 0 {
+		return m.alikeDocument()
+	}
 	if m.Pad && m.serial%4 != 0 {
 		sum := sha512.Sum512(fmt.Append(nil, m.serial, m.rand.Uint64()))
 		return fmt.Appendf(nil, `{"n":%d,"pad":"~~%s"}`, m.serial, base64.RawStdEncoding.EncodeToString(sum[:]))
 	}
 	return fmt.Appendf(nil, `{"n":%d}`, m.serial)
+}
+
+// alikeDocument has a PaddingTag as a field's name, so that what damages records by their tags hits dictionaries too.
+func (m *Market) alikeDocument() []byte {
+	shape := m.serial / 400
+	document := fmt.Appendf(nil, `{"n":%d,"~~shape%07d":[`, m.serial, shape)
+	for range 1 + m.rand.IntN(24) {
+		document = fmt.Appendf(document, `{"article%dcode":"%x","ordered%[1]dquantity":%[3]d},`,
+			shape, m.rand.Uint64(), m.rand.IntN(1000))
+	}
+	return append(document[:len(document)-1], "]}"...)
 }
 
 // PaddingTag matches the start of a document's padding, which is unique and does not compress.
