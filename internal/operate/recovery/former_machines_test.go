@@ -21,3 +21,18 @@ func TestADeposedRegionThatTheWitnessHoldsUpIsToldThatItsFormerMachinesAreOff(t 
 		t.Errorf("the order is %v", order)
 	}
 }
+
+// A directory lists no wait in the first moments of a contact, so West's may come only after the question.
+func TestTheOperatorIsAskedAboutTheFormerMachinesOfAPeerThatHasNoLease(t *testing.T) {
+	o, statuses := newOperator(), waiting(1, pb.WaitBothForgot)
+	statuses[pb.West].State = "rejoining"
+	statuses[pb.West].Waits = nil
+	if step, _, err := o.follow(statuses); step == nil {
+		t.Fatalf("no first step: %v", err)
+	}
+	statuses[pb.West].Waits = []*pb.Wait{{Code: pb.WaitPredecessorMayRun}}
+	step, _, err := o.follow(statuses)
+	if err != nil || step.Orders[0].Region != pb.West || !step.Orders[0].Request.GetVouch().GetFormerMachinesOff() {
+		t.Errorf("got %v, %v; want the word for West", step, err)
+	}
+}

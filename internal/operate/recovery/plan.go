@@ -110,6 +110,8 @@ func foresee(now Statuses) Statuses {
 		forgot := append(restarted, pb.WaitShardUnconfirmed)
 		linked := now[region].GetLink().GetUp()
 		add(now.lists(region, restarted...), pb.WaitPredecessorMayRun)
+		// A region that has forgotten takes its peer for the only one only if that has a lease.
+		add(now.lists(region.Other(), restarted...) && now[region].State != "serving", pb.WaitPredecessorMayRun)
 		add(now.lists(region, restarted...) && !linked, pb.WaitRegionUnconfirmed)
 		add(len(now.listing(forgot...)) == 2 && linked, pb.WaitBothForgot)
 		add(now.alone(region) && (now.lists(region, forgot...) || isBehind(now[region])), pb.WaitTakeoverHeldBack)
