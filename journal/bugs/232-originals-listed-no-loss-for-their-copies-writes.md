@@ -5,12 +5,14 @@ The copies' writes were gone, and their tokens said `lost`, but no possible loss
 
 **Cause.** A shard that had run all along only had to meet its peer shard again. An empty peer cannot tell it that it had a successor. Only the directory knew, from the witness.
 
-**Open.** It needs both regions to lose the disks that had those writes.
+**Fix.** A time without a lease stays in doubt until the other region answers in the history that it had then. If the directory takes a new history of the other
+region's first, each shard lists a possible loss, unless it has listed one that reaches as far (`lease/lapse.go`). That needs no witness, and it is in the lease record, so it outlives a leader.
+It costs a false entry in `homeport losses` when a region has no lease just as the other returns from a power loss.
 
-**A fix that was tried.** When a directory begins a history because it was retired, each of its shards begins one too. That is the commit "lease: the shards of a directory that finds itself retired begin a history".
-It mended the seed and the test, but was reverted. It moved the timing of `TestADirectoryThatForgotAReplacementMakesNoSecondWriter`, in which East then got no lease after its `vouch region`, and West listed other waits.
-Nobody wrote, and the cause of that was not found. The fix was also partial: only the directory's leader knew why the history had begun, and only if the witness or the other region had told it.
+**A fix that lost** (32f2f6b7). When a directory began a history because it was retired, each of its shards began one too. That mended the seed and the first test. But only the directory's leader knew why the
+history had begun, and only if the witness had told it. It also stalled `TestADirectoryThatForgotAReplacementMakesNoSecondWriter`, for a reason that was not found.
+The wrong guess was that the originals must *learn* of their copies. It is enough that they cannot rule them out.
 
-**Test.** `TestOriginalsListTheLossOfWhatTheirCopiesWrote`, which is expected to fail.
+**Tests.** `TestOriginalsListTheLossOfWhatTheirCopiesWrote`, and the two beside it: with a witness that forgot, and after a takeover on a word.
 
 **Found by** the simulator's copies: seed 3000023210.

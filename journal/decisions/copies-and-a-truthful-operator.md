@@ -24,7 +24,7 @@ Copies come last in a run, with random numbers of their own. Had they been one m
 
 - [Bug 230](../bugs/230-a-copy-reported-a-revocation-for-its-original.md): a copy reported a revocation for its original.
 - [Bug 231](../bugs/231-running-nodes-never-found-their-directory-again.md): running nodes never found their directory again.
-- [Bug 232](../bugs/232-originals-listed-no-loss-for-their-copies-writes.md): originals listed no loss for what their copies had written. It is open.
+- [Bug 232](../bugs/232-originals-listed-no-loss-for-their-copies-writes.md): originals listed no loss for what their copies had written.
 - [Bug 233](../bugs/233-a-leader-that-copies-had-elected-stayed-in-office.md): a leader that copies had elected stayed in office.
 - The planner had no word for a deposed region that a running witness held up (seed 3000001179).
 

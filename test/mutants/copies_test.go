@@ -3,6 +3,16 @@ package mutants
 // copyMutants are the bugs that show only when a node runs twice.
 var copyMutants = []mutant{
 	{
+		"copies: list no loss for a lapse that only the witness could speak of",
+		[]edit{{"region/lease/lapse.go", "return k.retired || now", "return k.retired || false && now"}},
+		catcher{"test/stories/copies", "TestOriginalsListTheLossThoughTheWitnessForgotTheirCopies"},
+	},
+	{
+		"copies: forget a lapse that a word has ended",
+		[]edit{{"region/lease/lapse.go", "(a.word || forgot)", "forgot"}},
+		catcher{"test/stories/copies", "TestOriginalsThatTookOverListTheLossOfWhatTheirCopiesWrote"},
+	},
+	{
 		"copies: presume a predecessor dead, though it may be granting its own lease",
 		[]edit{{"region/lease/predecessor.go", "return c != noClaim", "return true"}},
 		catcher{"test/simulation", "TestCopiesAlone"},

@@ -240,6 +240,9 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 		return &amendment{leaseRecord: c}
 	case k.amendSeats(c):
 		return &amendment{leaseRecord: c}
+	case k.lapseIsCleared(now):
+		c.Lapse = nil
+		return &amendment{leaseRecord: c}
 	case c.GetLingering() && now >= k.outstanding:
 		c.Lingering = false
 		return &amendment{leaseRecord: c}

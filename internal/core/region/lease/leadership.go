@@ -204,6 +204,7 @@ func (l *leadership) swap() {
 	if a == nil {
 		return
 	}
+	l.keeper.noteLapse(proposed, s.m.Wall(), a)
 	l.swapping = true
 	if a.word && !a.vouch {
 		l.keeper.wordProposed = proposed

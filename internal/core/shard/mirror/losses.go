@@ -71,7 +71,14 @@ func (s *stream) unlistedDowntime() []*shardpb.LossRecord {
 		return nil
 	}
 	window := &pb.LossWindow{AfterOffset: *s.firstEnd, FromUnixMs: down.FromUnixMs, ToUnixMs: down.ToUnixMs}
-	if record := s.shard.LossOfDowntime(down.Restart, window); record != nil {
+	lossOf := s.shard.LossOfDowntime
+	if down.Open {
+		if s.shard.ShardState().Waiting || !s.granted() {
+			return nil // it may be about to list a loss of its own
+		}
+		lossOf = s.shard.LossOfLapse
+	}
+	if record := lossOf(down.Restart, window); record != nil {
 		return []*shardpb.LossRecord{record}
 	}
 	s.listedRestart = down.Restart

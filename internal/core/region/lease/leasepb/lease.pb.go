@@ -303,6 +303,8 @@ type LeaseRecord struct {
 	// The last restart on proved disks that has been judged, and the last that was doubted. See doubted_restart.go.
 	JudgedRestart   uint64    `protobuf:"fixed64,502,opt,name=judged_restart,json=judgedRestart,proto3" json:"judged_restart,omitempty"`
 	DoubtedDowntime *Downtime `protobuf:"bytes,503,opt,name=doubted_downtime,json=doubtedDowntime,proto3" json:"doubted_downtime,omitempty"`
+	// Set while the region has been without a lease, and the other has not answered since. It has only its start. See lapse.go.
+	Lapse *Downtime `protobuf:"bytes,510,opt,name=lapse,proto3" json:"lapse,omitempty"`
 	// This directory's own seats, as the other region was last known to have recorded them. See seats.go.
 	KnownSeats []string `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
 	// The seats that it is telling the other region of, which may therefore have recorded them. Empty if they are the known ones.
@@ -514,6 +516,13 @@ func (x *LeaseRecord) GetDoubtedDowntime() *Downtime {
 	return nil
 }
 
+func (x *LeaseRecord) GetLapse() *Downtime {
+	if x != nil {
+		return x.Lapse
+	}
+	return nil
+}
+
 func (x *LeaseRecord) GetKnownSeats() []string {
 	if x != nil {
 		return x.KnownSeats
@@ -619,12 +628,15 @@ func (x *LeaseRecord) GetServedShards() []byte {
 	return nil
 }
 
-// Downtime is the time before a restart of the directory, by its leader's calendar.
+// Downtime is a time in which the region may have run on other machines, by its directory's leader's calendar.
 type Downtime struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Restart       uint64                 `protobuf:"fixed64,1,opt,name=restart,proto3" json:"restart,omitempty"`
-	FromUnixMs    int64                  `protobuf:"varint,2,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
-	ToUnixMs      int64                  `protobuf:"varint,3,opt,name=to_unix_ms,json=toUnixMs,proto3" json:"to_unix_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names it.
+	Restart    uint64 `protobuf:"fixed64,1,opt,name=restart,proto3" json:"restart,omitempty"`
+	FromUnixMs int64  `protobuf:"varint,2,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
+	ToUnixMs   int64  `protobuf:"varint,3,opt,name=to_unix_ms,json=toUnixMs,proto3" json:"to_unix_ms,omitempty"`
+	// It is a lapse, so those machines may have run on after that date.
+	Open          bool `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +690,13 @@ func (x *Downtime) GetToUnixMs() int64 {
 		return x.ToUnixMs
 	}
 	return 0
+}
+
+func (x *Downtime) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
 }
 
 // WitnessedHistories is the witness's file. See witness/histories.go.
@@ -2786,7 +2805,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\"\n" +
 	"\frecovered_in\x18\x9c\x04 \x01(\x04R\vrecoveredIn\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xf3\v\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xa4\f\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12!\n" +
 	"\vinitialized\x18\xc4\x04 \x03(\x06R\vinitialized\x12\x14\n" +
@@ -2810,7 +2829,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x13predecessor_may_run\x18\xf4\x03 \x01(\bR\x11predecessorMayRun\x12\x1d\n" +
 	"\tancestors\x18\xf5\x03 \x03(\x06R\tancestors\x12&\n" +
 	"\x0ejudged_restart\x18\xf6\x03 \x01(\x06R\rjudgedRestart\x12D\n" +
-	"\x10doubted_downtime\x18\xf7\x03 \x01(\v2\x18.homeport.lease.DowntimeR\x0fdoubtedDowntime\x12\x1f\n" +
+	"\x10doubted_downtime\x18\xf7\x03 \x01(\v2\x18.homeport.lease.DowntimeR\x0fdoubtedDowntime\x12/\n" +
+	"\x05lapse\x18\xfe\x03 \x01(\v2\x18.homeport.lease.DowntimeR\x05lapse\x12\x1f\n" +
 	"\vknown_seats\x186 \x03(\tR\n" +
 	"knownSeats\x12\x1d\n" +
 	"\n" +
@@ -2830,13 +2850,14 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\x12/\n" +
 	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x125\n" +
 	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12$\n" +
-	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\"d\n" +
+	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\"x\n" +
 	"\bDowntime\x12\x18\n" +
 	"\arestart\x18\x01 \x01(\x06R\arestart\x12 \n" +
 	"\ffrom_unix_ms\x18\x02 \x01(\x03R\n" +
 	"fromUnixMs\x12\x1c\n" +
 	"\n" +
-	"to_unix_ms\x18\x03 \x01(\x03R\btoUnixMs\"\x84\x01\n" +
+	"to_unix_ms\x18\x03 \x01(\x03R\btoUnixMs\x12\x12\n" +
+	"\x04open\x18\x04 \x01(\bR\x04open\"\x84\x01\n" +
 	"\x12WitnessedHistories\x126\n" +
 	"\x04east\x18\x01 \x01(\v2\".homeport.lease.DirectoryHistoriesR\x04east\x126\n" +
 	"\x04west\x18\x02 \x01(\v2\".homeport.lease.DirectoryHistoriesR\x04west\"H\n" +
@@ -3097,58 +3118,59 @@ var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
 	8,  // 4: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
 	6,  // 5: homeport.lease.LeaseRecord.remote_founding:type_name -> homeport.lease.Founding
 	3,  // 6: homeport.lease.LeaseRecord.doubted_downtime:type_name -> homeport.lease.Downtime
-	6,  // 7: homeport.lease.LeaseRecord.ousted:type_name -> homeport.lease.Founding
-	7,  // 8: homeport.lease.LeaseRecord.word_overrules:type_name -> homeport.lease.Choice
-	10, // 9: homeport.lease.LeaseRecord.recovery:type_name -> homeport.lease.Recovery
-	5,  // 10: homeport.lease.WitnessedHistories.east:type_name -> homeport.lease.DirectoryHistories
-	5,  // 11: homeport.lease.WitnessedHistories.west:type_name -> homeport.lease.DirectoryHistories
-	7,  // 12: homeport.lease.Founding.word_overrules:type_name -> homeport.lease.Choice
-	13, // 13: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
-	14, // 14: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
-	15, // 15: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
-	16, // 16: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
-	17, // 17: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
-	11, // 18: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
-	18, // 19: homeport.lease.Envelope.relay:type_name -> homeport.lease.Relay
-	11, // 20: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
-	11, // 21: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
-	11, // 22: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 23: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
-	0,  // 24: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
-	11, // 25: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	6,  // 26: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
-	11, // 27: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
-	11, // 28: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 29: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	9,  // 30: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
-	6,  // 31: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
-	11, // 32: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
-	8,  // 33: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
-	11, // 34: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 35: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	11, // 36: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	7,  // 37: homeport.lease.WitnessAnswer.word_overrules:type_name -> homeport.lease.Choice
-	11, // 38: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 39: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
-	22, // 40: homeport.lease.ShareAsk.grants:type_name -> homeport.lease.GrantAsk
-	8,  // 41: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
-	11, // 42: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 43: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
-	19, // 44: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	23, // 45: homeport.lease.Share.grants:type_name -> homeport.lease.Grants
-	11, // 46: homeport.lease.Relay.asked:type_name -> homeport.lease.Stamp
-	22, // 47: homeport.lease.Relay.ask:type_name -> homeport.lease.GrantAsk
-	23, // 48: homeport.lease.Relay.grants:type_name -> homeport.lease.Grants
-	8,  // 49: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
-	6,  // 50: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
-	6,  // 51: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
-	10, // 52: homeport.lease.Bulletin.recovery:type_name -> homeport.lease.Recovery
-	3,  // 53: homeport.lease.Bulletin.doubted_downtime:type_name -> homeport.lease.Downtime
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	3,  // 7: homeport.lease.LeaseRecord.lapse:type_name -> homeport.lease.Downtime
+	6,  // 8: homeport.lease.LeaseRecord.ousted:type_name -> homeport.lease.Founding
+	7,  // 9: homeport.lease.LeaseRecord.word_overrules:type_name -> homeport.lease.Choice
+	10, // 10: homeport.lease.LeaseRecord.recovery:type_name -> homeport.lease.Recovery
+	5,  // 11: homeport.lease.WitnessedHistories.east:type_name -> homeport.lease.DirectoryHistories
+	5,  // 12: homeport.lease.WitnessedHistories.west:type_name -> homeport.lease.DirectoryHistories
+	7,  // 13: homeport.lease.Founding.word_overrules:type_name -> homeport.lease.Choice
+	13, // 14: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
+	14, // 15: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
+	15, // 16: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
+	16, // 17: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
+	17, // 18: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
+	11, // 19: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
+	18, // 20: homeport.lease.Envelope.relay:type_name -> homeport.lease.Relay
+	11, // 21: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
+	11, // 22: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
+	11, // 23: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
+	2,  // 24: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
+	0,  // 25: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
+	11, // 26: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
+	6,  // 27: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
+	11, // 28: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
+	11, // 29: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 30: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	9,  // 31: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	6,  // 32: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
+	11, // 33: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
+	8,  // 34: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
+	11, // 35: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 36: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	11, // 37: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	7,  // 38: homeport.lease.WitnessAnswer.word_overrules:type_name -> homeport.lease.Choice
+	11, // 39: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 40: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
+	22, // 41: homeport.lease.ShareAsk.grants:type_name -> homeport.lease.GrantAsk
+	8,  // 42: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
+	11, // 43: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 44: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
+	19, // 45: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	23, // 46: homeport.lease.Share.grants:type_name -> homeport.lease.Grants
+	11, // 47: homeport.lease.Relay.asked:type_name -> homeport.lease.Stamp
+	22, // 48: homeport.lease.Relay.ask:type_name -> homeport.lease.GrantAsk
+	23, // 49: homeport.lease.Relay.grants:type_name -> homeport.lease.Grants
+	8,  // 50: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
+	6,  // 51: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
+	6,  // 52: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
+	10, // 53: homeport.lease.Bulletin.recovery:type_name -> homeport.lease.Recovery
+	3,  // 54: homeport.lease.Bulletin.doubted_downtime:type_name -> homeport.lease.Downtime
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_lease_proto_init() }

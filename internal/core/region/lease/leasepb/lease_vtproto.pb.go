@@ -81,6 +81,7 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.PredecessorMayRun = m.PredecessorMayRun
 	r.JudgedRestart = m.JudgedRestart
 	r.DoubtedDowntime = m.DoubtedDowntime.CloneVT()
+	r.Lapse = m.Lapse.CloneVT()
 	r.Ousted = m.Ousted.CloneVT()
 	r.Supplanted = m.Supplanted
 	r.SeatsLeft = m.SeatsLeft
@@ -146,6 +147,7 @@ func (m *Downtime) CloneVT() *Downtime {
 	r.Restart = m.Restart
 	r.FromUnixMs = m.FromUnixMs
 	r.ToUnixMs = m.ToUnixMs
+	r.Open = m.Open
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -957,6 +959,18 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Lapse != nil {
+		size, err := m.Lapse.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.DoubtedDowntime != nil {
 		size, err := m.DoubtedDowntime.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1318,6 +1332,16 @@ func (m *Downtime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Open {
+		i--
+		if m.Open {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ToUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToUnixMs))
@@ -3695,6 +3719,10 @@ func (m *LeaseRecord) SizeVT() (n int) {
 		l = m.DoubtedDowntime.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Lapse != nil {
+		l = m.Lapse.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3720,6 +3748,9 @@ func (m *Downtime) SizeVT() (n int) {
 	}
 	if m.ToUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToUnixMs))
+	}
+	if m.Open {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5885,6 +5916,42 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 510:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lapse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lapse == nil {
+				m.Lapse = &Downtime{}
+			}
+			if err := m.Lapse.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 540:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
@@ -6072,6 +6139,26 @@ func (m *Downtime) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Open = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

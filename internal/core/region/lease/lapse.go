@@ -1,0 +1,50 @@
+package lease
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// A region that has no lease may have a successor, though none of its processes has stopped:
+//
+//  1. East's machines are cut off. East goes on from copies of their disks, and acknowledges writes.
+//  2. The copies are lost, and so are West's disks. The first East is recovered.
+//  3. Its shards have run all along, and their peers are empty. None of them knows of the writes of step 1.
+//
+// Only the other region's memory can be relied on to tell of that, since the witness may have lost its file. So a
+// lapse of the lease stays in doubt until the other region answers in the history that it had then. If a new history
+// is taken in its place first, each shard lists a possible loss, as after a doubted restart.
+
+// noteLapse adds that to an amendment. A word gives a lease without anyone having answered, so the lapse is recorded.
+func (k *keeper) noteLapse(now machine.Instant, date time.Time, a *amendment) {
+	c, forgot := a.leaseRecord, k.remoteForgotBy(a.leaseRecord)
+	if c.GetLapse() == nil && (a.word || forgot) && k.hasLapsed(now) {
+		c.Lapse = &leasepb.Downtime{Open: true}
+		if k.share.earned != 0 {
+			c.Lapse.FromUnixMs = date.Add(-stretch(max(now.Sub(k.share.earned), 0))).UnixMilli()
+		}
+	}
+	if c.GetLapse() == nil || !forgot {
+		return
+	}
+	c.DoubtedDowntime = c.Lapse
+	c.DoubtedDowntime.Restart = c.GetRemoteFounding().GetIncarnation() ^ k.incarnation
+	c.DoubtedDowntime.ToUnixMs = date.UnixMilli()
+	c.Lapse = nil
+}
+
+// hasLapsed is false under the standing word, by which there are no copies of these disks.
+func (k *keeper) hasLapsed(now machine.Instant) bool {
+	return k.retired || now >= k.share.expires && !k.presumedWhole && !k.unfounded() && !k.isNew()
+}
+
+func (k *keeper) remoteForgotBy(next *leasepb.LeaseRecord) bool {
+	return next.GetRemoteFounding().GetIncarnation() != k.leaseRecord.GetRemoteFounding().GetIncarnation()
+}
+
+// lapseIsCleared reports whether the other region has answered since the word. Its shards then tell their peers.
+func (k *keeper) lapseIsCleared(now machine.Instant) bool {
+	return k.leaseRecord.GetLapse() != nil && k.remoteHeard > k.wordGiven && !k.hasLapsed(now)
+}
