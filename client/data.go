@@ -44,11 +44,8 @@ func (c *Client) Commit(ctx context.Context, tenant string, ops []*pb.Op, option
 // Get returns a record, or [ErrNotFound].
 func (c *Client) Get(ctx context.Context, tenant, key string, options ...ReadOption) (*pb.GetResponse, error) {
 	request := &pb.GetRequest{Tenant: tenant, Key: key}
-	for _, option := range options {
-		option(request)
-	}
-	if request.After == empty {
-		return nil, errEmpty("After")
+	if err := applyReadOptions(request, options); err != nil {
+		return nil, err
 	}
 	response, err := c.read(ctx, tenant, request.After, func(after string) *pb.Request {
 		request.After = after
@@ -57,7 +54,23 @@ func (c *Client) Get(ctx context.Context, tenant, key string, options ...ReadOpt
 	return response.GetGet(), err
 }
 
-// List returns one page of a tenant's records, in key order.
+// GetMany returns up to 1,000 records in the order of their keys here, all as of one write. One that does not exist is
+// marked Absent. It fails with [ErrTooLarge] if they take more than 4 MiB.
+func (c *Client) GetMany(
+	ctx context.Context, tenant string, keys []string, options ...ReadOption,
+) (*pb.GetManyResponse, error) {
+	var chosen pb.GetRequest
+	if err := applyReadOptions(&chosen, options); err != nil {
+		return nil, err
+	}
+	response, err := c.read(ctx, tenant, chosen.After, func(after string) *pb.Request {
+		request := &pb.GetManyRequest{Tenant: tenant, Keys: keys, After: after, WaitMs: chosen.WaitMs}
+		return &pb.Request{Body: &pb.Request_GetMany{GetMany: request}}
+	})
+	return response.GetGetMany(), err
+}
+
+// List returns one page of a tenant's records, in key order or in reverse.
 func (c *Client) List(ctx context.Context, request *pb.ListRequest) (*pb.ListResponse, error) {
 	request = request.CloneVT()
 	response, err := c.read(ctx, request.Tenant, request.After, func(after string) *pb.Request {

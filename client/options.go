@@ -65,13 +65,23 @@ func Epoch(epoch uint64) WriteOption {
 // journal/decisions/stranded-entries-stay-in-place.md has what happens without it.
 func Both() WriteOption { return func(r *pb.CommitRequest) { r.Both = true } }
 
-// A ReadOption changes a Get.
+// A ReadOption changes a Get or a GetMany.
 type ReadOption func(*pb.GetRequest)
 
 // After reads at or after a token, in place of the one that the client carries. An empty token
 // makes the read fail with [ErrInvalid].
 func After(token string) ReadOption {
 	return func(r *pb.GetRequest) { r.After = cmp.Or(token, empty) }
+}
+
+func applyReadOptions(r *pb.GetRequest, options []ReadOption) error {
+	for _, option := range options {
+		option(r)
+	}
+	if r.After == empty {
+		return errEmpty("After")
+	}
+	return nil
 }
 
 func checkWriteOptions(r *pb.CommitRequest) error {

@@ -27,7 +27,8 @@ func traitsOf(r *pb.Request) traits {
 	t := traits{writes: r.Writes(), repeatable: true, prompt: r.GetGet() != nil && r.Token() == ""}
 	t.appliedOnce = r.GetCommit() != nil || r.GetCreateTenant() != nil || r.GetResolve() != nil
 	switch r.Body.(type) {
-	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant, *pb.Request_SetQuota:
+	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_GetMany, *pb.Request_List,
+		*pb.Request_CreateTenant, *pb.Request_GetTenant, *pb.Request_SetQuota:
 		t.roams, t.patient = true, true
 	case *pb.Request_Resolve, *pb.Request_ReadLog, *pb.Request_ListTenants, *pb.Request_ListStranded,
 		*pb.Request_ListTakeovers, *pb.Request_Status, *pb.Request_WhoAmI:

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"os"
 
@@ -12,13 +13,15 @@ import (
 
 func getCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "get TENANT KEY",
-		Short: "Print a record",
+		Use:   "get TENANT KEY...",
+		Short: "Print a record, or several as of one moment",
 		Long: `Prints the document, with exactly its bytes unless that is to a terminal; --json adds its ETag and a
-token. A read may be a moment old, unless --after gives it the token of a write.`,
+token. A read may be a moment old, unless --after gives it the token of a write.
+With several keys it prints a row for each, and all are as of one write of the tenant.`,
 		Example: `  homeport get acme order-1
+  homeport get acme order-1 stock:a stock:b --json
   homeport get acme order-1 --region west --after "$(homeport put acme order-1 '{"crates": 12}')"`,
-		Args:              cobra.ExactArgs(2),
+		Args:              cobra.MinimumNArgs(2),
 		ValidArgsFunction: completeTenant,
 	}
 	after := afterFlag(command)
@@ -26,6 +29,9 @@ token. A read may be a moment old, unless --after gives it the token of a write.
 		var options []client.ReadOption
 		if *after != "" {
 			options = append(options, client.After(*after))
+		}
+		if len(args) > 2 {
+			return s.printMany(args[0], args[1:], options)
 		}
 		record, err := s.client.Get(s.ctx, args[0], args[1], options...)
 		switch {
@@ -37,6 +43,15 @@ token. A read may be a moment old, unless --after gives it the token of a write.
 		}
 		return err
 	})
+}
+
+func (s *session) printMany(tenant string, keys []string, options []client.ReadOption) error {
+	read, err := s.client.GetMany(s.ctx, tenant, keys, options...)
+	table := s.table("KEY", "DOCUMENT")
+	for _, record := range read.GetItems() {
+		table.row(record, record.Key, cmp.Or(oneLine(record.Value), "(no record)"))
+	}
+	return table.end("", err)
 }
 
 func isTerminal(w io.Writer) bool {

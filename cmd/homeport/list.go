@@ -1,6 +1,9 @@
 package main
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -9,26 +12,34 @@ import (
 
 func listCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:               "list TENANT [PREFIX]",
-		Short:             "List a tenant's records in key order",
-		Long:              `Long documents are cut short, except with --json. For all records as of one moment, see "homeport export".`,
-		Example:           "  homeport list acme\n  homeport list acme order- --json",
+		Use:   "list TENANT [PREFIX]",
+		Short: "List a tenant's records in key order",
+		Long:  `Long documents are cut short, except with --json. For all records as of one moment, see "homeport export".`,
+		Example: "  homeport list acme\n  homeport list acme order- --json\n" +
+			"  homeport list acme --start order-100 --end order-200 --reverse --limit 20",
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeTenant,
 	}
 	after := afterFlag(command)
+	start := command.Flags().String("start", "", "only this `key` and greater ones")
+	end := command.Flags().String("end", "", "only those less than this `key`")
+	reverse := command.Flags().Bool("reverse", false, "the greatest key first")
+	limit := command.Flags().Uint("limit", 0, "stop after this many; 0 for all")
 	return remote(command, func(s *session, args []string) error {
-		request := &pb.ListRequest{Tenant: args[0], After: *after, Limit: limits.PageItems}
+		request := &pb.ListRequest{Tenant: args[0], After: *after, Start: *start, End: *end, Reverse: *reverse}
 		if len(args) == 2 {
 			request.Prefix = args[1]
 		}
 		table := s.table("KEY", "DOCUMENT")
+		left := cmp.Or(*limit, math.MaxUint)
 		for {
+			request.Limit = uint32(min(left, limits.PageItems))
 			page, err := s.client.List(s.ctx, request)
 			for _, record := range page.GetItems() {
 				table.row(record, record.Key, glimpse(record.Value))
 			}
-			if page.GetNext() == "" {
+			left -= uint(len(page.GetItems()))
+			if page.GetNext() == "" || left == 0 {
 				return table.end("There are no such records.", err)
 			}
 			request.Cursor, request.After = page.Next, page.Token

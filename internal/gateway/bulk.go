@@ -50,7 +50,8 @@ func (b *bulk) begin(from *caller, request *pb.Request) (*flow, bool) {
 	case request.Writes():
 		return f, request.SizeVT() >= bulkBytes
 	default:
-		return f, request.GetList().GetLimit() > limits.DefaultPageItems || until != 0 && time.Since(b.started) < time.Duration(until)
+		return f, request.RecordsAsked() > limits.DefaultPageItems ||
+			until != 0 && time.Since(b.started) < time.Duration(until)
 	}
 }
 

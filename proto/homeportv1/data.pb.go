@@ -1152,22 +1152,167 @@ func (x *GetResponse) GetEpoch() uint64 {
 	return 0
 }
 
+// GetManyRequest reads up to 1,000 records, all after one write of their tenant.
+type GetManyRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Keys   []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// As in GetRequest.
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManyRequest) Reset() {
+	*x = GetManyRequest{}
+	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManyRequest) ProtoMessage() {}
+
+func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManyRequest.ProtoReflect.Descriptor instead.
+func (*GetManyRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetManyRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *GetManyRequest) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *GetManyRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *GetManyRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type GetManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each key, in the order asked.
+	Items []*Record `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// As in GetResponse.
+	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seq           uint64 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManyResponse) Reset() {
+	*x = GetManyResponse{}
+	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManyResponse) ProtoMessage() {}
+
+func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManyResponse.ProtoReflect.Descriptor instead.
+func (*GetManyResponse) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetManyResponse) GetItems() []*Record {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *GetManyResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *GetManyResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GetManyResponse) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 type ListRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Cursor string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Zero means 100, here and in every other page.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	After         string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
-	WaitMs        uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Limit  uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	After  string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Only the keys from start up to, but not including, end. Empty means no bound. Reverse does not swap the two.
+	Start string `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
+	End   string `protobuf:"bytes,8,opt,name=end,proto3" json:"end,omitempty"`
+	// The greatest key comes first.
+	Reverse       bool `protobuf:"varint,9,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1324,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1337,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{12}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRequest) GetTenant() string {
@@ -1237,18 +1382,41 @@ func (x *ListRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *ListRequest) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *ListRequest) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
+func (x *ListRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Etag          string                 `protobuf:"bytes,3,opt,name=etag,proto3" json:"etag,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Etag  string                 `protobuf:"bytes,3,opt,name=etag,proto3" json:"etag,omitempty"`
+	// In a GetManyResponse: there is no such record, and so no value or etag.
+	Absent        bool `protobuf:"varint,4,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1428,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1441,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{13}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Record) GetKey() string {
@@ -1297,6 +1465,13 @@ func (x *Record) GetEtag() string {
 	return ""
 }
 
+func (x *Record) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
 // ListResponse is one page. Any page may be short; only an empty `next` marks the end.
 type ListResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1311,7 +1486,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1498,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1511,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{14}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListResponse) GetItems() []*Record {
@@ -1393,7 +1568,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1580,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1593,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{15}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadLogRequest) GetOrigin() Region {
@@ -1476,7 +1651,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1663,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1676,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{16}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadLogResponse) GetItems() []*LogEntry {
@@ -1549,7 +1724,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1736,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1749,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{17}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogEntry) GetOffset() uint64 {
@@ -1662,7 +1837,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1849,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1862,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{18}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{20}
 }
 
 // RoutesResponse says where this region keeps each shard. ShardOf maps a tenant to its shard.
@@ -1707,7 +1882,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1894,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1907,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{19}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RoutesResponse) GetRegion() Region {
@@ -1782,7 +1957,7 @@ type RouteNode struct {
 
 func (x *RouteNode) Reset() {
 	*x = RouteNode{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1969,7 @@ func (x *RouteNode) String() string {
 func (*RouteNode) ProtoMessage() {}
 
 func (x *RouteNode) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1982,7 @@ func (x *RouteNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteNode.ProtoReflect.Descriptor instead.
 func (*RouteNode) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{20}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RouteNode) GetName() string {
@@ -1848,7 +2023,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2035,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2048,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{21}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Route) GetCopies() []uint32 {
@@ -1970,18 +2145,32 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x9a\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"k\n" +
+	"\x0eGetManyRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"z\n" +
+	"\x0fGetManyResponse\x12)\n" +
+	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.RecordR\x05items\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\"\xdc\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12\x17\n" +
-	"\await_ms\x18\x06 \x01(\rR\x06waitMs\"D\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x14\n" +
+	"\x05start\x18\a \x01(\tR\x05start\x12\x10\n" +
+	"\x03end\x18\b \x01(\tR\x03end\x12\x18\n" +
+	"\areverse\x18\t \x01(\bR\areverse\"\\\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x12\n" +
-	"\x04etag\x18\x03 \x01(\tR\x04etag\"\x8b\x01\n" +
+	"\x04etag\x18\x03 \x01(\tR\x04etag\x12\x16\n" +
+	"\x06absent\x18\x04 \x01(\bR\x06absent\"\x8b\x01\n" +
 	"\fListResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.RecordR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x14\n" +
@@ -2070,7 +2259,7 @@ func file_proto_homeportv1_data_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_proto_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_proto_homeportv1_data_proto_goTypes = []any{
 	(Region)(0),                  // 0: homeport.v1.Region
 	(Code)(0),                    // 1: homeport.v1.Code
@@ -2086,16 +2275,18 @@ var file_proto_homeportv1_data_proto_goTypes = []any{
 	(*CommitResponse)(nil),       // 11: homeport.v1.CommitResponse
 	(*GetRequest)(nil),           // 12: homeport.v1.GetRequest
 	(*GetResponse)(nil),          // 13: homeport.v1.GetResponse
-	(*ListRequest)(nil),          // 14: homeport.v1.ListRequest
-	(*Record)(nil),               // 15: homeport.v1.Record
-	(*ListResponse)(nil),         // 16: homeport.v1.ListResponse
-	(*ReadLogRequest)(nil),       // 17: homeport.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),      // 18: homeport.v1.ReadLogResponse
-	(*LogEntry)(nil),             // 19: homeport.v1.LogEntry
-	(*RoutesRequest)(nil),        // 20: homeport.v1.RoutesRequest
-	(*RoutesResponse)(nil),       // 21: homeport.v1.RoutesResponse
-	(*RouteNode)(nil),            // 22: homeport.v1.RouteNode
-	(*Route)(nil),                // 23: homeport.v1.Route
+	(*GetManyRequest)(nil),       // 14: homeport.v1.GetManyRequest
+	(*GetManyResponse)(nil),      // 15: homeport.v1.GetManyResponse
+	(*ListRequest)(nil),          // 16: homeport.v1.ListRequest
+	(*Record)(nil),               // 17: homeport.v1.Record
+	(*ListResponse)(nil),         // 18: homeport.v1.ListResponse
+	(*ReadLogRequest)(nil),       // 19: homeport.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),      // 20: homeport.v1.ReadLogResponse
+	(*LogEntry)(nil),             // 21: homeport.v1.LogEntry
+	(*RoutesRequest)(nil),        // 22: homeport.v1.RoutesRequest
+	(*RoutesResponse)(nil),       // 23: homeport.v1.RoutesResponse
+	(*RouteNode)(nil),            // 24: homeport.v1.RouteNode
+	(*Route)(nil),                // 25: homeport.v1.Route
 }
 var file_proto_homeportv1_data_proto_depIdxs = []int32{
 	1,  // 0: homeport.v1.Error.code:type_name -> homeport.v1.Code
@@ -2109,19 +2300,20 @@ var file_proto_homeportv1_data_proto_depIdxs = []int32{
 	3,  // 8: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
 	11, // 9: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
 	9,  // 10: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
-	15, // 11: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
-	0,  // 12: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
-	19, // 13: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
-	9,  // 14: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
-	3,  // 15: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
-	0,  // 16: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
-	22, // 17: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
-	23, // 18: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 11: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
+	17, // 12: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
+	0,  // 13: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
+	21, // 14: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
+	9,  // 15: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
+	3,  // 16: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
+	0,  // 17: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
+	24, // 18: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
+	25, // 19: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_data_proto_init() }
@@ -2131,14 +2323,14 @@ func file_proto_homeportv1_data_proto_init() {
 	}
 	file_proto_homeportv1_data_proto_msgTypes[1].OneofWrappers = []any{}
 	file_proto_homeportv1_data_proto_msgTypes[2].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[15].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_data_proto_rawDesc), len(file_proto_homeportv1_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

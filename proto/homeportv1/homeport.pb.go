@@ -174,6 +174,7 @@ type Request struct {
 	//	*Request_GetTenant
 	//	*Request_Resolve
 	//	*Request_SetQuota
+	//	*Request_GetMany
 	//	*Request_Routes
 	//	*Request_ReadLog
 	//	*Request_ListTenants
@@ -340,6 +341,15 @@ func (x *Request) GetSetQuota() *SetQuotaRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_SetQuota); ok {
 			return x.SetQuota
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetMany() *GetManyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetMany); ok {
+			return x.GetMany
 		}
 	}
 	return nil
@@ -594,6 +604,10 @@ type Request_SetQuota struct {
 	SetQuota *SetQuotaRequest `protobuf:"bytes,8,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
 
+type Request_GetMany struct {
+	GetMany *GetManyRequest `protobuf:"bytes,9,opt,name=get_many,json=getMany,proto3,oneof"`
+}
+
 type Request_Routes struct {
 	// Of the region's shards.
 	Routes *RoutesRequest `protobuf:"bytes,16,opt,name=routes,proto3,oneof"`
@@ -707,6 +721,8 @@ func (*Request_Resolve) isRequest_Body() {}
 
 func (*Request_SetQuota) isRequest_Body() {}
 
+func (*Request_GetMany) isRequest_Body() {}
+
 func (*Request_Routes) isRequest_Body() {}
 
 func (*Request_ReadLog) isRequest_Body() {}
@@ -771,6 +787,7 @@ type Response struct {
 	//	*Response_CreateTenant
 	//	*Response_Tenant
 	//	*Response_Resolved
+	//	*Response_GetMany
 	//	*Response_Routes
 	//	*Response_ReadLog
 	//	*Response_ListTenants
@@ -909,6 +926,15 @@ func (x *Response) GetResolved() *StrandedWrite {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Resolved); ok {
 			return x.Resolved
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetGetMany() *GetManyResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_GetMany); ok {
+			return x.GetMany
 		}
 	}
 	return nil
@@ -1099,6 +1125,10 @@ type Response_Resolved struct {
 	Resolved *StrandedWrite `protobuf:"bytes,7,opt,name=resolved,proto3,oneof"`
 }
 
+type Response_GetMany struct {
+	GetMany *GetManyResponse `protobuf:"bytes,9,opt,name=get_many,json=getMany,proto3,oneof"`
+}
+
 type Response_Routes struct {
 	Routes *RoutesResponse `protobuf:"bytes,16,opt,name=routes,proto3,oneof"`
 }
@@ -1184,6 +1214,8 @@ func (*Response_CreateTenant) isResponse_Body() {}
 func (*Response_Tenant) isResponse_Body() {}
 
 func (*Response_Resolved) isResponse_Body() {}
+
+func (*Response_GetMany) isResponse_Body() {}
 
 func (*Response_Routes) isResponse_Body() {}
 
@@ -1285,7 +1317,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x10R\x05clock\x12+\n" +
-	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\xe1\x10\n" +
+	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\x9b\x11\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
@@ -1301,7 +1333,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"get_tenant\x18\x06 \x01(\v2\x1d.homeport.v1.GetTenantRequestH\x00R\tgetTenant\x127\n" +
 	"\aresolve\x18\a \x01(\v2\x1b.homeport.v1.ResolveRequestH\x00R\aresolve\x12;\n" +
-	"\tset_quota\x18\b \x01(\v2\x1c.homeport.v1.SetQuotaRequestH\x00R\bsetQuota\x124\n" +
+	"\tset_quota\x18\b \x01(\v2\x1c.homeport.v1.SetQuotaRequestH\x00R\bsetQuota\x128\n" +
+	"\bget_many\x18\t \x01(\v2\x1b.homeport.v1.GetManyRequestH\x00R\agetMany\x124\n" +
 	"\x06routes\x18\x10 \x01(\v2\x1a.homeport.v1.RoutesRequestH\x00R\x06routes\x128\n" +
 	"\bread_log\x18\x11 \x01(\v2\x1b.homeport.v1.ReadLogRequestH\x00R\areadLog\x12D\n" +
 	"\flist_tenants\x18\x12 \x01(\v2\x1f.homeport.v1.ListTenantsRequestH\x00R\vlistTenants\x12G\n" +
@@ -1330,7 +1363,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAudit\x126\n" +
 	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmI\x12J\n" +
 	"\x0efinish_upgrade\x187 \x01(\v2!.homeport.v1.FinishUpgradeRequestH\x00R\rfinishUpgradeB\x06\n" +
-	"\x04body\"\x9d\f\n" +
+	"\x04body\"\xd8\f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x124\n" +
@@ -1342,7 +1375,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\x04list\x18\x04 \x01(\v2\x19.homeport.v1.ListResponseH\x00R\x04list\x12H\n" +
 	"\rcreate_tenant\x18\x05 \x01(\v2!.homeport.v1.CreateTenantResponseH\x00R\fcreateTenant\x12-\n" +
 	"\x06tenant\x18\x06 \x01(\v2\x13.homeport.v1.TenantH\x00R\x06tenant\x128\n" +
-	"\bresolved\x18\a \x01(\v2\x1a.homeport.v1.StrandedWriteH\x00R\bresolved\x125\n" +
+	"\bresolved\x18\a \x01(\v2\x1a.homeport.v1.StrandedWriteH\x00R\bresolved\x129\n" +
+	"\bget_many\x18\t \x01(\v2\x1c.homeport.v1.GetManyResponseH\x00R\agetMany\x125\n" +
 	"\x06routes\x18\x10 \x01(\v2\x1b.homeport.v1.RoutesResponseH\x00R\x06routes\x129\n" +
 	"\bread_log\x18\x11 \x01(\v2\x1c.homeport.v1.ReadLogResponseH\x00R\areadLog\x12E\n" +
 	"\flist_tenants\x18\x12 \x01(\v2 .homeport.v1.ListTenantsResponseH\x00R\vlistTenants\x12H\n" +
@@ -1367,12 +1401,13 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\vTenantScope\x122\n" +
 	"\n" +
 	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
-	"\bcreation\x18\x02 \x01(\x06R\bcreation2\xaa\x04\n" +
+	"\bcreation\x18\x02 \x01(\x06R\bcreation2\xf0\x04\n" +
 	"\bHomeport\x12S\n" +
 	"\fCreateTenant\x12 .homeport.v1.CreateTenantRequest\x1a!.homeport.v1.CreateTenantResponse\x12?\n" +
 	"\tGetTenant\x12\x1d.homeport.v1.GetTenantRequest\x1a\x13.homeport.v1.Tenant\x12A\n" +
 	"\x06Commit\x12\x1a.homeport.v1.CommitRequest\x1a\x1b.homeport.v1.CommitResponse\x128\n" +
-	"\x03Get\x12\x17.homeport.v1.GetRequest\x1a\x18.homeport.v1.GetResponse\x12;\n" +
+	"\x03Get\x12\x17.homeport.v1.GetRequest\x1a\x18.homeport.v1.GetResponse\x12D\n" +
+	"\aGetMany\x12\x1b.homeport.v1.GetManyRequest\x1a\x1c.homeport.v1.GetManyResponse\x12;\n" +
 	"\x04List\x12\x18.homeport.v1.ListRequest\x1a\x19.homeport.v1.ListResponse\x12D\n" +
 	"\aReadLog\x12\x1b.homeport.v1.ReadLogRequest\x1a\x1c.homeport.v1.ReadLogResponse\x12A\n" +
 	"\x06Routes\x12\x1a.homeport.v1.RoutesRequest\x1a\x1b.homeport.v1.RoutesResponse\x12E\n" +
@@ -1405,54 +1440,56 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*GetTenantRequest)(nil),        // 10: homeport.v1.GetTenantRequest
 	(*ResolveRequest)(nil),          // 11: homeport.v1.ResolveRequest
 	(*SetQuotaRequest)(nil),         // 12: homeport.v1.SetQuotaRequest
-	(*RoutesRequest)(nil),           // 13: homeport.v1.RoutesRequest
-	(*ReadLogRequest)(nil),          // 14: homeport.v1.ReadLogRequest
-	(*ListTenantsRequest)(nil),      // 15: homeport.v1.ListTenantsRequest
-	(*ListStrandedRequest)(nil),     // 16: homeport.v1.ListStrandedRequest
-	(*ListTakeoversRequest)(nil),    // 17: homeport.v1.ListTakeoversRequest
-	(*StatusRequest)(nil),           // 18: homeport.v1.StatusRequest
-	(*DigestRequest)(nil),           // 19: homeport.v1.DigestRequest
-	(*ListLossesRequest)(nil),       // 20: homeport.v1.ListLossesRequest
-	(*ClearLossesRequest)(nil),      // 21: homeport.v1.ClearLossesRequest
-	(*MoveRequest)(nil),             // 22: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),         // 23: homeport.v1.FailoverRequest
-	(*FailbackRequest)(nil),         // 24: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),            // 25: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),     // 26: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 27: homeport.v1.ListOperationsRequest
-	(*InitRequest)(nil),             // 28: homeport.v1.InitRequest
-	(*ListNodesRequest)(nil),        // 29: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),       // 30: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),    // 31: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 32: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 33: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),        // 34: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),           // 35: homeport.v1.WhoAmIRequest
-	(*FinishUpgradeRequest)(nil),    // 36: homeport.v1.FinishUpgradeRequest
-	(*Error)(nil),                   // 37: homeport.v1.Error
-	(*CommitResponse)(nil),          // 38: homeport.v1.CommitResponse
-	(*GetResponse)(nil),             // 39: homeport.v1.GetResponse
-	(*ListResponse)(nil),            // 40: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),    // 41: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 42: homeport.v1.Tenant
-	(*StrandedWrite)(nil),           // 43: homeport.v1.StrandedWrite
-	(*RoutesResponse)(nil),          // 44: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),         // 45: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),     // 46: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),    // 47: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),   // 48: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),          // 49: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),          // 50: homeport.v1.DigestResponse
-	(*ListLossesResponse)(nil),      // 51: homeport.v1.ListLossesResponse
-	(*Operation)(nil),               // 52: homeport.v1.Operation
-	(*FailoverPlan)(nil),            // 53: homeport.v1.FailoverPlan
-	(*Done)(nil),                    // 54: homeport.v1.Done
-	(*ListOperationsResponse)(nil),  // 55: homeport.v1.ListOperationsResponse
-	(*InitResponse)(nil),            // 56: homeport.v1.InitResponse
-	(*ListNodesResponse)(nil),       // 57: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil), // 58: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),       // 59: homeport.v1.ListAuditResponse
-	(*Credential)(nil),              // 60: homeport.v1.Credential
+	(*GetManyRequest)(nil),          // 13: homeport.v1.GetManyRequest
+	(*RoutesRequest)(nil),           // 14: homeport.v1.RoutesRequest
+	(*ReadLogRequest)(nil),          // 15: homeport.v1.ReadLogRequest
+	(*ListTenantsRequest)(nil),      // 16: homeport.v1.ListTenantsRequest
+	(*ListStrandedRequest)(nil),     // 17: homeport.v1.ListStrandedRequest
+	(*ListTakeoversRequest)(nil),    // 18: homeport.v1.ListTakeoversRequest
+	(*StatusRequest)(nil),           // 19: homeport.v1.StatusRequest
+	(*DigestRequest)(nil),           // 20: homeport.v1.DigestRequest
+	(*ListLossesRequest)(nil),       // 21: homeport.v1.ListLossesRequest
+	(*ClearLossesRequest)(nil),      // 22: homeport.v1.ClearLossesRequest
+	(*MoveRequest)(nil),             // 23: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),         // 24: homeport.v1.FailoverRequest
+	(*FailbackRequest)(nil),         // 25: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),            // 26: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),     // 27: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),   // 28: homeport.v1.ListOperationsRequest
+	(*InitRequest)(nil),             // 29: homeport.v1.InitRequest
+	(*ListNodesRequest)(nil),        // 30: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),       // 31: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),    // 32: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 33: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 34: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),        // 35: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),           // 36: homeport.v1.WhoAmIRequest
+	(*FinishUpgradeRequest)(nil),    // 37: homeport.v1.FinishUpgradeRequest
+	(*Error)(nil),                   // 38: homeport.v1.Error
+	(*CommitResponse)(nil),          // 39: homeport.v1.CommitResponse
+	(*GetResponse)(nil),             // 40: homeport.v1.GetResponse
+	(*ListResponse)(nil),            // 41: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),    // 42: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                  // 43: homeport.v1.Tenant
+	(*StrandedWrite)(nil),           // 44: homeport.v1.StrandedWrite
+	(*GetManyResponse)(nil),         // 45: homeport.v1.GetManyResponse
+	(*RoutesResponse)(nil),          // 46: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),         // 47: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),     // 48: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),    // 49: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),   // 50: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),          // 51: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),          // 52: homeport.v1.DigestResponse
+	(*ListLossesResponse)(nil),      // 53: homeport.v1.ListLossesResponse
+	(*Operation)(nil),               // 54: homeport.v1.Operation
+	(*FailoverPlan)(nil),            // 55: homeport.v1.FailoverPlan
+	(*Done)(nil),                    // 56: homeport.v1.Done
+	(*ListOperationsResponse)(nil),  // 57: homeport.v1.ListOperationsResponse
+	(*InitResponse)(nil),            // 58: homeport.v1.InitResponse
+	(*ListNodesResponse)(nil),       // 59: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil), // 60: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),       // 61: homeport.v1.ListAuditResponse
+	(*Credential)(nil),              // 62: homeport.v1.Credential
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1466,77 +1503,81 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	10, // 8: homeport.v1.Request.get_tenant:type_name -> homeport.v1.GetTenantRequest
 	11, // 9: homeport.v1.Request.resolve:type_name -> homeport.v1.ResolveRequest
 	12, // 10: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
-	13, // 11: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
-	14, // 12: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
-	15, // 13: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
-	16, // 14: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
-	17, // 15: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
-	18, // 16: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
-	19, // 17: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
-	20, // 18: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
-	21, // 19: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
-	22, // 20: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
-	23, // 21: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
-	24, // 22: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
-	25, // 23: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
-	26, // 24: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
-	27, // 25: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	28, // 26: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
-	29, // 27: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	30, // 28: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	31, // 29: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	32, // 30: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	33, // 31: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	34, // 32: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	35, // 33: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	36, // 34: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	5,  // 35: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	37, // 36: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	38, // 37: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	39, // 38: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	40, // 39: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	41, // 40: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	42, // 41: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	43, // 42: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	44, // 43: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	45, // 44: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	46, // 45: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	47, // 46: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	48, // 47: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	49, // 48: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	50, // 49: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	51, // 50: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	52, // 51: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	53, // 52: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	54, // 53: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	55, // 54: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	56, // 55: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
-	57, // 56: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	58, // 57: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	59, // 58: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	60, // 59: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	5,  // 60: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
-	9,  // 61: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	10, // 62: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	6,  // 63: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	7,  // 64: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	8,  // 65: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	14, // 66: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	13, // 67: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 68: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	41, // 69: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	42, // 70: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	38, // 71: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	39, // 72: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	40, // 73: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	45, // 74: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	44, // 75: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 76: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	69, // [69:77] is the sub-list for method output_type
-	61, // [61:69] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	13, // 11: homeport.v1.Request.get_many:type_name -> homeport.v1.GetManyRequest
+	14, // 12: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
+	15, // 13: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
+	16, // 14: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
+	17, // 15: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
+	18, // 16: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
+	19, // 17: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
+	20, // 18: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
+	21, // 19: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
+	22, // 20: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
+	23, // 21: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
+	24, // 22: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
+	25, // 23: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
+	26, // 24: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
+	27, // 25: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
+	28, // 26: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
+	29, // 27: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
+	30, // 28: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	31, // 29: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	32, // 30: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	33, // 31: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	34, // 32: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	35, // 33: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	36, // 34: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	37, // 35: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	5,  // 36: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	38, // 37: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	39, // 38: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	40, // 39: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	41, // 40: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	42, // 41: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	43, // 42: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	44, // 43: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	45, // 44: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
+	46, // 45: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	47, // 46: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	48, // 47: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	49, // 48: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	50, // 49: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	51, // 50: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	52, // 51: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	53, // 52: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	54, // 53: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	55, // 54: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	56, // 55: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	57, // 56: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	58, // 57: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
+	59, // 58: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	60, // 59: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	61, // 60: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	62, // 61: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	5,  // 62: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	9,  // 63: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	10, // 64: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	6,  // 65: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	7,  // 66: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	13, // 67: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
+	8,  // 68: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	15, // 69: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	14, // 70: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 71: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	42, // 72: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	43, // 73: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	39, // 74: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	40, // 75: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	45, // 76: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
+	41, // 77: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	47, // 78: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	46, // 79: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 80: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	72, // [72:81] is the sub-list for method output_type
+	63, // [63:72] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1554,6 +1595,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_GetTenant)(nil),
 		(*Request_Resolve)(nil),
 		(*Request_SetQuota)(nil),
+		(*Request_GetMany)(nil),
 		(*Request_Routes)(nil),
 		(*Request_ReadLog)(nil),
 		(*Request_ListTenants)(nil),
@@ -1587,6 +1629,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Response_CreateTenant)(nil),
 		(*Response_Tenant)(nil),
 		(*Response_Resolved)(nil),
+		(*Response_GetMany)(nil),
 		(*Response_Routes)(nil),
 		(*Response_ReadLog)(nil),
 		(*Response_ListTenants)(nil),

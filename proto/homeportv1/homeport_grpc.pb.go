@@ -25,6 +25,7 @@ const (
 	Homeport_GetTenant_FullMethodName    = "/homeport.v1.Homeport/GetTenant"
 	Homeport_Commit_FullMethodName       = "/homeport.v1.Homeport/Commit"
 	Homeport_Get_FullMethodName          = "/homeport.v1.Homeport/Get"
+	Homeport_GetMany_FullMethodName      = "/homeport.v1.Homeport/GetMany"
 	Homeport_List_FullMethodName         = "/homeport.v1.Homeport/List"
 	Homeport_ReadLog_FullMethodName      = "/homeport.v1.Homeport/ReadLog"
 	Homeport_Routes_FullMethodName       = "/homeport.v1.Homeport/Routes"
@@ -42,6 +43,7 @@ type HomeportClient interface {
 	GetTenant(ctx context.Context, in *GetTenantRequest, opts ...grpc.CallOption) (*Tenant, error)
 	Commit(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*CommitResponse, error)
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
+	GetMany(ctx context.Context, in *GetManyRequest, opts ...grpc.CallOption) (*GetManyResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error)
 	Routes(ctx context.Context, in *RoutesRequest, opts ...grpc.CallOption) (*RoutesResponse, error)
@@ -92,6 +94,16 @@ func (c *homeportClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.C
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetResponse)
 	err := c.cc.Invoke(ctx, Homeport_Get_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *homeportClient) GetMany(ctx context.Context, in *GetManyRequest, opts ...grpc.CallOption) (*GetManyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetManyResponse)
+	err := c.cc.Invoke(ctx, Homeport_GetMany_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -152,6 +164,7 @@ type HomeportServer interface {
 	GetTenant(context.Context, *GetTenantRequest) (*Tenant, error)
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
 	Get(context.Context, *GetRequest) (*GetResponse, error)
+	GetMany(context.Context, *GetManyRequest) (*GetManyResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error)
 	Routes(context.Context, *RoutesRequest) (*RoutesResponse, error)
@@ -179,6 +192,9 @@ func (UnimplementedHomeportServer) Commit(context.Context, *CommitRequest) (*Com
 }
 func (UnimplementedHomeportServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
+}
+func (UnimplementedHomeportServer) GetMany(context.Context, *GetManyRequest) (*GetManyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetMany not implemented")
 }
 func (UnimplementedHomeportServer) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
@@ -285,6 +301,24 @@ func _Homeport_Get_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Homeport_GetMany_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetManyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HomeportServer).GetMany(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Homeport_GetMany_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HomeportServer).GetMany(ctx, req.(*GetManyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Homeport_List_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListRequest)
 	if err := dec(in); err != nil {
@@ -368,6 +402,10 @@ var Homeport_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Get",
 			Handler:    _Homeport_Get_Handler,
+		},
+		{
+			MethodName: "GetMany",
+			Handler:    _Homeport_GetMany_Handler,
 		},
 		{
 			MethodName: "List",

@@ -18,6 +18,8 @@ func (r *Request) Tenant() string {
 		return body.Commit.GetTenant()
 	case *Request_List:
 		return body.List.GetTenant()
+	case *Request_GetMany:
+		return body.GetMany.GetTenant()
 	case *Request_CreateTenant:
 		return body.CreateTenant.GetTenant()
 	case *Request_GetTenant:
@@ -43,6 +45,20 @@ func (r *Request) Writes() bool {
 	return false
 }
 
+// ReadsRecords reports whether a request is a get, a get of many, or a list.
+func (r *Request) ReadsRecords() bool {
+	switch r.GetBody().(type) {
+	case *Request_Get, *Request_List, *Request_GetMany:
+		return true
+	}
+	return false
+}
+
+// RecordsAsked returns a list's limit, or how many keys a get of many has. It is zero for any other request.
+func (r *Request) RecordsAsked() int {
+	return int(r.GetList().GetLimit()) + len(r.GetGetMany().GetKeys())
+}
+
 // MayAskEveryShard reports whether a request may be a question about the whole region, so that one becomes many.
 // A kind of request that is added later is taken for one unless it names a tenant, or is listed here.
 func (r *Request) MayAskEveryShard() bool {
@@ -57,7 +73,7 @@ func (r *Request) MayAskFar() bool {
 
 // Token returns the token that a read is to be served at or after, if any.
 func (r *Request) Token() string {
-	return cmp.Or(r.GetGet().GetAfter(), r.GetList().GetAfter(), r.GetGetTenant().GetAfter())
+	return cmp.Or(r.GetGet().GetAfter(), r.GetList().GetAfter(), r.GetGetMany().GetAfter(), r.GetGetTenant().GetAfter())
 }
 
 // Latest reports whether a read must follow a quorum read.
@@ -67,7 +83,9 @@ func (r *Request) Latest() bool {
 
 // Wait returns how long a request asks the server to wait for a token or a log entry.
 func (r *Request) Wait() time.Duration {
-	return time.Duration(cmp.Or(r.GetGet().GetWaitMs(), r.GetList().GetWaitMs(), r.GetGetTenant().GetWaitMs(), r.GetReadLog().GetWaitMs())) * time.Millisecond
+	ms := cmp.Or(r.GetGet().GetWaitMs(), r.GetList().GetWaitMs(), r.GetGetMany().GetWaitMs(),
+		r.GetGetTenant().GetWaitMs(), r.GetReadLog().GetWaitMs())
+	return time.Duration(ms) * time.Millisecond
 }
 
 // TimeoutMs returns a request's timeout_ms for a caller who will wait for so long.

@@ -3,8 +3,6 @@ package shard
 import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
-	"tidewell.dev/homeport/internal/core/storage/compression"
-	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -34,6 +32,8 @@ func (r *reading) serve(request *pb.Request) *pb.Response {
 		return r.weighRecords(r.getRecord(body.Get))
 	case *pb.Request_List:
 		return r.weighRecords(r.listRecords(body.List))
+	case *pb.Request_GetMany:
+		return r.weighRecords(r.getMany(body.GetMany))
 	case *pb.Request_GetTenant:
 		return r.getTenant(body.GetTenant)
 	case *pb.Request_ReadLog:
@@ -257,37 +257,6 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 
 func (r *reading) token(tenant string, shown *row) string {
 	return r.position(shown.lastOrigin, shown.lastOffset).Token(tenant)
-}
-
-func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
-	t, shown, e := r.admit(q.Tenant, q.After)
-	if e != nil {
-		return e.Response()
-	}
-	list := r.pageOfRecords(q)
-	if t.ahead.Load() != shown {
-		// The tenant was written meanwhile, and the page may be of either row.
-		r.atOneMoment(func() { list, shown = r.pageOfRecords(q), r.storedRow(q.Tenant) })
-	}
-	list.Epoch, list.Seq, list.Token = shown.epoch, shown.seq, r.token(q.Tenant, shown)
-	return &pb.Response{Body: &pb.Response_List{List: list}}
-}
-
-func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
-	list, p, skip := &pb.ListResponse{}, newPage(q.Limit), len(r.record(q.Tenant, ""))
-	r.scan(r.record(q.Tenant, max(q.Prefix, q.Cursor)), past(r.record(q.Tenant, q.Prefix)), func(key, value []byte) bool {
-		if !p.takeWhole(compression.Size(parseRecord(value).compressed) + len(key) + limits.DecodedItemBytes) {
-			list.Next = string(key[skip:])
-			return false
-		}
-		rec := r.shown(key, value)
-		list.Items = append(list.Items, &pb.Record{
-			Key: string(key[skip:]), Value: r.document(q.Tenant, rec.compressed),
-			Etag: r.position(rec.origin, rec.offset).ETag(),
-		})
-		return true
-	})
-	return list
 }
 
 // atOneMoment has a read see the store stand still.

@@ -62,7 +62,7 @@ func (s *Shard) Refusal(request *pb.Request) *pb.Error {
 		return s.NotCaughtUp()
 	case !v.Readable():
 		return unreadable(v.ShardState)
-	case cached && request.Token() == "" && (request.GetGet() != nil || request.GetList() != nil):
+	case cached && request.Token() == "" && request.ReadsRecords():
 		return v.withheld(v.trueOwner(owner))
 	default:
 		return nil

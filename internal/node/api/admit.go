@@ -135,7 +135,7 @@ func (s *Server) passFor(caller *pb.Credential, request *pb.Request, encoded int
 		request: request, id: request.Id, tally: s.meter.tallyOf(request), operator: fromOperator(caller, request),
 		held:   quota.Holding{Account: account, Bytes: quota.Weight(request, encoded)},
 		writes: request.Writes(), both: request.GetCommit().GetBoth(), hasToken: request.GetGet().GetAfter() != "",
-		long: request.GetList().GetLimit() > limits.DefaultPageItems,
+		long: request.RecordsAsked() > limits.DefaultPageItems,
 	}
 }
 

@@ -63,7 +63,7 @@ func (s *Server) newBatch(gone <-chan struct{}, caller *pb.Credential, passes []
 func (b *batch) submit(turn *gate.Turn) {
 	reads, local := 0, b.server.config.Upstream == nil
 	for i := range b.passes {
-		if request := b.passes[i].request; local && (request.GetGet() != nil || request.GetList() != nil) {
+		if request := b.passes[i].request; local && request.ReadsRecords() {
 			b.passes[reads], b.passes[i] = b.passes[i], b.passes[reads]
 			reads++
 		}

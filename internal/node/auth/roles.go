@@ -41,7 +41,7 @@ func ScopeOf(credential *pb.Credential) *pb.TenantScope {
 func forApplications(request *pb.Request) bool {
 	switch request.Body.(type) {
 	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant,
-		*pb.Request_ListTenants, *pb.Request_ReadLog, *pb.Request_ListStranded, *pb.Request_Resolve,
+		*pb.Request_GetMany, *pb.Request_ListTenants, *pb.Request_ReadLog, *pb.Request_ListStranded, *pb.Request_Resolve,
 		*pb.Request_ListTakeovers, *pb.Request_ListLosses, *pb.Request_Status, *pb.Request_Routes, *pb.Request_WhoAmI:
 		return true
 	}
@@ -50,7 +50,8 @@ func forApplications(request *pb.Request) bool {
 
 func forTenant(tenant string, request *pb.Request) bool {
 	switch request.Body.(type) {
-	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_ListStranded:
+	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_GetMany, *pb.Request_GetTenant,
+		*pb.Request_ListStranded:
 		return tenant != "" && request.Tenant() == tenant
 	case *pb.Request_Resolve:
 		owner, ok := shard.TenantOfStranded(request.GetResolve().GetId())

@@ -136,13 +136,13 @@ func DecodedWeight(response *pb.Response) int {
 // a write is also encoded, and then put in a packet or a log.
 func Weight(request *pb.Request, encoded int) int {
 	texts := len(request.GetMove().GetTenants()) + len(request.GetClearLosses().GetIds()) +
-		len(request.GetVouch().GetHistories())
+		len(request.GetVouch().GetHistories()) + len(request.GetGetMany().GetKeys())
 	weight := requestBytes + 3*encoded + ListWeight(len(request.GetCommit().GetOps()), texts)
 	if request.Token() != "" || request.GetReadLog() != nil {
 		weight += waitingBytes
 	}
 	switch {
-	case request.GetList() != nil:
+	case request.GetList() != nil, request.GetGetMany() != nil:
 		weight += listBytes
 	case request.MayAskEveryShard():
 		weight += surveyBytes

@@ -24,7 +24,7 @@ import (
 func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
 	var reads, rest []*pb.Request
 	for _, request := range requests {
-		if request.GetGet() != nil || request.GetList() != nil {
+		if request.ReadsRecords() {
 			reads = append(reads, request)
 		} else {
 			rest = append(rest, request)
@@ -132,7 +132,8 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 	switch body := request.Body.(type) {
 	case *pb.Request_CreateTenant:
 		r.jobs.askGroup(r.local.shardOf(request.Tenant()), actor, r.keyedCreation(request), reply)
-	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_Resolve:
+	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_GetMany, *pb.Request_List, *pb.Request_GetTenant,
+		*pb.Request_Resolve:
 		if tenant, ok := tenantOf(request); ok {
 			r.jobs.askGroup(r.local.shardOf(tenant), actor, request, reply)
 		} else {

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
@@ -106,11 +105,11 @@ func (j *job) repeatable() bool {
 
 // tokenWait returns how long a read waits for an entry that has not arrived.
 func tokenWait(request *pb.Request) time.Duration {
-	ms := cmp.Or(request.GetGet().GetWaitMs(), request.GetList().GetWaitMs(), request.GetGetTenant().GetWaitMs(), request.GetReadLog().GetWaitMs())
-	if ms == 0 && request.Token() != "" {
+	wait := request.Wait()
+	if wait == 0 && request.Token() != "" {
 		return limits.DefaultTokenWait
 	}
-	return min(time.Duration(ms)*time.Millisecond, limits.LongestWait)
+	return min(wait, limits.LongestWait)
 }
 
 func (j *job) maxWait() time.Duration {

@@ -54,7 +54,7 @@ func remoteWeight(request *pb.Request) int {
 	switch request.GetBody().(type) {
 	case *pb.Request_Get:
 		return 1
-	case *pb.Request_List:
+	case *pb.Request_List, *pb.Request_GetMany:
 		return listWeight
 	default:
 		return 0

@@ -74,9 +74,9 @@ func dataRoutes() []*route {
 		request:    getRecord, answer: answerRecord,
 	}, {
 		method: "GET", path: tenant + "/records", id: "listRecords", summary: "List records in key order. A page shows one prefix of the tenant's order.",
-		parameters: []*parameter{tenantParameter, prefixParameter, limitParameter, cursorParameter, afterParameter, waitParameter},
+		parameters: listParameters,
 		gives:      ok(withHeaders(message(&pb.ListResponse{}), tokenHeader, unconfirmedHeader, answeredByHeader)), request: listRecords, answer: answerRecords,
-	}}
+	}, readsRoute()}
 }
 
 type tenantToCreate struct {
@@ -253,6 +253,7 @@ func showPrefix(header http.Header, token string, epoch, seq uint64) {
 func listRecords(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{
 		Tenant: in.text(tenantParameter), Prefix: in.text(prefixParameter), Cursor: in.text(cursorParameter), Limit: in.limit(),
+		Start: in.text(startParameter), End: in.text(endParameter), Reverse: in.boolean(reverseParameter),
 		After: in.condition(afterParameter), WaitMs: in.waitMs()}}}
 }
 

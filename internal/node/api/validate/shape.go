@@ -20,6 +20,7 @@ type listBound struct {
 // listBounds has every repeated field that a request can hold. The program does not start if one is missing.
 var listBounds = map[protoreflect.FullName]*listBound{
 	"homeport.v1.CommitRequest.ops":      {limits.CommitOps, TooManyOps},
+	"homeport.v1.GetManyRequest.keys":    {limits.PageItems, TooManyKeys},
 	"homeport.v1.MoveRequest.tenants":    {limits.MoveTenants, TooManyTenants},
 	"homeport.v1.ClearLossesRequest.ids": {limits.PageItems, TooManyLosses},
 	"homeport.v1.VouchRequest.histories": {mostHistories, tooManyHistories},
@@ -29,6 +30,7 @@ var listBounds = map[protoreflect.FullName]*listBound{
 var conditions = []protoreflect.FullName{
 	"homeport.v1.Op.if_match", "homeport.v1.CommitRequest.idempotency_key", "homeport.v1.ResolveRequest.if_current",
 	"homeport.v1.CreateTenantRequest.idempotency_key", "homeport.v1.GetRequest.after", "homeport.v1.ListRequest.after", "homeport.v1.GetTenantRequest.after",
+	"homeport.v1.GetManyRequest.after",
 }
 
 var (

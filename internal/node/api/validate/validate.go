@@ -33,8 +33,9 @@ func Request(request *pb.Request) *pb.Error {
 	case *pb.Request_Commit:
 		return validCommit(body.Commit)
 	case *pb.Request_List:
-		r := body.List
-		return cmp.Or(validName("tenant", r.Tenant), validPrefix(r.Prefix), validPage(r.Cursor, r.Limit), validWait(r.After, &r.WaitMs))
+		return validList(body.List)
+	case *pb.Request_GetMany:
+		return validGetMany(body.GetMany)
 	case *pb.Request_CreateTenant:
 		return cmp.Or(validName("tenant", body.CreateTenant.Tenant), Region("home", body.CreateTenant.Home),
 			validText("the idempotency key", body.CreateTenant.IdempotencyKey, limits.IdempotencyKeyBytes),

@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// These are the reads of several records. Each shows all of them after one write of their tenant.
+
+// afterOneWrite makes a read, and returns the row of the write that it is after. It takes what admit returned.
+func (r *reading) afterOneWrite(name string, t *tenant, shown *row, read func()) *row {
+	read()
+	if t.ahead.Load() != shown {
+		// The tenant was written meanwhile, and each record may be of either row.
+		r.atOneMoment(func() {
+			read()
+			shown = r.storedRow(name)
+		})
+	}
+	return shown
+}
+
+func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
+	t, shown, e := r.admit(q.Tenant, q.After)
+	if e != nil {
+		return e.Response()
+	}
+	var list *pb.ListResponse
+	shown = r.afterOneWrite(q.Tenant, t, shown, func() { list = r.pageOfRecords(q) })
+	list.Epoch, list.Seq = shown.epoch, shown.seq
+	list.Token = r.token(q.Tenant, shown)
+	return &pb.Response{Body: &pb.Response_List{List: list}}
+}
+
+// spanOf returns the keys that are left of a list, from the first up to the end. Its cursor is the next that it shows.
+func spanOf(q *pb.ListRequest) (first, end string) {
+	first, end = max(q.Prefix, q.Start), q.Prefix+"\xff"
+	if q.End != "" {
+		end = min(end, q.End)
+	}
+	switch {
+	case q.Cursor == "":
+	case q.Reverse:
+		end = min(end, q.Cursor+"\x00")
+	default:
+		first = max(first, q.Cursor)
+	}
+	return first, max(first, end)
+}
+
+func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
+	list, room := &pb.ListResponse{}, newPage(q.Limit)
+	skip := len(r.record(q.Tenant, ""))
+	scan := r.from.Scan
+	if q.Reverse {
+		scan = r.from.ScanBackward
+	}
+	first, end := spanOf(q)
+	r.check(scan(r.record(q.Tenant, first), r.record(q.Tenant, end), func(key, stored []byte) bool {
+		if !room.takeWhole(shownSize(key, stored)) {
+			list.Next = string(key[skip:])
+			return false
+		}
+		list.Items = append(list.Items, r.describeRecord(q.Tenant, string(key[skip:]), r.shown(key, stored)))
+		return true
+	}))
+	return list
+}
+
+func (r *reading) getMany(q *pb.GetManyRequest) *pb.Response {
+	t, shown, e := r.admit(q.Tenant, q.After)
+	if e != nil {
+		return e.Response()
+	}
+	var items []*pb.Record
+	shown = r.afterOneWrite(q.Tenant, t, shown, func() { items = r.recordsNamed(q.Tenant, q.Keys) })
+	if len(items) < len(q.Keys) {
+		return pb.Errorf(pb.Code_CODE_TOO_LARGE, "an answer may take %d bytes, and only the first %d of these records fit; "+
+			"ask for fewer", limits.PageBytes, len(items)).Response()
+	}
+	read := &pb.GetManyResponse{Items: items, Token: r.token(q.Tenant, shown), Epoch: shown.epoch, Seq: shown.seq}
+	return &pb.Response{Body: &pb.Response_GetMany{GetMany: read}}
+}
+
+// recordsNamed returns as many as fit in a page.
+func (r *reading) recordsNamed(tenant string, names []string) []*pb.Record {
+	items, room := make([]*pb.Record, 0, len(names)), newPage(limits.PageItems)
+	for _, name := range names {
+		r.key = r.appendRecord(r.key[:0], tenant, name)
+		switch stored := r.get(r.key); {
+		case !room.takeWhole(shownSize(r.key, stored)):
+			return items
+		case stored == nil:
+			items = append(items, &pb.Record{Key: name, Absent: true})
+		default:
+			items = append(items, r.describeRecord(tenant, name, r.shown(r.key, stored)))
+		}
+	}
+	return items
+}
+
+// shownSize returns what a stored record takes of a page.
+func shownSize(key, stored []byte) int {
+	return compression.Size(parseRecord(stored).compressed) + len(key) + limits.DecodedItemBytes
+}
+
+func (r *reading) describeRecord(tenant, name string, rec record) *pb.Record {
+	etag := r.position(rec.origin, rec.offset).ETag()
+	return &pb.Record{Key: name, Value: r.document(tenant, rec.compressed), Etag: etag}
+}

@@ -1,0 +1,69 @@
+package rest
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+var (
+	startParameter   = inQuery("start", "Only this key and greater ones, in either direction.", prefixParameter.Schema)
+	endParameter     = inQuery("end", "Only keys less than this, in either direction.", prefixParameter.Schema)
+	reverseParameter = inQuery("reverse", "The greatest key comes first.", &huma.Schema{Type: "boolean"})
+
+	listParameters = []*parameter{
+		tenantParameter, prefixParameter, startParameter, endParameter, reverseParameter,
+		limitParameter, cursorParameter, afterParameter, waitParameter,
+	}
+)
+
+func readsRoute() *route {
+	return &route{
+		method: "POST", path: "/v1/tenants/{tenant}/reads", id: "getRecords",
+		summary:    "Read up to 1,000 records, in the order asked and all after one write.",
+		parameters: []*parameter{tenantParameter, afterParameter, waitParameter, needlessKeyParameter},
+		takes:      reads{},
+		gives:      ok(withHeaders(message(&pb.GetManyResponse{}), tokenHeader, unconfirmedHeader, answeredByHeader)),
+		request:    postReads,
+		answer:     answerReads,
+	}
+}
+
+// readsBody has room for the most keys, of the greatest length, however they are spaced.
+const readsBody = 2 * limits.PageItems * limits.NameLength
+
+type reads struct {
+	Keys keyNames `json:"keys" nullable:"false" minItems:"1" maxItems:"1000"`
+}
+
+type keyNames []string
+
+func (keyNames) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
+	s.Items = nameSchema("order-1")
+	return s
+}
+
+func (k *keyNames) decode(decoder *json.Decoder) (err error) {
+	*k, err = decodeArray[string](decoder, limits.PageItems, validate.TooManyKeys)
+	return err
+}
+
+func postReads(in *input) *pb.Request {
+	var body reads
+	in.decode(readsBody, &body)
+	return &pb.Request{Body: &pb.Request_GetMany{GetMany: &pb.GetManyRequest{
+		Tenant: in.text(tenantParameter), Keys: body.Keys, After: in.condition(afterParameter), WaitMs: in.waitMs(),
+	}}}
+}
+
+func answerReads(w http.ResponseWriter, _ *input, response *pb.Response) {
+	read := response.GetGetMany()
+	w.Header()[tokenHeader] = []string{read.Token}
+	room := make([]byte, 0, read.SizeVT()+40*len(read.Items)+100)
+	respondJSON(w, http.StatusOK, appendMessage(room, read.ProtoReflect()))
+}

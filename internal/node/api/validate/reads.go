@@ -1,0 +1,40 @@
+package validate
+
+import (
+	"cmp"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func validList(r *pb.ListRequest) *pb.Error {
+	return cmp.Or(
+		validName("tenant", r.Tenant),
+		validPrefix(r.Prefix),
+		That(nameLike(r.Start), "start must be a key or the start of one, of A-Za-z0-9._:-"),
+		That(nameLike(r.End), "end must be a key or the start of one, of A-Za-z0-9._:-"),
+		validPage(r.Cursor, r.Limit),
+		validWait(r.After, &r.WaitMs),
+	)
+}
+
+func validGetMany(r *pb.GetManyRequest) *pb.Error {
+	if len(r.Keys) > limits.PageItems {
+		return TooManyKeys()
+	}
+	for _, key := range r.Keys {
+		if refusal := validName("key", key); refusal != nil {
+			return refusal
+		}
+	}
+	return cmp.Or(
+		validName("tenant", r.Tenant),
+		That(len(r.Keys) > 0, `"keys" must name at least one record`),
+		validWait(r.After, &r.WaitMs),
+	)
+}
+
+// TooManyKeys refuses a read of more records than a page has.
+func TooManyKeys() *pb.Error {
+	return TooLarge("one read may have %d keys; split it", limits.PageItems)
+}
