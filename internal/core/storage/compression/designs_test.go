@@ -76,6 +76,7 @@ var designs = []design{
 		train: func(samples [][]byte) []byte { return s2.MakeDict(rawDictionary(samples), nil).Bytes() },
 		compressor: func(stored []byte) func([]byte) []byte {
 			d := s2.NewDict(stored)
+			//nolint:staticcheck // It is deprecated, and is only compared here.
 			return func(document []byte) []byte { return d.Encode(nil, document) }
 		},
 		decompressor: func(stored []byte) func(_, _ []byte) ([]byte, error) { return s2.NewDict(stored).Decode },
