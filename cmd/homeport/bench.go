@@ -53,7 +53,7 @@ regions ended up different. docs/benchmark.md describes the workloads and the fi
 	flags := command.Flags()
 	flags.StringVar(&f.cluster, "cluster", "", "the cluster.json that says where the nodes are")
 	flags.StringVar(&f.workload, "workload", "", "the workload file")
-	flags.Float64Var(&f.scale, "scale", 1, "multiply tenants, rates and move counts")
+	flags.Float64Var(&f.scale, "scale", 1, "multiply tenants, rates, move counts and large tenants' records")
 	// This lets a workload with faults run on real machines. Off, since bench makes them itself in a local cluster. Turn it on when your own
 	// script cuts and kills. Gain not measured; no journal entry.
 	flags.BoolVar(&f.externalFaults, "external-faults", false, "leave the events of links and processes to someone else")

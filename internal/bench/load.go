@@ -23,6 +23,8 @@ const (
 	// its turn waiting for the other region, so any fixed amount would be a fixed rate.
 	leastLoadBytes    = 32 << 20
 	loadBytesPerShard = 768 << 10
+	// commitsAhead is how far the load of a large tenant may run ahead of the other region.
+	commitsAhead = 128
 )
 
 // load makes sure that both regions hold the data of this part's tenants.
@@ -35,7 +37,8 @@ func (r *run) load(ctx context.Context) error {
 	for _, rank := range w.Split(r.Part, r.Parts) {
 		name := w.TenantName(rank)
 		r.tenants = append(r.tenants, &tenant{
-			name: name, rank: rank, seal: oracle.Seal(name), keyBytes: w.KeyBytes, shape: oracle.Shapes[w.Shape(rank)],
+			name: name, rank: rank, seal: oracle.Seal(name), keyBytes: w.KeyBytes,
+			records: w.Records(rank), shape: oracle.Shapes[w.Shape(rank)],
 		})
 	}
 	perCommit := min(max(loadCommitBytes/w.ValueBytes.Mean(), 1), limits.CommitOps)
@@ -84,7 +87,7 @@ func (r *run) loadTenant(ctx context.Context, t *tenant, perCommit int, written 
 	if err != nil {
 		return err
 	}
-	records, after := r.Workload.RecordsPerTenant, ""
+	records, after := t.records, ""
 	commits := uint64((records + perCommit - 1) / perCommit)
 	for seq := found.Seq; seq < commits; seq++ {
 		first := int(seq) * perCommit
@@ -98,6 +101,12 @@ func (r *run) loadTenant(ctx context.Context, t *tenant, perCommit int, written 
 		}
 		after = response.GetCommit().GetToken()
 		written.Add(int64(len(commit.Ops)))
+		if (seq+1)%commitsAhead != 0 {
+			continue
+		}
+		if _, err := r.newest(ctx, found.Owner.Other(), t, after); err != nil {
+			return err
+		}
 	}
 	page, err := r.newest(ctx, found.Owner, t, after)
 	if err != nil {
@@ -152,7 +161,7 @@ func (r *run) newest(ctx context.Context, region pb.Region, t *tenant, after str
 
 // adopt starts the tenant's order from the page with its newest key. A tenant is used if an earlier run has written to it.
 func (r *run) adopt(t *tenant, page *pb.ListResponse, used bool) error {
-	records := uint32(r.Workload.RecordsPerTenant)
+	records := uint32(t.records)
 	t.next = records
 	if used {
 		t.next = 0

@@ -96,7 +96,7 @@ func (r *run) ownedBy(ctx context.Context, owner pb.Region) (away, others []stri
 			break
 		}
 	}
-	for _, rank := range rand.New(rand.NewPCG(uint64(r.Workload.Seed), 0)).Perm(r.Workload.Tenants) {
+	for _, rank := range rand.New(rand.NewPCG(uint64(r.Workload.Seed), 0)).Perm(r.Workload.AllTenants()) {
 		switch name := r.Workload.TenantName(rank); homes[name] {
 		case owner.Other():
 			away = append(away, name)

@@ -143,5 +143,6 @@ func (p *pacer) regionFor(t *tenant, remoteShare float64) pb.Region {
 
 // drawKey returns a live key by popularity. The tenant's lock is held.
 func (p *pacer) drawKey(t *tenant) uint32 {
-	return t.key(uint64(p.plan.keys.Draw(p.random)), uint64(len(p.plan.keys)), p.content)
+	ranks := p.plan.keys[t.records]
+	return t.key(uint64(ranks.Draw(p.random)), uint64(ranks.Count()), p.content)
 }

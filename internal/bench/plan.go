@@ -13,13 +13,13 @@ type plan struct {
 	from, to       time.Duration
 	rate           float64 // of arrivals
 	kinds, tenants workload.Table
-	keys           workload.Table
-	hot            map[int]bool // by rank
+	keys           map[int]*workload.Ranks // by the records of a tenant
+	hot            map[int]bool            // by rank
 }
 
 func (r *run) plan() []*plan {
 	w := r.Workload
-	keys := map[float64]workload.Table{}
+	keys := map[float64]map[int]*workload.Ranks{}
 	var plans []*plan
 	for i, phase := range w.Phases {
 		p := &plan{Phase: phase, index: i, from: w.Start(i), to: w.Start(i + 1)}
@@ -32,7 +32,7 @@ func (r *run) plan() []*plan {
 		// A conditional update starts with a get, which is one of the phase's gets.
 		rates[get] = max(0, rates[get]-rates[conditionalUpdate])
 		if keys[phase.KeyZipf] == nil {
-			keys[phase.KeyZipf] = workload.NewTable(workload.Zipf(max(w.RecordsPerTenant, 1), phase.KeyZipf))
+			keys[phase.KeyZipf] = r.keyRanks(phase.KeyZipf)
 		}
 		p.rate = workload.Sum(rates) * workload.Sum(mine)
 		if p.rate > 0 {
@@ -41,6 +41,17 @@ func (r *run) plan() []*plan {
 		plans = append(plans, p)
 	}
 	return plans
+}
+
+// keyRanks returns some for each size of tenant that this part has.
+func (r *run) keyRanks(exponent float64) map[int]*workload.Ranks {
+	ranks := map[int]*workload.Ranks{}
+	for _, t := range r.tenants {
+		if ranks[t.records] == nil {
+			ranks[t.records] = workload.NewRanks(max(t.records, 1), exponent)
+		}
+	}
+	return ranks
 }
 
 // spread divides a rate by weights.

@@ -14,6 +14,8 @@ type tenant struct {
 	name string
 	rank int
 	seal uint64
+	// records is how many the load gives it.
+	records int
 	// keyBytes is the workload's.
 	keyBytes int
 	shape    oracle.Shape

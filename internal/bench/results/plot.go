@@ -44,7 +44,7 @@ func (r *Raw) Plot() []byte {
 	bottom := plotTop + (len(panels)-1)*panelStep + panelHeight
 	c.add(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="system-ui,sans-serif" font-size="12" fill="#444">`, plotWidth, bottom+44)
 	c.add(`<rect width="100%%" height="100%%" fill="#fff"/>`)
-	c.add(`<text x="%d" y="26" font-size="16" font-weight="600" fill="#111">%s, %d tenants</text>`, plotLeft, html.EscapeString(r.Workload.Name), r.Workload.Tenants)
+	c.add(`<text x="%d" y="26" font-size="16" font-weight="600" fill="#111">%s, %d tenants</text>`, plotLeft, html.EscapeString(r.Workload.Name), r.Workload.AllTenants())
 	c.markEvents(bottom)
 	for i, p := range panels {
 		c.drawPanel(p, plotTop+i*panelStep)

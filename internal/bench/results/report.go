@@ -80,7 +80,7 @@ const Dropped = "dropped"
 // Report works out the figures.
 func (r *Raw) Report() *Report {
 	report := &Report{
-		Workload: r.Workload.Name, Tenants: r.Workload.Tenants, Verdict: r.Verdict,
+		Workload: r.Workload.Name, Tenants: r.Workload.AllTenants(), Verdict: r.Verdict,
 		Drains: r.drains(), Takeovers: r.takeovers(), Orders: r.orders(),
 	}
 	for i := range r.Workload.Phases {

@@ -38,6 +38,7 @@ func (w *Workload) check() error {
 		within("value_bytes.max", w.ValueBytes.Max, 1, limits.RecordBytes),
 		within("value_bytes.median", w.ValueBytes.Median, 1, w.ValueBytes.Max),
 		within("value_bytes.p99", w.ValueBytes.P99, w.ValueBytes.Median, limits.RecordBytes))
+	errs = append(errs, w.checkLargeTenants())
 	for _, shape := range w.Shapes {
 		if !slices.Contains(ShapeNames, shape) {
 			errs = append(errs, fmt.Errorf("shapes has %q, but each must be one of %q", shape, ShapeNames))

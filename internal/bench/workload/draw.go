@@ -68,6 +68,41 @@ func Zipf(n int, exponent float64) []float64 {
 	return shares
 }
 
+// Ranks draws one of many ranks by Zipf's law, in little memory. The first exactRanks have a column each. Later ones
+// share a column with their neighbours, whose popularity is all but the same.
+type Ranks struct {
+	columns Table
+	firsts  []int // the first rank of each column, and then the count
+}
+
+const exactRanks = 1 << 13
+
+// NewRanks takes a count of at least one.
+func NewRanks(count int, exponent float64) *Ranks {
+	firsts := []int{0}
+	var weights []float64
+	for first := 0; first < count; {
+		width := min(1+first/exactRanks, count-first)
+		middle := float64(first) + float64(width+1)/2
+		weights = append(weights, float64(width)*math.Pow(middle, -exponent))
+		first += width
+		firsts = append(firsts, first)
+	}
+	return &Ranks{columns: NewTable(weights), firsts: firsts}
+}
+
+// Count returns how many ranks there are.
+func (r *Ranks) Count() int { return r.firsts[len(r.columns)] }
+
+// Draw returns a rank.
+func (r *Ranks) Draw(random *rand.Rand) int {
+	column := r.columns.Draw(random)
+	if column < exactRanks {
+		return column
+	}
+	return r.firsts[column] + random.IntN(r.firsts[column+1]-r.firsts[column])
+}
+
 // Draw returns the size of a document.
 func (s Sizes) Draw(random *rand.Rand) int {
 	return int(min(float64(s.Max), float64(s.Median)*math.Exp(s.sigma()*random.NormFloat64())))

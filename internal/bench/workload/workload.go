@@ -19,16 +19,17 @@ import (
 
 // Workload is a data set and the phases of traffic to run against it.
 type Workload struct {
-	Name             string   `json:"name"`
-	Description      string   `json:"description,omitempty"`
-	Seed             int64    `json:"seed"`
-	Tenants          int      `json:"tenants"`
-	RecordsPerTenant int      `json:"records_per_tenant"`
-	EastHomeShare    float64  `json:"east_home_share"`
-	KeyBytes         int      `json:"key_bytes,omitempty"`
-	ValueBytes       Sizes    `json:"value_bytes"`
-	Shapes           []string `json:"shapes,omitempty"`
-	Phases           []Phase  `json:"phases"`
+	Name             string        `json:"name"`
+	Description      string        `json:"description,omitempty"`
+	Seed             int64         `json:"seed"`
+	Tenants          int           `json:"tenants"`
+	RecordsPerTenant int           `json:"records_per_tenant"`
+	EastHomeShare    float64       `json:"east_home_share"`
+	KeyBytes         int           `json:"key_bytes,omitempty"`
+	ValueBytes       Sizes         `json:"value_bytes"`
+	Shapes           []string      `json:"shapes,omitempty"`
+	LargeTenants     []LargeTenant `json:"large_tenants,omitempty"`
+	Phases           []Phase       `json:"phases"`
 }
 
 // Phase is a stretch of traffic of one shape. Rates are totals over both regions.
@@ -151,7 +152,7 @@ func (m WriteMix) Weights() []float64 {
 // Weights returns the mix in the order of its fields.
 func (m ReadMix) Weights() []float64 { return []float64{m.Get, m.GetWithToken, m.List} }
 
-// Scaled returns a copy with tenants, rates and move counts multiplied. No count falls to zero.
+// Scaled returns a copy with tenants, rates, move counts and large tenants' records multiplied. No count falls to zero.
 func (w *Workload) Scaled(by float64) (*Workload, error) {
 	if !(by > 0 && by <= 1e6) {
 		return nil, fmt.Errorf("the scale is %v, but must be above 0", by)
@@ -159,6 +160,10 @@ func (w *Workload) Scaled(by float64) (*Workload, error) {
 	count := func(n int) int { return max(min(n, 1), int(math.Round(float64(n)*by))) }
 	s := *w
 	s.Tenants = count(w.Tenants)
+	s.LargeTenants = slices.Clone(w.LargeTenants)
+	for i, t := range s.LargeTenants {
+		s.LargeTenants[i].Records = count(t.Records)
+	}
 	s.Phases = slices.Clone(w.Phases)
 	for i := range s.Phases {
 		p := &s.Phases[i]
