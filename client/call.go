@@ -193,7 +193,7 @@ func (c *Client) do(ctx context.Context, spec Call) (Result, error) {
 	spec.Timeout = limits.CallTimeout + spec.Request.Wait()
 	if deadline, ok := ctx.Deadline(); ok {
 		spec.Timeout = max(time.Until(deadline), 1)
-	} else if spec.Request.GetDigest() != nil { // it is retried no longer than the rest, but an attempt may take minutes
+	} else if spec.Request.Scans() { // it is retried no longer than the rest, but an attempt may take minutes
 		spec.Expiry, spec.Timeout = time.Now().Add(spec.Timeout), spec.Timeout+limits.DigestWait
 	}
 	ended := make(chan Result, 1)

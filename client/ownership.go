@@ -53,7 +53,7 @@ func (c *Client) order(ctx context.Context, to pb.Region, request *pb.Request) (
 	return result.Response, err
 }
 
-// Operation returns the progress of a move, failover or failback. The region that accepted it knows
+// Operation returns the progress of a move, failover, failback or replay. The region that accepted it knows
 // it, so unless the client is pinned it asks both.
 func (c *Client) Operation(ctx context.Context, id string) (*pb.Operation, error) {
 	request := &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: id}}}

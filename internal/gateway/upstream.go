@@ -72,9 +72,9 @@ func (u *upstream) Forward(gone <-chan struct{}, frozen func() bool, actor strin
 }
 
 // expiryOf returns the instant from which the caller wants no attempt at a change to start, or zero.
-// A digest has one too: an attempt may take minutes, but one that fails is not repeated for so long.
+// A scan has one too: an attempt may take minutes, but one that fails is not repeated for so long.
 func expiryOf(request *pb.Request) time.Time {
-	if request.GetDigest() != nil {
+	if request.Scans() {
 		return time.Now().Add(limits.GatewayHold)
 	}
 	if request.Expiry == 0 || !request.Writes() {
@@ -90,7 +90,7 @@ func timeoutOf(request *pb.Request) time.Duration {
 	if commit := request.GetCommit(); commit != nil {
 		timeout += limits.TimeForSize(commit.SizeVT())
 	}
-	if request.GetDigest() != nil {
+	if request.Scans() {
 		timeout += limits.DigestWait
 	}
 	return timeout

@@ -46,7 +46,7 @@ func Page(limit uint32) int { return int(min(cmp.Or(limit, DefaultPageItems), Pa
 const (
 	Nodes             = 4096
 	Credentials       = 100_000 // that were ever put; revoking is never refused
-	RunningOperations = 64      // moves and failbacks
+	RunningOperations = 64      // moves and failbacks, and as many replays
 	KeptOperations    = 1000
 )
 

@@ -887,6 +887,451 @@ func (x *ResolveRequest) GetInOrder() bool {
 	return false
 }
 
+// SummarizeStrandedRequest pages through the tenants that have open items.
+type SummarizeStrandedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means every tenant.
+	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummarizeStrandedRequest) Reset() {
+	*x = SummarizeStrandedRequest{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummarizeStrandedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummarizeStrandedRequest) ProtoMessage() {}
+
+func (x *SummarizeStrandedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummarizeStrandedRequest.ProtoReflect.Descriptor instead.
+func (*SummarizeStrandedRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SummarizeStrandedRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *SummarizeStrandedRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *SummarizeStrandedRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type SummarizeStrandedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*StrandedSummary     `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Next  string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// As in ListStrandedResponse.
+	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummarizeStrandedResponse) Reset() {
+	*x = SummarizeStrandedResponse{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummarizeStrandedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummarizeStrandedResponse) ProtoMessage() {}
+
+func (x *SummarizeStrandedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummarizeStrandedResponse.ProtoReflect.Descriptor instead.
+func (*SummarizeStrandedResponse) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SummarizeStrandedResponse) GetItems() []*StrandedSummary {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *SummarizeStrandedResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *SummarizeStrandedResponse) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+// StrandedSummary counts a tenant's open writes, by what a replay of them all, in order, would do now.
+type StrandedSummary struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The sum of clean, conflicting and unjudged.
+	Open uint64 `protobuf:"varint,2,opt,name=open,proto3" json:"open,omitempty"`
+	// They would be replayed without force.
+	Clean uint64 `protobuf:"varint,3,opt,name=clean,proto3" json:"clean,omitempty"`
+	// They would stay open.
+	Conflicting uint64 `protobuf:"varint,4,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
+	// They come after as many as a node has the memory to try, or after a value that it cannot read.
+	Unjudged uint64 `protobuf:"varint,5,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
+	// The tenant's open creations, which are in no other count.
+	Creations     uint64 `protobuf:"varint,6,opt,name=creations,proto3" json:"creations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StrandedSummary) Reset() {
+	*x = StrandedSummary{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StrandedSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StrandedSummary) ProtoMessage() {}
+
+func (x *StrandedSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StrandedSummary.ProtoReflect.Descriptor instead.
+func (*StrandedSummary) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StrandedSummary) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *StrandedSummary) GetOpen() uint64 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *StrandedSummary) GetClean() uint64 {
+	if x != nil {
+		return x.Clean
+	}
+	return 0
+}
+
+func (x *StrandedSummary) GetConflicting() uint64 {
+	if x != nil {
+		return x.Conflicting
+	}
+	return 0
+}
+
+func (x *StrandedSummary) GetUnjudged() uint64 {
+	if x != nil {
+		return x.Unjudged
+	}
+	return 0
+}
+
+func (x *StrandedSummary) GetCreations() uint64 {
+	if x != nil {
+		return x.Creations
+	}
+	return 0
+}
+
+// ReplayStrandedRequest begins an operation that replays every clean item, each tenant's in order. If one is running
+// for the same tenant, or for all likewise, that is the answer.
+type ReplayStrandedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset means every tenant. One that is sent empty is refused.
+	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayStrandedRequest) Reset() {
+	*x = ReplayStrandedRequest{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayStrandedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayStrandedRequest) ProtoMessage() {}
+
+func (x *ReplayStrandedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayStrandedRequest.ProtoReflect.Descriptor instead.
+func (*ReplayStrandedRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReplayStrandedRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+// ReplayStep is a part of that operation. Only nodes send it.
+type ReplayStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the operation in the items that it replays, so that a step which is sent again counts them again.
+	Order  uint64 `protobuf:"fixed64,1,opt,name=order,proto3" json:"order,omitempty"`
+	Shard  uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// These two are as in the last step's answer.
+	From    []byte `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	OwnerOf string `protobuf:"bytes,5,opt,name=owner_of,json=ownerOf,proto3" json:"owner_of,omitempty"`
+	// Answer only once the other region, if it is within reach, has the replays. The last step always does.
+	AwaitDelivery bool `protobuf:"varint,6,opt,name=await_delivery,json=awaitDelivery,proto3" json:"await_delivery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayStep) Reset() {
+	*x = ReplayStep{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayStep) ProtoMessage() {}
+
+func (x *ReplayStep) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayStep.ProtoReflect.Descriptor instead.
+func (*ReplayStep) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReplayStep) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *ReplayStep) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReplayStep) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *ReplayStep) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ReplayStep) GetOwnerOf() string {
+	if x != nil {
+		return x.OwnerOf
+	}
+	return ""
+}
+
+func (x *ReplayStep) GetAwaitDelivery() bool {
+	if x != nil {
+		return x.AwaitDelivery
+	}
+	return false
+}
+
+type ReplayedStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the item to go on from, or empty if there is none.
+	Next []byte `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`
+	// The tenant whose owner is to take the next step, or empty if either region may.
+	OwnerOf string `protobuf:"bytes,2,opt,name=owner_of,json=ownerOf,proto3" json:"owner_of,omitempty"`
+	// The writes in the step's part of the ledger.
+	Replayed    uint64 `protobuf:"varint,3,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Conflicting uint64 `protobuf:"varint,4,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
+	// All that are now open in the shard, or of the one tenant.
+	Open uint64 `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
+	// As in ShardStatus.
+	ExactTerm        uint64 `protobuf:"varint,6,opt,name=exact_term,json=exactTerm,proto3" json:"exact_term,omitempty"`
+	StrandedComplete bool   `protobuf:"varint,7,opt,name=stranded_complete,json=strandedComplete,proto3" json:"stranded_complete,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReplayedStep) Reset() {
+	*x = ReplayedStep{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayedStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayedStep) ProtoMessage() {}
+
+func (x *ReplayedStep) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayedStep.ProtoReflect.Descriptor instead.
+func (*ReplayedStep) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReplayedStep) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *ReplayedStep) GetOwnerOf() string {
+	if x != nil {
+		return x.OwnerOf
+	}
+	return ""
+}
+
+func (x *ReplayedStep) GetReplayed() uint64 {
+	if x != nil {
+		return x.Replayed
+	}
+	return 0
+}
+
+func (x *ReplayedStep) GetConflicting() uint64 {
+	if x != nil {
+		return x.Conflicting
+	}
+	return 0
+}
+
+func (x *ReplayedStep) GetOpen() uint64 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *ReplayedStep) GetExactTerm() uint64 {
+	if x != nil {
+		return x.ExactTerm
+	}
+	return 0
+}
+
+func (x *ReplayedStep) GetStrandedComplete() bool {
+	if x != nil {
+		return x.StrandedComplete
+	}
+	return false
+}
+
 type ListTakeoversRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -895,7 +1340,7 @@ type ListTakeoversRequest struct {
 
 func (x *ListTakeoversRequest) Reset() {
 	*x = ListTakeoversRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[8]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1352,7 @@ func (x *ListTakeoversRequest) String() string {
 func (*ListTakeoversRequest) ProtoMessage() {}
 
 func (x *ListTakeoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[8]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1365,7 @@ func (x *ListTakeoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTakeoversRequest.ProtoReflect.Descriptor instead.
 func (*ListTakeoversRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{8}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ListTakeoversResponse struct {
@@ -932,7 +1377,7 @@ type ListTakeoversResponse struct {
 
 func (x *ListTakeoversResponse) Reset() {
 	*x = ListTakeoversResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[9]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1389,7 @@ func (x *ListTakeoversResponse) String() string {
 func (*ListTakeoversResponse) ProtoMessage() {}
 
 func (x *ListTakeoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[9]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1402,7 @@ func (x *ListTakeoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTakeoversResponse.ProtoReflect.Descriptor instead.
 func (*ListTakeoversResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{9}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListTakeoversResponse) GetItems() []*Takeover {
@@ -991,7 +1436,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[10]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1448,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[10]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1461,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{10}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -1117,7 +1562,7 @@ type LossWindow struct {
 
 func (x *LossWindow) Reset() {
 	*x = LossWindow{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[11]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1574,7 @@ func (x *LossWindow) String() string {
 func (*LossWindow) ProtoMessage() {}
 
 func (x *LossWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[11]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1587,7 @@ func (x *LossWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossWindow.ProtoReflect.Descriptor instead.
 func (*LossWindow) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{11}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LossWindow) GetLog() string {
@@ -1196,7 +1641,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1653,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1666,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{12}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Loss) GetId() string {
@@ -1291,7 +1736,7 @@ type ListLossesRequest struct {
 
 func (x *ListLossesRequest) Reset() {
 	*x = ListLossesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1748,7 @@ func (x *ListLossesRequest) String() string {
 func (*ListLossesRequest) ProtoMessage() {}
 
 func (x *ListLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1761,7 @@ func (x *ListLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLossesRequest.ProtoReflect.Descriptor instead.
 func (*ListLossesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{13}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListLossesRequest) GetCursor() string {
@@ -1343,7 +1788,7 @@ type ListLossesResponse struct {
 
 func (x *ListLossesResponse) Reset() {
 	*x = ListLossesResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1800,7 @@ func (x *ListLossesResponse) String() string {
 func (*ListLossesResponse) ProtoMessage() {}
 
 func (x *ListLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1813,7 @@ func (x *ListLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLossesResponse.ProtoReflect.Descriptor instead.
 func (*ListLossesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{14}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListLossesResponse) GetItems() []*Loss {
@@ -1395,7 +1840,7 @@ type ClearLossesRequest struct {
 
 func (x *ClearLossesRequest) Reset() {
 	*x = ClearLossesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1852,7 @@ func (x *ClearLossesRequest) String() string {
 func (*ClearLossesRequest) ProtoMessage() {}
 
 func (x *ClearLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1865,7 @@ func (x *ClearLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLossesRequest.ProtoReflect.Descriptor instead.
 func (*ClearLossesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{15}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClearLossesRequest) GetIds() []string {
@@ -1440,7 +1885,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1897,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1910,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{16}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -1532,7 +1977,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1989,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +2002,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{17}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatusResponse) GetRegion() Region {
@@ -1782,7 +2227,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +2239,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +2252,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{18}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Versions) GetRunning() []string {
@@ -1854,7 +2299,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2311,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2324,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{19}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type Link struct {
@@ -1898,7 +2343,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2355,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2368,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{20}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Link) GetUp() bool {
@@ -2014,7 +2459,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2471,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2484,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{21}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2263,7 +2708,7 @@ type NodeTraffic struct {
 
 func (x *NodeTraffic) Reset() {
 	*x = NodeTraffic{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2720,7 @@ func (x *NodeTraffic) String() string {
 func (*NodeTraffic) ProtoMessage() {}
 
 func (x *NodeTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2733,7 @@ func (x *NodeTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeTraffic.ProtoReflect.Descriptor instead.
 func (*NodeTraffic) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{22}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeTraffic) GetNode() string {
@@ -2357,7 +2802,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2814,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2827,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{23}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DigestRequest) GetShard() uint32 {
@@ -2406,7 +2851,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2863,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2876,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{24}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DigestResponse) GetDigest() string {
@@ -2479,7 +2924,7 @@ type TableDigest struct {
 
 func (x *TableDigest) Reset() {
 	*x = TableDigest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2936,7 @@ func (x *TableDigest) String() string {
 func (*TableDigest) ProtoMessage() {}
 
 func (x *TableDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2949,7 @@ func (x *TableDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableDigest.ProtoReflect.Descriptor instead.
 func (*TableDigest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{25}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TableDigest) GetTable() string {
@@ -2533,7 +2978,7 @@ type TenantDigest struct {
 
 func (x *TenantDigest) Reset() {
 	*x = TenantDigest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2990,7 @@ func (x *TenantDigest) String() string {
 func (*TenantDigest) ProtoMessage() {}
 
 func (x *TenantDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +3003,7 @@ func (x *TenantDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDigest.ProtoReflect.Descriptor instead.
 func (*TenantDigest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{26}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TenantDigest) GetTenant() *Tenant {
@@ -2599,7 +3044,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +3056,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +3069,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{27}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MoveRequest) GetTo() Region {
@@ -2658,7 +3103,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +3115,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +3128,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{28}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FailoverRequest) GetFrom() Region {
@@ -2746,7 +3191,7 @@ type FailoverPlan struct {
 
 func (x *FailoverPlan) Reset() {
 	*x = FailoverPlan{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +3203,7 @@ func (x *FailoverPlan) String() string {
 func (*FailoverPlan) ProtoMessage() {}
 
 func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +3216,7 @@ func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverPlan.ProtoReflect.Descriptor instead.
 func (*FailoverPlan) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{29}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FailoverPlan) GetFrom() Region {
@@ -2860,7 +3305,7 @@ type FailbackRequest struct {
 
 func (x *FailbackRequest) Reset() {
 	*x = FailbackRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3317,7 @@ func (x *FailbackRequest) String() string {
 func (*FailbackRequest) ProtoMessage() {}
 
 func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3330,7 @@ func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailbackRequest.ProtoReflect.Descriptor instead.
 func (*FailbackRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FailbackRequest) GetTo() Region {
@@ -2904,7 +3349,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3361,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3374,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type InitResponse struct {
@@ -2942,7 +3387,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3399,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3412,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *InitResponse) GetFounded() bool {
@@ -2997,7 +3442,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3454,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3467,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VouchRequest) GetFor() string {
@@ -3078,7 +3523,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3535,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3548,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Wait) GetCode() string {
@@ -3143,7 +3588,7 @@ type GetOperationRequest struct {
 
 func (x *GetOperationRequest) Reset() {
 	*x = GetOperationRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3600,7 @@ func (x *GetOperationRequest) String() string {
 func (*GetOperationRequest) ProtoMessage() {}
 
 func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3613,7 @@ func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperationRequest.ProtoReflect.Descriptor instead.
 func (*GetOperationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetOperationRequest) GetId() string {
@@ -3186,7 +3631,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3643,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3656,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type ListOperationsResponse struct {
@@ -3223,7 +3668,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3680,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3693,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListOperationsResponse) GetItems() []*Operation {
@@ -3261,22 +3706,25 @@ func (x *ListOperationsResponse) GetItems() []*Operation {
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// "move", "failover" or "failback".
+	// "move", "failover", "failback" or "replay".
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// "running", "done", "failed" or, if a shard no longer knows what it did, "unknown".
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// Tenants.
+	// Tenants or, of a replay, writes. Its total falls as it finds some to conflict.
 	Done          uint64 `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
 	Total         uint64 `protobuf:"varint,5,opt,name=total,proto3" json:"total,omitempty"`
 	Detail        string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
 	StartedUnixMs int64  `protobuf:"varint,7,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	// Of a replay: the writes that it has left open, and its tenant if it is for only one.
+	Conflicting   uint64 `protobuf:"varint,8,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
+	Tenant        string `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3736,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3749,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Operation) GetId() string {
@@ -3353,6 +3801,20 @@ func (x *Operation) GetStartedUnixMs() int64 {
 	return 0
 }
 
+func (x *Operation) GetConflicting() uint64 {
+	if x != nil {
+		return x.Conflicting
+	}
+	return 0
+}
+
+func (x *Operation) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type ListNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3361,7 +3823,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3835,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3848,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type ListNodesResponse struct {
@@ -3398,7 +3860,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3872,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3885,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListNodesResponse) GetItems() []*Node {
@@ -3459,7 +3921,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3933,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3946,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Node) GetName() string {
@@ -3598,7 +4060,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +4072,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +4085,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ChangeNodeRequest) GetName() string {
@@ -3668,7 +4130,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +4142,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +4155,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Credential) GetName() string {
@@ -3761,7 +4223,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +4235,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +4248,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type PutCredentialRequest struct {
@@ -3798,7 +4260,7 @@ type PutCredentialRequest struct {
 
 func (x *PutCredentialRequest) Reset() {
 	*x = PutCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +4272,7 @@ func (x *PutCredentialRequest) String() string {
 func (*PutCredentialRequest) ProtoMessage() {}
 
 func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +4285,7 @@ func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCredentialRequest.ProtoReflect.Descriptor instead.
 func (*PutCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PutCredentialRequest) GetCredential() *Credential {
@@ -3842,7 +4304,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +4316,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +4329,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RevokeCredentialRequest) GetName() string {
@@ -3885,7 +4347,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +4359,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +4372,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type ListCredentialsResponse struct {
@@ -3922,7 +4384,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4396,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4409,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{48}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListCredentialsResponse) GetItems() []*Credential {
@@ -3967,7 +4429,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4441,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4454,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{49}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListAuditRequest) GetCursor() string {
@@ -4019,7 +4481,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4031,7 +4493,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4044,7 +4506,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{50}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListAuditResponse) GetItems() []*AuditRecord {
@@ -4074,7 +4536,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +4548,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4561,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{51}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AuditRecord) GetUnixMs() int64 {
@@ -4201,7 +4663,41 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05brief\x18\x04 \x01(\bR\x05brief\x12\x1d\n" +
 	"\n" +
 	"if_current\x18\x05 \x01(\tR\tifCurrent\x12\x19\n" +
-	"\bin_order\x18\x06 \x01(\bR\ainOrder\"\x16\n" +
+	"\bin_order\x18\x06 \x01(\bR\ainOrder\"`\n" +
+	"\x18SummarizeStrandedRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x7f\n" +
+	"\x19SummarizeStrandedResponse\x122\n" +
+	"\x05items\x18\x01 \x03(\v2\x1c.homeport.v1.StrandedSummaryR\x05items\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xaf\x01\n" +
+	"\x0fStrandedSummary\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04open\x18\x02 \x01(\x04R\x04open\x12\x14\n" +
+	"\x05clean\x18\x03 \x01(\x04R\x05clean\x12 \n" +
+	"\vconflicting\x18\x04 \x01(\x04R\vconflicting\x12\x1a\n" +
+	"\bunjudged\x18\x05 \x01(\x04R\bunjudged\x12\x1c\n" +
+	"\tcreations\x18\x06 \x01(\x04R\tcreations\"/\n" +
+	"\x15ReplayStrandedRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xa6\x01\n" +
+	"\n" +
+	"ReplayStep\x12\x14\n" +
+	"\x05order\x18\x01 \x01(\x06R\x05order\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\fR\x04from\x12\x19\n" +
+	"\bowner_of\x18\x05 \x01(\tR\aownerOf\x12%\n" +
+	"\x0eawait_delivery\x18\x06 \x01(\bR\rawaitDelivery\"\xdb\x01\n" +
+	"\fReplayedStep\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\fR\x04next\x12\x19\n" +
+	"\bowner_of\x18\x02 \x01(\tR\aownerOf\x12\x1a\n" +
+	"\breplayed\x18\x03 \x01(\x04R\breplayed\x12 \n" +
+	"\vconflicting\x18\x04 \x01(\x04R\vconflicting\x12\x12\n" +
+	"\x04open\x18\x05 \x01(\x04R\x04open\x12\x1d\n" +
+	"\n" +
+	"exact_term\x18\x06 \x01(\x04R\texactTerm\x12+\n" +
+	"\x11stranded_complete\x18\a \x01(\bR\x10strandedComplete\"\x16\n" +
 	"\x14ListTakeoversRequest\"D\n" +
 	"\x15ListTakeoversResponse\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.TakeoverR\x05items\"\xb4\x03\n" +
@@ -4403,7 +4899,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x17\n" +
 	"\x15ListOperationsRequest\"F\n" +
 	"\x16ListOperationsResponse\x12,\n" +
-	"\x05items\x18\x01 \x03(\v2\x16.homeport.v1.OperationR\x05items\"\xaf\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x16.homeport.v1.OperationR\x05items\"\xe9\x01\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -4411,7 +4907,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x04done\x18\x04 \x01(\x04R\x04done\x12\x14\n" +
 	"\x05total\x18\x05 \x01(\x04R\x05total\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12&\n" +
-	"\x0fstarted_unix_ms\x18\a \x01(\x03R\rstartedUnixMs\"\x12\n" +
+	"\x0fstarted_unix_ms\x18\a \x01(\x03R\rstartedUnixMs\x12 \n" +
+	"\vconflicting\x18\b \x01(\x04R\vconflicting\x12\x16\n" +
+	"\x06tenant\x18\t \x01(\tR\x06tenant\"\x12\n" +
 	"\x10ListNodesRequest\"<\n" +
 	"\x11ListNodesResponse\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.homeport.v1.NodeR\x05items\"\x84\x03\n" +
@@ -4495,108 +4993,115 @@ func file_proto_homeportv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_proto_homeportv1_admin_proto_goTypes = []any{
-	(StrandedState)(0),              // 0: homeport.v1.StrandedState
-	(StrandedConflict)(0),           // 1: homeport.v1.StrandedConflict
-	(*Done)(nil),                    // 2: homeport.v1.Done
-	(*ListTenantsRequest)(nil),      // 3: homeport.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),     // 4: homeport.v1.ListTenantsResponse
-	(*StrandedWrite)(nil),           // 5: homeport.v1.StrandedWrite
-	(*StrandedOp)(nil),              // 6: homeport.v1.StrandedOp
-	(*ListStrandedRequest)(nil),     // 7: homeport.v1.ListStrandedRequest
-	(*ListStrandedResponse)(nil),    // 8: homeport.v1.ListStrandedResponse
-	(*ResolveRequest)(nil),          // 9: homeport.v1.ResolveRequest
-	(*ListTakeoversRequest)(nil),    // 10: homeport.v1.ListTakeoversRequest
-	(*ListTakeoversResponse)(nil),   // 11: homeport.v1.ListTakeoversResponse
-	(*Takeover)(nil),                // 12: homeport.v1.Takeover
-	(*LossWindow)(nil),              // 13: homeport.v1.LossWindow
-	(*Loss)(nil),                    // 14: homeport.v1.Loss
-	(*ListLossesRequest)(nil),       // 15: homeport.v1.ListLossesRequest
-	(*ListLossesResponse)(nil),      // 16: homeport.v1.ListLossesResponse
-	(*ClearLossesRequest)(nil),      // 17: homeport.v1.ClearLossesRequest
-	(*StatusRequest)(nil),           // 18: homeport.v1.StatusRequest
-	(*StatusResponse)(nil),          // 19: homeport.v1.StatusResponse
-	(*Versions)(nil),                // 20: homeport.v1.Versions
-	(*FinishUpgradeRequest)(nil),    // 21: homeport.v1.FinishUpgradeRequest
-	(*Link)(nil),                    // 22: homeport.v1.Link
-	(*ShardStatus)(nil),             // 23: homeport.v1.ShardStatus
-	(*NodeTraffic)(nil),             // 24: homeport.v1.NodeTraffic
-	(*DigestRequest)(nil),           // 25: homeport.v1.DigestRequest
-	(*DigestResponse)(nil),          // 26: homeport.v1.DigestResponse
-	(*TableDigest)(nil),             // 27: homeport.v1.TableDigest
-	(*TenantDigest)(nil),            // 28: homeport.v1.TenantDigest
-	(*MoveRequest)(nil),             // 29: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),         // 30: homeport.v1.FailoverRequest
-	(*FailoverPlan)(nil),            // 31: homeport.v1.FailoverPlan
-	(*FailbackRequest)(nil),         // 32: homeport.v1.FailbackRequest
-	(*InitRequest)(nil),             // 33: homeport.v1.InitRequest
-	(*InitResponse)(nil),            // 34: homeport.v1.InitResponse
-	(*VouchRequest)(nil),            // 35: homeport.v1.VouchRequest
-	(*Wait)(nil),                    // 36: homeport.v1.Wait
-	(*GetOperationRequest)(nil),     // 37: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 38: homeport.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil),  // 39: homeport.v1.ListOperationsResponse
-	(*Operation)(nil),               // 40: homeport.v1.Operation
-	(*ListNodesRequest)(nil),        // 41: homeport.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 42: homeport.v1.ListNodesResponse
-	(*Node)(nil),                    // 43: homeport.v1.Node
-	(*ChangeNodeRequest)(nil),       // 44: homeport.v1.ChangeNodeRequest
-	(*Credential)(nil),              // 45: homeport.v1.Credential
-	(*WhoAmIRequest)(nil),           // 46: homeport.v1.WhoAmIRequest
-	(*PutCredentialRequest)(nil),    // 47: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 48: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 49: homeport.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil), // 50: homeport.v1.ListCredentialsResponse
-	(*ListAuditRequest)(nil),        // 51: homeport.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),       // 52: homeport.v1.ListAuditResponse
-	(*AuditRecord)(nil),             // 53: homeport.v1.AuditRecord
-	(Region)(0),                     // 54: homeport.v1.Region
-	(*Tenant)(nil),                  // 55: homeport.v1.Tenant
-	(*CommitResponse)(nil),          // 56: homeport.v1.CommitResponse
+	(StrandedState)(0),                // 0: homeport.v1.StrandedState
+	(StrandedConflict)(0),             // 1: homeport.v1.StrandedConflict
+	(*Done)(nil),                      // 2: homeport.v1.Done
+	(*ListTenantsRequest)(nil),        // 3: homeport.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),       // 4: homeport.v1.ListTenantsResponse
+	(*StrandedWrite)(nil),             // 5: homeport.v1.StrandedWrite
+	(*StrandedOp)(nil),                // 6: homeport.v1.StrandedOp
+	(*ListStrandedRequest)(nil),       // 7: homeport.v1.ListStrandedRequest
+	(*ListStrandedResponse)(nil),      // 8: homeport.v1.ListStrandedResponse
+	(*ResolveRequest)(nil),            // 9: homeport.v1.ResolveRequest
+	(*SummarizeStrandedRequest)(nil),  // 10: homeport.v1.SummarizeStrandedRequest
+	(*SummarizeStrandedResponse)(nil), // 11: homeport.v1.SummarizeStrandedResponse
+	(*StrandedSummary)(nil),           // 12: homeport.v1.StrandedSummary
+	(*ReplayStrandedRequest)(nil),     // 13: homeport.v1.ReplayStrandedRequest
+	(*ReplayStep)(nil),                // 14: homeport.v1.ReplayStep
+	(*ReplayedStep)(nil),              // 15: homeport.v1.ReplayedStep
+	(*ListTakeoversRequest)(nil),      // 16: homeport.v1.ListTakeoversRequest
+	(*ListTakeoversResponse)(nil),     // 17: homeport.v1.ListTakeoversResponse
+	(*Takeover)(nil),                  // 18: homeport.v1.Takeover
+	(*LossWindow)(nil),                // 19: homeport.v1.LossWindow
+	(*Loss)(nil),                      // 20: homeport.v1.Loss
+	(*ListLossesRequest)(nil),         // 21: homeport.v1.ListLossesRequest
+	(*ListLossesResponse)(nil),        // 22: homeport.v1.ListLossesResponse
+	(*ClearLossesRequest)(nil),        // 23: homeport.v1.ClearLossesRequest
+	(*StatusRequest)(nil),             // 24: homeport.v1.StatusRequest
+	(*StatusResponse)(nil),            // 25: homeport.v1.StatusResponse
+	(*Versions)(nil),                  // 26: homeport.v1.Versions
+	(*FinishUpgradeRequest)(nil),      // 27: homeport.v1.FinishUpgradeRequest
+	(*Link)(nil),                      // 28: homeport.v1.Link
+	(*ShardStatus)(nil),               // 29: homeport.v1.ShardStatus
+	(*NodeTraffic)(nil),               // 30: homeport.v1.NodeTraffic
+	(*DigestRequest)(nil),             // 31: homeport.v1.DigestRequest
+	(*DigestResponse)(nil),            // 32: homeport.v1.DigestResponse
+	(*TableDigest)(nil),               // 33: homeport.v1.TableDigest
+	(*TenantDigest)(nil),              // 34: homeport.v1.TenantDigest
+	(*MoveRequest)(nil),               // 35: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),           // 36: homeport.v1.FailoverRequest
+	(*FailoverPlan)(nil),              // 37: homeport.v1.FailoverPlan
+	(*FailbackRequest)(nil),           // 38: homeport.v1.FailbackRequest
+	(*InitRequest)(nil),               // 39: homeport.v1.InitRequest
+	(*InitResponse)(nil),              // 40: homeport.v1.InitResponse
+	(*VouchRequest)(nil),              // 41: homeport.v1.VouchRequest
+	(*Wait)(nil),                      // 42: homeport.v1.Wait
+	(*GetOperationRequest)(nil),       // 43: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),     // 44: homeport.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),    // 45: homeport.v1.ListOperationsResponse
+	(*Operation)(nil),                 // 46: homeport.v1.Operation
+	(*ListNodesRequest)(nil),          // 47: homeport.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 48: homeport.v1.ListNodesResponse
+	(*Node)(nil),                      // 49: homeport.v1.Node
+	(*ChangeNodeRequest)(nil),         // 50: homeport.v1.ChangeNodeRequest
+	(*Credential)(nil),                // 51: homeport.v1.Credential
+	(*WhoAmIRequest)(nil),             // 52: homeport.v1.WhoAmIRequest
+	(*PutCredentialRequest)(nil),      // 53: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil),   // 54: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),    // 55: homeport.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil),   // 56: homeport.v1.ListCredentialsResponse
+	(*ListAuditRequest)(nil),          // 57: homeport.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),         // 58: homeport.v1.ListAuditResponse
+	(*AuditRecord)(nil),               // 59: homeport.v1.AuditRecord
+	(Region)(0),                       // 60: homeport.v1.Region
+	(*Tenant)(nil),                    // 61: homeport.v1.Tenant
+	(*CommitResponse)(nil),            // 62: homeport.v1.CommitResponse
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
-	54, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
-	55, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
+	60, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
+	61, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
 	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
 	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
 	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
-	54, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
-	56, // 6: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
+	60, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
+	62, // 6: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
 	0,  // 7: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
 	5,  // 8: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
-	12, // 9: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	54, // 10: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
-	13, // 11: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	54, // 12: homeport.v1.Loss.region:type_name -> homeport.v1.Region
-	13, // 13: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
-	14, // 14: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	54, // 15: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
-	22, // 16: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	54, // 17: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
-	23, // 18: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
-	24, // 19: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
-	20, // 20: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
-	36, // 21: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
-	54, // 22: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
-	28, // 23: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	27, // 24: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
-	55, // 25: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	54, // 26: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	54, // 27: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	54, // 28: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	54, // 29: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	40, // 30: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	43, // 31: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	54, // 32: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
-	45, // 33: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	45, // 34: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	53, // 35: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	12, // 9: homeport.v1.SummarizeStrandedResponse.items:type_name -> homeport.v1.StrandedSummary
+	18, // 10: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
+	60, // 11: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	19, // 12: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
+	60, // 13: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	19, // 14: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
+	20, // 15: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
+	60, // 16: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	28, // 17: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
+	60, // 18: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	29, // 19: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
+	30, // 20: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
+	26, // 21: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
+	42, // 22: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
+	60, // 23: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	34, // 24: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	33, // 25: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
+	61, // 26: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	60, // 27: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	60, // 28: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	60, // 29: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	60, // 30: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	46, // 31: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	49, // 32: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	60, // 33: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
+	51, // 34: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	51, // 35: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	59, // 36: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }
@@ -4605,15 +5110,15 @@ func file_proto_homeportv1_admin_proto_init() {
 		return
 	}
 	file_proto_homeportv1_data_proto_init()
-	file_proto_homeportv1_admin_proto_msgTypes[23].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[34].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[29].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   52,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -182,6 +182,8 @@ type Request struct {
 	//	*Request_ListTakeovers
 	//	*Request_Status
 	//	*Request_Digest
+	//	*Request_SummarizeStranded
+	//	*Request_ReplayStep
 	//	*Request_ListLosses
 	//	*Request_ClearLosses
 	//	*Request_Move
@@ -191,6 +193,7 @@ type Request struct {
 	//	*Request_GetOperation
 	//	*Request_ListOperations
 	//	*Request_Init
+	//	*Request_ReplayStranded
 	//	*Request_ListNodes
 	//	*Request_ChangeNode
 	//	*Request_PutCredential
@@ -418,6 +421,24 @@ func (x *Request) GetDigest() *DigestRequest {
 	return nil
 }
 
+func (x *Request) GetSummarizeStranded() *SummarizeStrandedRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SummarizeStranded); ok {
+			return x.SummarizeStranded
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReplayStep() *ReplayStep {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ReplayStep); ok {
+			return x.ReplayStep
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetListLosses() *ListLossesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ListLosses); ok {
@@ -494,6 +515,15 @@ func (x *Request) GetInit() *InitRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Init); ok {
 			return x.Init
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReplayStranded() *ReplayStrandedRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ReplayStranded); ok {
+			return x.ReplayStranded
 		}
 	}
 	return nil
@@ -637,6 +667,14 @@ type Request_Digest struct {
 	Digest *DigestRequest `protobuf:"bytes,22,opt,name=digest,proto3,oneof"`
 }
 
+type Request_SummarizeStranded struct {
+	SummarizeStranded *SummarizeStrandedRequest `protobuf:"bytes,23,opt,name=summarize_stranded,json=summarizeStranded,proto3,oneof"`
+}
+
+type Request_ReplayStep struct {
+	ReplayStep *ReplayStep `protobuf:"bytes,24,opt,name=replay_step,json=replayStep,proto3,oneof"`
+}
+
 type Request_ListLosses struct {
 	ListLosses *ListLossesRequest `protobuf:"bytes,30,opt,name=list_losses,json=listLosses,proto3,oneof"`
 }
@@ -672,6 +710,10 @@ type Request_ListOperations struct {
 
 type Request_Init struct {
 	Init *InitRequest `protobuf:"bytes,38,opt,name=init,proto3,oneof"`
+}
+
+type Request_ReplayStranded struct {
+	ReplayStranded *ReplayStrandedRequest `protobuf:"bytes,39,opt,name=replay_stranded,json=replayStranded,proto3,oneof"`
 }
 
 type Request_ListNodes struct {
@@ -737,6 +779,10 @@ func (*Request_Status) isRequest_Body() {}
 
 func (*Request_Digest) isRequest_Body() {}
 
+func (*Request_SummarizeStranded) isRequest_Body() {}
+
+func (*Request_ReplayStep) isRequest_Body() {}
+
 func (*Request_ListLosses) isRequest_Body() {}
 
 func (*Request_ClearLosses) isRequest_Body() {}
@@ -754,6 +800,8 @@ func (*Request_GetOperation) isRequest_Body() {}
 func (*Request_ListOperations) isRequest_Body() {}
 
 func (*Request_Init) isRequest_Body() {}
+
+func (*Request_ReplayStranded) isRequest_Body() {}
 
 func (*Request_ListNodes) isRequest_Body() {}
 
@@ -795,6 +843,8 @@ type Response struct {
 	//	*Response_ListTakeovers
 	//	*Response_Status
 	//	*Response_Digest
+	//	*Response_SummarizeStranded
+	//	*Response_ReplayedStep
 	//	*Response_ListLosses
 	//	*Response_Operation
 	//	*Response_FailoverPlan
@@ -1003,6 +1053,24 @@ func (x *Response) GetDigest() *DigestResponse {
 	return nil
 }
 
+func (x *Response) GetSummarizeStranded() *SummarizeStrandedResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_SummarizeStranded); ok {
+			return x.SummarizeStranded
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetReplayedStep() *ReplayedStep {
+	if x != nil {
+		if x, ok := x.Body.(*Response_ReplayedStep); ok {
+			return x.ReplayedStep
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetListLosses() *ListLossesResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_ListLosses); ok {
@@ -1157,12 +1225,20 @@ type Response_Digest struct {
 	Digest *DigestResponse `protobuf:"bytes,22,opt,name=digest,proto3,oneof"`
 }
 
+type Response_SummarizeStranded struct {
+	SummarizeStranded *SummarizeStrandedResponse `protobuf:"bytes,23,opt,name=summarize_stranded,json=summarizeStranded,proto3,oneof"`
+}
+
+type Response_ReplayedStep struct {
+	ReplayedStep *ReplayedStep `protobuf:"bytes,24,opt,name=replayed_step,json=replayedStep,proto3,oneof"`
+}
+
 type Response_ListLosses struct {
 	ListLosses *ListLossesResponse `protobuf:"bytes,30,opt,name=list_losses,json=listLosses,proto3,oneof"`
 }
 
 type Response_Operation struct {
-	// Answers move, failover, failback and get_operation.
+	// Answers move, failover, failback, replay_stranded and get_operation.
 	Operation *Operation `protobuf:"bytes,32,opt,name=operation,proto3,oneof"`
 }
 
@@ -1230,6 +1306,10 @@ func (*Response_ListTakeovers) isResponse_Body() {}
 func (*Response_Status) isResponse_Body() {}
 
 func (*Response_Digest) isResponse_Body() {}
+
+func (*Response_SummarizeStranded) isResponse_Body() {}
+
+func (*Response_ReplayedStep) isResponse_Body() {}
 
 func (*Response_ListLosses) isResponse_Body() {}
 
@@ -1317,7 +1397,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x10R\x05clock\x12+\n" +
-	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\x9b\x11\n" +
+	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\xfe\x12\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
@@ -1341,7 +1421,10 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\rlist_stranded\x18\x13 \x01(\v2 .homeport.v1.ListStrandedRequestH\x00R\flistStranded\x12J\n" +
 	"\x0elist_takeovers\x18\x14 \x01(\v2!.homeport.v1.ListTakeoversRequestH\x00R\rlistTakeovers\x124\n" +
 	"\x06status\x18\x15 \x01(\v2\x1a.homeport.v1.StatusRequestH\x00R\x06status\x124\n" +
-	"\x06digest\x18\x16 \x01(\v2\x1a.homeport.v1.DigestRequestH\x00R\x06digest\x12A\n" +
+	"\x06digest\x18\x16 \x01(\v2\x1a.homeport.v1.DigestRequestH\x00R\x06digest\x12V\n" +
+	"\x12summarize_stranded\x18\x17 \x01(\v2%.homeport.v1.SummarizeStrandedRequestH\x00R\x11summarizeStranded\x12:\n" +
+	"\vreplay_step\x18\x18 \x01(\v2\x17.homeport.v1.ReplayStepH\x00R\n" +
+	"replayStep\x12A\n" +
 	"\vlist_losses\x18\x1e \x01(\v2\x1e.homeport.v1.ListLossesRequestH\x00R\n" +
 	"listLosses\x12D\n" +
 	"\fclear_losses\x18\x1f \x01(\v2\x1f.homeport.v1.ClearLossesRequestH\x00R\vclearLosses\x12.\n" +
@@ -1351,7 +1434,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\x05vouch\x18# \x01(\v2\x19.homeport.v1.VouchRequestH\x00R\x05vouch\x12G\n" +
 	"\rget_operation\x18$ \x01(\v2 .homeport.v1.GetOperationRequestH\x00R\fgetOperation\x12M\n" +
 	"\x0flist_operations\x18% \x01(\v2\".homeport.v1.ListOperationsRequestH\x00R\x0elistOperations\x12.\n" +
-	"\x04init\x18& \x01(\v2\x18.homeport.v1.InitRequestH\x00R\x04init\x12>\n" +
+	"\x04init\x18& \x01(\v2\x18.homeport.v1.InitRequestH\x00R\x04init\x12M\n" +
+	"\x0freplay_stranded\x18' \x01(\v2\".homeport.v1.ReplayStrandedRequestH\x00R\x0ereplayStranded\x12>\n" +
 	"\n" +
 	"list_nodes\x180 \x01(\v2\x1d.homeport.v1.ListNodesRequestH\x00R\tlistNodes\x12A\n" +
 	"\vchange_node\x181 \x01(\v2\x1e.homeport.v1.ChangeNodeRequestH\x00R\n" +
@@ -1363,7 +1447,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAudit\x126\n" +
 	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmI\x12J\n" +
 	"\x0efinish_upgrade\x187 \x01(\v2!.homeport.v1.FinishUpgradeRequestH\x00R\rfinishUpgradeB\x06\n" +
-	"\x04body\"\xd8\f\n" +
+	"\x04body\"\xf3\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x124\n" +
@@ -1383,7 +1467,9 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\rlist_stranded\x18\x13 \x01(\v2!.homeport.v1.ListStrandedResponseH\x00R\flistStranded\x12K\n" +
 	"\x0elist_takeovers\x18\x14 \x01(\v2\".homeport.v1.ListTakeoversResponseH\x00R\rlistTakeovers\x125\n" +
 	"\x06status\x18\x15 \x01(\v2\x1b.homeport.v1.StatusResponseH\x00R\x06status\x125\n" +
-	"\x06digest\x18\x16 \x01(\v2\x1b.homeport.v1.DigestResponseH\x00R\x06digest\x12B\n" +
+	"\x06digest\x18\x16 \x01(\v2\x1b.homeport.v1.DigestResponseH\x00R\x06digest\x12W\n" +
+	"\x12summarize_stranded\x18\x17 \x01(\v2&.homeport.v1.SummarizeStrandedResponseH\x00R\x11summarizeStranded\x12@\n" +
+	"\rreplayed_step\x18\x18 \x01(\v2\x19.homeport.v1.ReplayedStepH\x00R\freplayedStep\x12B\n" +
 	"\vlist_losses\x18\x1e \x01(\v2\x1f.homeport.v1.ListLossesResponseH\x00R\n" +
 	"listLosses\x126\n" +
 	"\toperation\x18  \x01(\v2\x16.homeport.v1.OperationH\x00R\toperation\x12@\n" +
@@ -1427,69 +1513,74 @@ func file_proto_homeportv1_homeport_proto_rawDescGZIP() []byte {
 
 var file_proto_homeportv1_homeport_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_proto_homeportv1_homeport_proto_goTypes = []any{
-	(*RequestBatch)(nil),            // 0: homeport.v1.RequestBatch
-	(*ResponseBatch)(nil),           // 1: homeport.v1.ResponseBatch
-	(*Request)(nil),                 // 2: homeport.v1.Request
-	(*Response)(nil),                // 3: homeport.v1.Response
-	(*TenantScope)(nil),             // 4: homeport.v1.TenantScope
-	(Region)(0),                     // 5: homeport.v1.Region
-	(*CommitRequest)(nil),           // 6: homeport.v1.CommitRequest
-	(*GetRequest)(nil),              // 7: homeport.v1.GetRequest
-	(*ListRequest)(nil),             // 8: homeport.v1.ListRequest
-	(*CreateTenantRequest)(nil),     // 9: homeport.v1.CreateTenantRequest
-	(*GetTenantRequest)(nil),        // 10: homeport.v1.GetTenantRequest
-	(*ResolveRequest)(nil),          // 11: homeport.v1.ResolveRequest
-	(*SetQuotaRequest)(nil),         // 12: homeport.v1.SetQuotaRequest
-	(*GetManyRequest)(nil),          // 13: homeport.v1.GetManyRequest
-	(*RoutesRequest)(nil),           // 14: homeport.v1.RoutesRequest
-	(*ReadLogRequest)(nil),          // 15: homeport.v1.ReadLogRequest
-	(*ListTenantsRequest)(nil),      // 16: homeport.v1.ListTenantsRequest
-	(*ListStrandedRequest)(nil),     // 17: homeport.v1.ListStrandedRequest
-	(*ListTakeoversRequest)(nil),    // 18: homeport.v1.ListTakeoversRequest
-	(*StatusRequest)(nil),           // 19: homeport.v1.StatusRequest
-	(*DigestRequest)(nil),           // 20: homeport.v1.DigestRequest
-	(*ListLossesRequest)(nil),       // 21: homeport.v1.ListLossesRequest
-	(*ClearLossesRequest)(nil),      // 22: homeport.v1.ClearLossesRequest
-	(*MoveRequest)(nil),             // 23: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),         // 24: homeport.v1.FailoverRequest
-	(*FailbackRequest)(nil),         // 25: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),            // 26: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),     // 27: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 28: homeport.v1.ListOperationsRequest
-	(*InitRequest)(nil),             // 29: homeport.v1.InitRequest
-	(*ListNodesRequest)(nil),        // 30: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),       // 31: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),    // 32: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 33: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 34: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),        // 35: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),           // 36: homeport.v1.WhoAmIRequest
-	(*FinishUpgradeRequest)(nil),    // 37: homeport.v1.FinishUpgradeRequest
-	(*Error)(nil),                   // 38: homeport.v1.Error
-	(*CommitResponse)(nil),          // 39: homeport.v1.CommitResponse
-	(*GetResponse)(nil),             // 40: homeport.v1.GetResponse
-	(*ListResponse)(nil),            // 41: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),    // 42: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 43: homeport.v1.Tenant
-	(*StrandedWrite)(nil),           // 44: homeport.v1.StrandedWrite
-	(*GetManyResponse)(nil),         // 45: homeport.v1.GetManyResponse
-	(*RoutesResponse)(nil),          // 46: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),         // 47: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),     // 48: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),    // 49: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),   // 50: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),          // 51: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),          // 52: homeport.v1.DigestResponse
-	(*ListLossesResponse)(nil),      // 53: homeport.v1.ListLossesResponse
-	(*Operation)(nil),               // 54: homeport.v1.Operation
-	(*FailoverPlan)(nil),            // 55: homeport.v1.FailoverPlan
-	(*Done)(nil),                    // 56: homeport.v1.Done
-	(*ListOperationsResponse)(nil),  // 57: homeport.v1.ListOperationsResponse
-	(*InitResponse)(nil),            // 58: homeport.v1.InitResponse
-	(*ListNodesResponse)(nil),       // 59: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil), // 60: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),       // 61: homeport.v1.ListAuditResponse
-	(*Credential)(nil),              // 62: homeport.v1.Credential
+	(*RequestBatch)(nil),              // 0: homeport.v1.RequestBatch
+	(*ResponseBatch)(nil),             // 1: homeport.v1.ResponseBatch
+	(*Request)(nil),                   // 2: homeport.v1.Request
+	(*Response)(nil),                  // 3: homeport.v1.Response
+	(*TenantScope)(nil),               // 4: homeport.v1.TenantScope
+	(Region)(0),                       // 5: homeport.v1.Region
+	(*CommitRequest)(nil),             // 6: homeport.v1.CommitRequest
+	(*GetRequest)(nil),                // 7: homeport.v1.GetRequest
+	(*ListRequest)(nil),               // 8: homeport.v1.ListRequest
+	(*CreateTenantRequest)(nil),       // 9: homeport.v1.CreateTenantRequest
+	(*GetTenantRequest)(nil),          // 10: homeport.v1.GetTenantRequest
+	(*ResolveRequest)(nil),            // 11: homeport.v1.ResolveRequest
+	(*SetQuotaRequest)(nil),           // 12: homeport.v1.SetQuotaRequest
+	(*GetManyRequest)(nil),            // 13: homeport.v1.GetManyRequest
+	(*RoutesRequest)(nil),             // 14: homeport.v1.RoutesRequest
+	(*ReadLogRequest)(nil),            // 15: homeport.v1.ReadLogRequest
+	(*ListTenantsRequest)(nil),        // 16: homeport.v1.ListTenantsRequest
+	(*ListStrandedRequest)(nil),       // 17: homeport.v1.ListStrandedRequest
+	(*ListTakeoversRequest)(nil),      // 18: homeport.v1.ListTakeoversRequest
+	(*StatusRequest)(nil),             // 19: homeport.v1.StatusRequest
+	(*DigestRequest)(nil),             // 20: homeport.v1.DigestRequest
+	(*SummarizeStrandedRequest)(nil),  // 21: homeport.v1.SummarizeStrandedRequest
+	(*ReplayStep)(nil),                // 22: homeport.v1.ReplayStep
+	(*ListLossesRequest)(nil),         // 23: homeport.v1.ListLossesRequest
+	(*ClearLossesRequest)(nil),        // 24: homeport.v1.ClearLossesRequest
+	(*MoveRequest)(nil),               // 25: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),           // 26: homeport.v1.FailoverRequest
+	(*FailbackRequest)(nil),           // 27: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),              // 28: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),       // 29: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),     // 30: homeport.v1.ListOperationsRequest
+	(*InitRequest)(nil),               // 31: homeport.v1.InitRequest
+	(*ReplayStrandedRequest)(nil),     // 32: homeport.v1.ReplayStrandedRequest
+	(*ListNodesRequest)(nil),          // 33: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),         // 34: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),      // 35: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil),   // 36: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),    // 37: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),          // 38: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),             // 39: homeport.v1.WhoAmIRequest
+	(*FinishUpgradeRequest)(nil),      // 40: homeport.v1.FinishUpgradeRequest
+	(*Error)(nil),                     // 41: homeport.v1.Error
+	(*CommitResponse)(nil),            // 42: homeport.v1.CommitResponse
+	(*GetResponse)(nil),               // 43: homeport.v1.GetResponse
+	(*ListResponse)(nil),              // 44: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),      // 45: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                    // 46: homeport.v1.Tenant
+	(*StrandedWrite)(nil),             // 47: homeport.v1.StrandedWrite
+	(*GetManyResponse)(nil),           // 48: homeport.v1.GetManyResponse
+	(*RoutesResponse)(nil),            // 49: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),           // 50: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),       // 51: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),      // 52: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),     // 53: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),            // 54: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),            // 55: homeport.v1.DigestResponse
+	(*SummarizeStrandedResponse)(nil), // 56: homeport.v1.SummarizeStrandedResponse
+	(*ReplayedStep)(nil),              // 57: homeport.v1.ReplayedStep
+	(*ListLossesResponse)(nil),        // 58: homeport.v1.ListLossesResponse
+	(*Operation)(nil),                 // 59: homeport.v1.Operation
+	(*FailoverPlan)(nil),              // 60: homeport.v1.FailoverPlan
+	(*Done)(nil),                      // 61: homeport.v1.Done
+	(*ListOperationsResponse)(nil),    // 62: homeport.v1.ListOperationsResponse
+	(*InitResponse)(nil),              // 63: homeport.v1.InitResponse
+	(*ListNodesResponse)(nil),         // 64: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil),   // 65: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),         // 66: homeport.v1.ListAuditResponse
+	(*Credential)(nil),                // 67: homeport.v1.Credential
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1511,73 +1602,78 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	18, // 16: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
 	19, // 17: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
 	20, // 18: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
-	21, // 19: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
-	22, // 20: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
-	23, // 21: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
-	24, // 22: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
-	25, // 23: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
-	26, // 24: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
-	27, // 25: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
-	28, // 26: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	29, // 27: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
-	30, // 28: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	31, // 29: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	32, // 30: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	33, // 31: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	34, // 32: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	35, // 33: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	36, // 34: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	37, // 35: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	5,  // 36: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	38, // 37: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	39, // 38: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	40, // 39: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	41, // 40: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	42, // 41: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	43, // 42: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	44, // 43: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	45, // 44: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
-	46, // 45: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	47, // 46: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	48, // 47: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	49, // 48: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	50, // 49: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	51, // 50: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	52, // 51: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	53, // 52: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	54, // 53: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	55, // 54: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	56, // 55: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	57, // 56: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	58, // 57: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
-	59, // 58: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	60, // 59: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	61, // 60: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	62, // 61: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	5,  // 62: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
-	9,  // 63: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	10, // 64: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	6,  // 65: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	7,  // 66: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	13, // 67: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
-	8,  // 68: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	15, // 69: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	14, // 70: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 71: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	42, // 72: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	43, // 73: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	39, // 74: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	40, // 75: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	45, // 76: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
-	41, // 77: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	47, // 78: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	46, // 79: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 80: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	72, // [72:81] is the sub-list for method output_type
-	63, // [63:72] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	21, // 19: homeport.v1.Request.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedRequest
+	22, // 20: homeport.v1.Request.replay_step:type_name -> homeport.v1.ReplayStep
+	23, // 21: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
+	24, // 22: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
+	25, // 23: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
+	26, // 24: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
+	27, // 25: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
+	28, // 26: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
+	29, // 27: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
+	30, // 28: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
+	31, // 29: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
+	32, // 30: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
+	33, // 31: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	34, // 32: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	35, // 33: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	36, // 34: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	37, // 35: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	38, // 36: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	39, // 37: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	40, // 38: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	5,  // 39: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	41, // 40: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	42, // 41: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	43, // 42: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	44, // 43: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	45, // 44: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	46, // 45: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	47, // 46: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	48, // 47: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
+	49, // 48: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	50, // 49: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	51, // 50: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	52, // 51: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	53, // 52: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	54, // 53: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	55, // 54: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	56, // 55: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
+	57, // 56: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
+	58, // 57: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	59, // 58: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	60, // 59: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	61, // 60: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	62, // 61: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	63, // 62: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
+	64, // 63: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	65, // 64: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	66, // 65: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	67, // 66: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	5,  // 67: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	9,  // 68: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	10, // 69: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	6,  // 70: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	7,  // 71: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	13, // 72: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
+	8,  // 73: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	15, // 74: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	14, // 75: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 76: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	45, // 77: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	46, // 78: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	42, // 79: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	43, // 80: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	48, // 81: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
+	44, // 82: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	50, // 83: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	49, // 84: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 85: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	77, // [77:86] is the sub-list for method output_type
+	68, // [68:77] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1603,6 +1699,8 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_ListTakeovers)(nil),
 		(*Request_Status)(nil),
 		(*Request_Digest)(nil),
+		(*Request_SummarizeStranded)(nil),
+		(*Request_ReplayStep)(nil),
 		(*Request_ListLosses)(nil),
 		(*Request_ClearLosses)(nil),
 		(*Request_Move)(nil),
@@ -1612,6 +1710,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_GetOperation)(nil),
 		(*Request_ListOperations)(nil),
 		(*Request_Init)(nil),
+		(*Request_ReplayStranded)(nil),
 		(*Request_ListNodes)(nil),
 		(*Request_ChangeNode)(nil),
 		(*Request_PutCredential)(nil),
@@ -1637,6 +1736,8 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Response_ListTakeovers)(nil),
 		(*Response_Status)(nil),
 		(*Response_Digest)(nil),
+		(*Response_SummarizeStranded)(nil),
+		(*Response_ReplayedStep)(nil),
 		(*Response_ListLosses)(nil),
 		(*Response_Operation)(nil),
 		(*Response_FailoverPlan)(nil),

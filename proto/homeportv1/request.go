@@ -28,6 +28,10 @@ func (r *Request) Tenant() string {
 		return body.SetQuota.GetTenant()
 	case *Request_ListStranded:
 		return body.ListStranded.GetTenant()
+	case *Request_SummarizeStranded:
+		return body.SummarizeStranded.GetTenant()
+	case *Request_ReplayStep:
+		return body.ReplayStep.GetOwnerOf()
 	}
 	return ""
 }
@@ -37,7 +41,7 @@ func (r *Request) Writes() bool {
 	switch body := r.Body.(type) {
 	case *Request_Commit, *Request_CreateTenant, *Request_SetQuota, *Request_Resolve, *Request_Move, *Request_Failback,
 		*Request_Vouch, *Request_ClearLosses, *Request_ChangeNode, *Request_PutCredential, *Request_RevokeCredential, *Request_FinishUpgrade,
-		*Request_Init:
+		*Request_Init, *Request_ReplayStranded, *Request_ReplayStep:
 		return true
 	case *Request_Failover:
 		return !body.Failover.GetDryRun()
@@ -78,8 +82,11 @@ func (r *Request) Token() string {
 
 // Latest reports whether a read must follow a quorum read.
 func (r *Request) Latest() bool {
-	return r.GetGetTenant().GetLatest() || r.GetListTenants().GetLatest()
+	return r.GetGetTenant().GetLatest() || r.GetListTenants().GetLatest() || r.GetSummarizeStranded() != nil
 }
+
+// Scans reports whether a request may read much of a shard, and so take minutes.
+func (r *Request) Scans() bool { return r.GetDigest() != nil || r.GetSummarizeStranded() != nil }
 
 // Wait returns how long a request asks the server to wait for a token or a log entry.
 func (r *Request) Wait() time.Duration {

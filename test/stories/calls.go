@@ -114,3 +114,7 @@ func CreationUnder(key, tenant string, home pb.Region) *pb.Request {
 func LedgerOfShop() *pb.Request {
 	return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: "shop", Kind: pb.KindAny}}}
 }
+
+func ReplayClean(tenant string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: &pb.ReplayStrandedRequest{Tenant: tenant}}}
+}

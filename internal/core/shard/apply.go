@@ -22,6 +22,7 @@ type change struct {
 	*workspace
 	shard      *Shard
 	batch      storage.Batch
+	trial      *trial // takes the batch's place, if the change is only being tried
 	shardState *ownership.ShardState
 	here       pb.Region
 	leading    bool
@@ -218,6 +219,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 			return Result{}
 		}
 		return ap.resolver.resolve(c, body.Resolve, command.Scope)
+	case *shardpb.Command_ReplayClean:
+		return ap.resolver.replayStep(c, body.ReplayClean)
 	case *shardpb.Command_Salvage:
 		return ap.recovery.salvage(c, body.Salvage)
 	case *shardpb.Command_PreserveLog:
@@ -304,9 +307,29 @@ func (c *change) storeState() { c.set(c.stateKey(), codec.Encode(c.state)) }
 // scratch returns room in which to encode one value for set, which copies it.
 func (c *change) scratch() []byte { return c.room[:0] }
 
-func (c *change) set(key, value []byte)         { c.batch.Set(key, value) }
-func (c *change) delete(key []byte)             { c.batch.Delete(key) }
-func (c *change) deleteRange(start, end []byte) { c.batch.DeleteRange(start, end) }
+func (c *change) set(key, value []byte) {
+	if c.trial != nil {
+		c.trial.set(key, value)
+		return
+	}
+	c.batch.Set(key, value)
+}
+
+func (c *change) delete(key []byte) {
+	if c.trial != nil {
+		c.trial.delete(key)
+		return
+	}
+	c.batch.Delete(key)
+}
+
+func (c *change) deleteRange(start, end []byte) {
+	if c.trial != nil {
+		c.trial.deleteRange(start, end)
+		return
+	}
+	c.batch.DeleteRange(start, end)
+}
 
 // Unwritable returns why a shard takes no writes, or nil if it does.
 func Unwritable(a *ownership.ShardState) *pb.Error {

@@ -66,5 +66,6 @@ func reopened(stored []byte) []byte {
 	}
 	item.State, item.ResolvedBy, item.ResolvedUnixMs = open, "", 0
 	item.RemadeBy, item.Replaced, item.Beneath, item.StrandedDiscardBy = 0, 0, nil, nil
+	item.Order = 0
 	return codec.Encode(item)
 }

@@ -69,7 +69,7 @@ func TestAReplicaThatAloneHasAnUnknownKindIsNotGivenUp(t *testing.T) {
 func TestEveryCommandIsRescuedOrKnownNotToBe(t *testing.T) {
 	const (
 		rescued   = "commit create batch dictionary "
-		decisions = "move resolve set_quota clear_losses " // They may have been refused. Their entries are recovered.
+		decisions = "move resolve replay_clean set_quota clear_losses " // They may have been refused. Their entries are recovered.
 		upkeep    = "tick reconcile vouch takeover undo_step salvage seed abandoned_snapshot losses epoch_bumps " +
 			"forgotten_term match_step empty_step rescue preserve_log lost_entries restore set_aside peer_restart " +
 			"bumped_incarnation note_delivery note_successor disks_current_at keep_fork"

@@ -263,8 +263,7 @@ func (l *ledger) enactResolution(c *change, r *shardpb.Resolution, unixMs int64)
 	// The remake of a missing item is listed too, or its write would pass for the retry of a namesake.
 	deferred := l.deferResolution(c, r.Item, r, unixMs)
 	if item := l.restate(c, r, unixMs); (item != nil || deferred) && r.RemadeBy != 0 {
-		tenant, _, _ := bytes.Cut(r.Item, []byte{0})
-		c.set(c.remake(string(tenant), r.RemadeBy, r.Item), nil)
+		c.set(c.remake(tenantOfItem(r.Item), r.RemadeBy, r.Item), nil)
 	}
 }
 
@@ -272,8 +271,7 @@ func (l *ledger) retractResolution(c *change, r *shardpb.Resolution) {
 	reopening := &shardpb.Resolution{Item: r.Item, State: open}
 	l.deferResolution(c, r.Item, reopening, 0) // The item may have been closed before it was lost.
 	if l.restate(c, reopening, 0); r.RemadeBy != 0 {
-		tenant, _, _ := bytes.Cut(r.Item, []byte{0})
-		c.delete(c.remake(string(tenant), r.RemadeBy, r.Item))
+		c.delete(c.remake(tenantOfItem(r.Item), r.RemadeBy, r.Item))
 	}
 }
 
@@ -297,6 +295,7 @@ func (l *ledger) restate(c *change, r *shardpb.Resolution, unixMs int64) *shardp
 	c.state.StrandedStates |= 1 << state
 	c.emptyLater()
 	item.State, item.ResolvedBy, item.ResolvedUnixMs, item.Beneath = state, r.Actor, unixMs, r.Beneath
+	item.Order = r.Order
 	if item.RemadeBy, item.Replaced = r.RemadeBy, r.Replaced; state == superseded {
 		item.Replaced = c.replacedByRetry(item, r.Replaced)
 	}

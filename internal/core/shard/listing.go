@@ -39,12 +39,17 @@ func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 	return &pb.Response{Body: &pb.Response_ListTenants{ListTenants: list}}
 }
 
+// ledgerOf returns the span of a tenant's items, or of all if the name is empty.
+func (k keys) ledgerOf(tenant string) (start, end []byte) {
+	if tenant == "" {
+		return k.table(schema.Ledger)
+	}
+	return k.ofTenant(schema.Ledger, tenant)
+}
+
 func (r *reading) listStranded(q *pb.ListStrandedRequest, scope *pb.TenantScope) *pb.Response {
 	r.preferLeader()
-	start, end := r.table(schema.Ledger)
-	if q.Tenant != "" {
-		start, end = r.ofTenant(schema.Ledger, q.Tenant)
-	}
+	start, end := r.ledgerOf(q.Tenant)
 	if q.Cursor != "" {
 		name, _, ok := parseItemID(q.Cursor)
 		if !ok || bytes.Compare(r.item(name), start) < 0 {

@@ -42,6 +42,8 @@ func (r *reading) serve(request *pb.Request) *pb.Response {
 		return r.listTenants(body.ListTenants)
 	case *pb.Request_ListStranded:
 		return r.listStranded(body.ListStranded, request.Scope)
+	case *pb.Request_SummarizeStranded:
+		return r.summarizeStranded(body.SummarizeStranded, request.Scope)
 	case *pb.Request_ListTakeovers:
 		return r.listTakeovers()
 	case *pb.Request_ListLosses:

@@ -189,7 +189,10 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 	replaced, under := c.replacedByReplay(item, before)
 	rs.committer.write(c, &shardpb.Entry{
 		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint, Replaced: replaced,
-		Resolutions: []*shardpb.Resolution{{Item: nameOf(item), State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under}},
+		Resolutions: []*shardpb.Resolution{{
+			Item: nameOf(item), State: replayed, Actor: r.Actor, Order: r.Order,
+			RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under,
+		}},
 	}, before, added)
 	if c.afterFirstRelease {
 		rs.closeWholeOf(c, item)

@@ -25,6 +25,8 @@ type Shard struct {
 	ID uint32
 	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own. It never changes.
 	DefaultMaxBytes uint64
+	// TrialBytes is the memory for trying the replays of one tenant (summary.go). It never changes.
+	TrialBytes int
 
 	m        machine.Machine
 	group    *replica.Group

@@ -52,10 +52,7 @@ func (s *Shard) Load() error {
 	if c.holes = holes; holes != nil && c.err == nil {
 		s.applier.recovery.beginReplay(c, !stored)
 	}
-	for _, origin := range []pb.Region{pb.East, pb.West} {
-		log := c.state.ShardState.Log(origin)
-		log.End = c.end(c.log(origin), log.End)
-	}
+	c.findLogEnds()
 	if c.err == nil && c.state.PreservedLog != "" {
 		c.check(s.group.PreserveLog(c.state.PreservedLog))
 	}
@@ -66,6 +63,14 @@ func (s *Shard) Load() error {
 		return fmt.Errorf("loading shard %d: %w", s.ID, c.err)
 	}
 	return nil
+}
+
+// findLogEnds brings a stored state up to date, since it is not stored with every entry.
+func (c *change) findLogEnds() {
+	for _, origin := range []pb.Region{pb.East, pb.West} {
+		log := c.state.ShardState.Log(origin)
+		log.End = c.end(c.log(origin), log.End)
+	}
 }
 
 func (s *Shard) Loaded() {
@@ -109,9 +114,14 @@ func (bs *banks) openBank(c *change) {
 	c.keys = c.shard.bank(c.state)
 	c.bankDictionaries = &dictionaries{library: c.shard.library}
 	c.dictionaries = c.bankDictionaries
+	bs.beginBank(c)
+	c.loadTenants()
+}
+
+// beginBank readies the parts of the applier for the change's keys, and reads nothing.
+func (bs *banks) beginBank(c *change) {
 	bs.logs.tails = tails{outbox: tail{series: c.log(c.here)}, inbox: tail{series: c.log(c.here.Other())}, undo: tail{series: c.undos()}}
 	c.bloomFilter, bs.ledger.filed = &bloomFilter{partial: true}, &bloomFilter{partial: true}
-	c.loadTenants()
 }
 
 // showTenants gives the workspace's cache to the loop and the readers. The store must already show the cache's bank.

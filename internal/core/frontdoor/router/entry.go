@@ -153,6 +153,10 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 		r.gatherer.listTenants(actor, body.ListTenants, reply)
 	case *pb.Request_ListStranded:
 		r.gatherer.listStranded(actor, request, reply)
+	case *pb.Request_SummarizeStranded:
+		r.gatherer.summarizeStranded(actor, request, reply)
+	case *pb.Request_ReplayStep:
+		r.jobs.askShard(actor, body.ReplayStep.GetShard(), request, reply)
 	case *pb.Request_ListTakeovers:
 		r.gatherer.listTakeovers(actor, request, reply)
 	case *pb.Request_ListLosses:
@@ -197,7 +201,7 @@ func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer fun
 // serveRemote answers a write that the other region has forwarded.
 func (r *Router) serveRemote(w mirror.RemoteWrite, answer func(mirror.RemoteOutcome)) {
 	tenant, ok := tenantOf(w.Request)
-	if !ok || w.Request.GetCommit() == nil && w.Request.GetCreateTenant() == nil && w.Request.GetResolve() == nil && w.Request.GetSetQuota() == nil {
+	if !ok || !goesToOwner(w.Request) {
 		answer(mirror.RemoteOutcome{Response: pb.Errorf(pb.Code_CODE_INVALID, "only a tenant's writes cross the link").Response()})
 		return
 	}
@@ -212,6 +216,14 @@ func (r *Router) serveRemote(w mirror.RemoteWrite, answer func(mirror.RemoteOutc
 			}
 		},
 	}, w.Deadline.Sub(r.m.Now()))
+}
+
+func goesToOwner(request *pb.Request) bool {
+	switch request.Body.(type) {
+	case *pb.Request_Commit, *pb.Request_CreateTenant, *pb.Request_Resolve, *pb.Request_SetQuota, *pb.Request_ReplayStep:
+		return true
+	}
+	return false
 }
 
 // serveRemoteRead answers a read that the other region has passed on.

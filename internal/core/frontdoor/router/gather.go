@@ -149,6 +149,20 @@ func (p *paging[T]) start(cursor string, limit uint32) {
 	}
 }
 
+// startFor is start for a list that may be of one tenant. Its cursor is then that of the tenant's shard.
+func (p *paging[T]) startFor(tenant, cursor string, limit uint32) {
+	if tenant == "" {
+		p.start(cursor, limit)
+		return
+	}
+	p.gatherer.jobs.askShard(p.actor, p.gatherer.local.shardOf(tenant), p.ask(cursor, limit), func(response *pb.Response) {
+		if response.GetError() == nil {
+			response.Body = p.wrap(p.unwrap(response)).Body
+		}
+		p.reply(response)
+	})
+}
+
 func (p *paging[T]) fill(id uint32, cursor string, room int) {
 	p.gatherer.jobs.askShard(p.actor, id, p.ask(cursor, uint32(room)), func(response *pb.Response) {
 		if response.GetError() != nil {
@@ -195,18 +209,12 @@ func (g *gatherer) listTenants(actor string, q *pb.ListTenantsRequest, reply fun
 // so a page is called complete only after the replicas have been asked. It is then read again, because what a replica
 // had finished filing by the time that it was asked may have come after the first reading.
 func (g *gatherer) listStranded(actor string, request *pb.Request, reply func(*pb.Response)) {
-	q := request.GetListStranded()
 	g.readLedger(actor, request, true, func(response *pb.Response) {
 		if !response.GetListStranded().GetComplete() {
 			reply(response)
 			return
 		}
-		readAgain := func(rescuing bool) { g.readLedger(actor, request, !rescuing, reply) }
-		if q.Tenant != "" {
-			g.surveys.rescuing(g.local.shardOf(q.Tenant), readAgain)
-		} else {
-			g.surveys.survey(func(s *survey) { readAgain(len(s.rescuing) > 0) })
-		}
+		g.askIfRescuing(request.Tenant(), func(rescuing bool) { g.readLedger(actor, request, !rescuing, reply) })
 	})
 }
 
@@ -217,15 +225,6 @@ func (g *gatherer) readLedger(actor string, request *pb.Request, mayBeComplete b
 		return &pb.Request{Scope: request.Scope, Body: &pb.Request_ListStranded{ListStranded: page}}
 	}
 	complete := mayBeComplete && g.fence.ledgerSettled()
-	if q.Tenant != "" {
-		g.jobs.askShard(actor, g.local.shardOf(q.Tenant), ask(q.Cursor, q.Limit), func(response *pb.Response) {
-			if page := response.GetListStranded(); page != nil {
-				page.Complete = page.Complete && complete && !response.Unconfirmed
-			}
-			reply(response)
-		})
-		return
-	}
 	(&paging[*pb.StrandedWrite]{
 		gatherer: g, actor: actor, reply: reply, ask: ask,
 		unwrap: func(response *pb.Response) ([]*pb.StrandedWrite, string) {
@@ -235,7 +234,7 @@ func (g *gatherer) readLedger(actor string, request *pb.Request, mayBeComplete b
 		wrap: func(items []*pb.StrandedWrite, next string) *pb.Response {
 			return &pb.Response{Body: &pb.Response_ListStranded{ListStranded: &pb.ListStrandedResponse{Items: items, Next: next, Complete: complete}}}
 		},
-	}).start(q.Cursor, q.Limit)
+	}).startFor(q.Tenant, q.Cursor, q.Limit)
 }
 
 // setQuota goes to the tenant's owner as a write does. This region's directory then records it in the audit trail.

@@ -116,7 +116,7 @@ func (j *job) maxWait() time.Duration {
 	switch request := j.GetRequest(); {
 	case request == nil || j.isOrder():
 		return orderWait
-	case request.GetDigest() != nil:
+	case request.Scans():
 		return limits.DigestWait
 	case request.Writes():
 		return limits.WriteWait

@@ -82,7 +82,7 @@ func (r *relay) ask(j *job, local *shard.Shard, to machine.Peer) {
 // to ask again if that is safe, in case a message is lost. The last attempt has all the time that the job has.
 func (j *job) hopDeadline(now machine.Instant) (_ machine.Instant, grace time.Duration) {
 	switch request := j.GetRequest(); {
-	case request == nil || request.GetDigest() != nil || j.isOrder() || !j.repeatable():
+	case request == nil || request.Scans() || j.isOrder() || !j.repeatable():
 	case !request.Writes():
 		return min(j.deadline, max(now, j.began.Add(tokenWait(request))).Add(hopTimeout)), 0
 	case request.SizeVT() <= limits.SmallWriteBytes && j.deadline.Sub(now) >= 2*limits.RemoteWriteWait:

@@ -204,8 +204,8 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 		response, answer = s.Read(request)
 		return response.SizeVT()
 	}}
-	if request.GetDigest() != nil {
-		r.reads.queueDigest(read)
+	if request.Scans() {
+		r.reads.queueScan(read)
 	} else {
 		r.reads.enqueue(read)
 	}

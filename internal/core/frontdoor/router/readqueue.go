@@ -26,9 +26,9 @@ type readQueue struct {
 	usage *quota.Usage
 
 	waiting quota.Queue[reading]
-	digests []reading // they have a worker of their own (digests.go)
-	idle    int       // how many more workers may run
-	due     bool      // startReads will run soon
+	scans   scanQueue
+	idle    int  // how many more workers may run
+	due     bool // startReads will run soon
 	stalls  map[flow]*stall
 	// lastWait is how much of its time the last run spent on anything but its reads.
 	lastWait time.Duration

@@ -188,6 +188,7 @@ func (r *Router) Start(host *replica.Host, orders Orders) {
 func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	s := shard.New(r.m, g, r, &r.library, &r.tenantMemory)
 	s.DefaultMaxBytes = r.DefaultMaxBytes
+	s.TrialBytes = max(r.PassedBytes, leastPassedBytes)
 	r.local.shards[s.ID].Store(s)
 	r.Mirror.Opened(s)
 	return s

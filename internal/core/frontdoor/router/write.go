@@ -76,6 +76,8 @@ func (w *writer) write(j *job) {
 	switch owner, epoch, cached := s.Owner(tenant); {
 	case !cached:
 		w.jobs.fetchTenant(j, s, tenant)
+	case request.GetReplayStep() != nil && (owner == w.region || tenant == ""):
+		w.admitReplayStep(j, s)
 	case owner == w.region || epoch != 0 && request.GetCreateTenant() != nil:
 		w.admit(j, s)
 	case j.source != remoteRegion:
@@ -262,6 +264,8 @@ func (w *writer) command(j *job) *shardpb.Command {
 		// A region that took over without the discard would find the item open, and could replay it. Even a deposed one may yet take over.
 		resolve := &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor, AwaitDelivery: body.Resolve.Discard}
 		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: resolve}, Scope: j.GetRequest().Scope}
+	case *pb.Request_ReplayStep:
+		return w.replayStep(body.ReplayStep, j.Actor)
 	case *pb.Request_ClearLosses:
 		return &shardpb.Command{Body: &shardpb.Command_ClearLosses{ClearLosses: &shardpb.ClearLosses{Ids: body.ClearLosses.GetIds(), Actor: j.Actor}}}
 	default:

@@ -1,6 +1,6 @@
 // Package failover decides and carries out changes of ownership. Decide, in decide.go, tells each shard's leader
 // whether to take over, rejoin or wait. The rest is the driver, which runs at the directory's leader and sees through
-// moves, failbacks and takeovers, and the reinstatement that ends a takeover.
+// moves, failbacks and takeovers, the reinstatement that ends a takeover, and the replay of what that stranded.
 //
 // The driver is not trusted with safety. Package lease decides which region is the survivor, and each shard judges an
 // order where it applies it. The driver only sees that what was begun is finished, and says how far
@@ -73,7 +73,7 @@ func New(m machine.Machine, d *directory.Service, l *lease.Service, s Shards) *D
 	return driver
 }
 
-// Do serves a move, failover, failback, vouch, init, get_operation or list_operations, at
+// Do serves a move, failover, failback, replay_stranded, vouch, init, get_operation or list_operations, at
 // the directory's leader.
 func (d *Driver) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 	l := d.leadership()
@@ -88,6 +88,8 @@ func (d *Driver) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 		l.failback(actor, body.Failback, reply)
 	case *pb.Request_Failover:
 		l.failover(actor, body.Failover, reply)
+	case *pb.Request_ReplayStranded:
+		l.replay(actor, body.ReplayStranded.GetTenant(), reply)
 	case *pb.Request_Vouch:
 		l.vouch(actor, body.Vouch, reply)
 	case *pb.Request_Init:

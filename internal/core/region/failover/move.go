@@ -66,6 +66,8 @@ func (l *leadership) advance(j *job) {
 		if overtaken {
 			j.end(stateFailed, describeTakeover(standing))
 		}
+	case j.isReplay():
+		l.advanceReplay(j)
 	case pending && overtaken && standing.Deposed.Valid():
 		// Its last orders may have been carried out, and only the rejoin tells which of them are stranded.
 		j.wait(describeTakeover(standing) + "; " + pb.UntilTheRejoin)

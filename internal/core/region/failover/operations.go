@@ -17,6 +17,7 @@ const (
 	kindMove     = "move"
 	kindFailback = "failback"
 	kindFailover = "failover"
+	kindReplay   = "replay"
 
 	stateRunning = "running"
 	stateDone    = "done"
@@ -47,6 +48,7 @@ type job struct {
 	callers []func(*pb.Response)
 
 	progress
+	replaying replaying
 }
 
 func recordName(serial uint64) string { return fmt.Sprintf("%s%020d", recordPrefix, serial) }

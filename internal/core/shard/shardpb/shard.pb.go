@@ -124,6 +124,7 @@ type Command struct {
 	//	*Command_UndoStep
 	//	*Command_Salvage
 	//	*Command_Seed
+	//	*Command_ReplayClean
 	//	*Command_Dictionary
 	//	*Command_AbandonedSnapshot
 	//	*Command_Losses
@@ -332,6 +333,15 @@ func (x *Command) GetSeed() *Seed {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Seed); ok {
 			return x.Seed
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReplayClean() *ReplayClean {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ReplayClean); ok {
+			return x.ReplayClean
 		}
 	}
 	return nil
@@ -668,6 +678,10 @@ type Command_Seed struct {
 	Seed *Seed `protobuf:"bytes,14,opt,name=seed,proto3,oneof"`
 }
 
+type Command_ReplayClean struct {
+	ReplayClean *ReplayClean `protobuf:"bytes,19,opt,name=replay_clean,json=replayClean,proto3,oneof"`
+}
+
 type Command_Dictionary struct {
 	// To compress documents with from now on.
 	Dictionary []byte `protobuf:"bytes,16,opt,name=dictionary,proto3,oneof"`
@@ -781,6 +795,8 @@ func (*Command_UndoStep) isCommand_Body() {}
 func (*Command_Salvage) isCommand_Body() {}
 
 func (*Command_Seed) isCommand_Body() {}
+
+func (*Command_ReplayClean) isCommand_Body() {}
 
 func (*Command_Dictionary) isCommand_Body() {}
 
@@ -1300,6 +1316,8 @@ type Resolve struct {
 	Actor   string                     `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
 	// It is a discard, whose answer is to wait until the other region has it.
 	AwaitDelivery bool `protobuf:"varint,120,opt,name=await_delivery,json=awaitDelivery,proto3" json:"await_delivery,omitempty"`
+	// As in the ReplayStep that it is part of, if any.
+	Order         uint64 `protobuf:"fixed64,3,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1355,6 +1373,84 @@ func (x *Resolve) GetAwaitDelivery() bool {
 	return false
 }
 
+func (x *Resolve) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+// ReplayClean replays the clean ones among the ledger's next items. See bulk_replay.go.
+type ReplayClean struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  *homeportv1.ReplayStep `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	Actor string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	// The most open items that it goes through.
+	Items uint32 `protobuf:"varint,3,opt,name=items,proto3" json:"items,omitempty"`
+	// The other region is within reach.
+	MayAwaitDelivery bool `protobuf:"varint,4,opt,name=may_await_delivery,json=mayAwaitDelivery,proto3" json:"may_await_delivery,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReplayClean) Reset() {
+	*x = ReplayClean{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayClean) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayClean) ProtoMessage() {}
+
+func (x *ReplayClean) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayClean.ProtoReflect.Descriptor instead.
+func (*ReplayClean) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReplayClean) GetStep() *homeportv1.ReplayStep {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *ReplayClean) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *ReplayClean) GetItems() uint32 {
+	if x != nil {
+		return x.Items
+	}
+	return 0
+}
+
+func (x *ReplayClean) GetMayAwaitDelivery() bool {
+	if x != nil {
+		return x.MayAwaitDelivery
+	}
+	return false
+}
+
 // Batch is a run of the other region's log.
 type Batch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1381,7 +1477,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1489,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1502,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Batch) GetOrigin() homeportv1.Region {
@@ -1490,7 +1586,7 @@ type PeerRestart struct {
 
 func (x *PeerRestart) Reset() {
 	*x = PeerRestart{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1598,7 @@ func (x *PeerRestart) String() string {
 func (*PeerRestart) ProtoMessage() {}
 
 func (x *PeerRestart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1611,7 @@ func (x *PeerRestart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRestart.ProtoReflect.Descriptor instead.
 func (*PeerRestart) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerRestart) GetIncarnation() uint64 {
@@ -1554,7 +1650,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1662,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1675,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -1674,7 +1770,7 @@ type Reconcile struct {
 
 func (x *Reconcile) Reset() {
 	*x = Reconcile{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1782,7 @@ func (x *Reconcile) String() string {
 func (*Reconcile) ProtoMessage() {}
 
 func (x *Reconcile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1795,7 @@ func (x *Reconcile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconcile.ProtoReflect.Descriptor instead.
 func (*Reconcile) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reconcile) GetPeerShard() *ownership.ShardState {
@@ -1794,7 +1890,7 @@ type PeerStanding struct {
 
 func (x *PeerStanding) Reset() {
 	*x = PeerStanding{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1902,7 @@ func (x *PeerStanding) String() string {
 func (*PeerStanding) ProtoMessage() {}
 
 func (x *PeerStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1915,7 @@ func (x *PeerStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStanding.ProtoReflect.Descriptor instead.
 func (*PeerStanding) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerStanding) GetDelivered() uint64 {
@@ -1854,7 +1950,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1962,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1975,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Word) GetUnixMs() int64 {
@@ -1901,7 +1997,7 @@ type KeepFork struct {
 
 func (x *KeepFork) Reset() {
 	*x = KeepFork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2009,7 @@ func (x *KeepFork) String() string {
 func (*KeepFork) ProtoMessage() {}
 
 func (x *KeepFork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2022,7 @@ func (x *KeepFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepFork.ProtoReflect.Descriptor instead.
 func (*KeepFork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeepFork) GetOver() uint64 {
@@ -1956,7 +2052,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2064,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2077,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Vouch) GetIncarnation() uint64 {
@@ -2031,7 +2127,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2139,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2152,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -2149,7 +2245,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2257,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2270,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Step) GetBallast() []byte {
@@ -2216,7 +2312,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2324,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2337,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Salvage) GetTerm() uint64 {
@@ -2327,7 +2423,7 @@ type LostEntries struct {
 
 func (x *LostEntries) Reset() {
 	*x = LostEntries{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2435,7 @@ func (x *LostEntries) String() string {
 func (*LostEntries) ProtoMessage() {}
 
 func (x *LostEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2448,7 @@ func (x *LostEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostEntries.ProtoReflect.Descriptor instead.
 func (*LostEntries) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LostEntries) GetIncarnation() uint64 {
@@ -2418,7 +2514,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2526,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2539,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rescue) GetItems() []*Item {
@@ -2489,7 +2585,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2597,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2610,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -2587,7 +2683,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2695,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2708,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Restore) GetKeys() [][]byte {
@@ -2646,7 +2742,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2754,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2767,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetAside) GetItems() []*LostValue {
@@ -2700,7 +2796,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2808,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2821,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Lacking) GetSize() uint32 {
@@ -2789,7 +2885,7 @@ type LostValue struct {
 
 func (x *LostValue) Reset() {
 	*x = LostValue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2897,7 @@ func (x *LostValue) String() string {
 func (*LostValue) ProtoMessage() {}
 
 func (x *LostValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2910,7 @@ func (x *LostValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostValue.ProtoReflect.Descriptor instead.
 func (*LostValue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LostValue) GetKey() []byte {
@@ -2913,7 +3009,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3021,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3034,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -3233,7 +3329,7 @@ type KeyedRequest struct {
 
 func (x *KeyedRequest) Reset() {
 	*x = KeyedRequest{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3341,7 @@ func (x *KeyedRequest) String() string {
 func (*KeyedRequest) ProtoMessage() {}
 
 func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3354,7 @@ func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRequest.ProtoReflect.Descriptor instead.
 func (*KeyedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *KeyedRequest) GetKeyHash() []byte {
@@ -3290,7 +3386,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3398,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3411,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Setting) GetTenant() string {
@@ -3378,7 +3474,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3486,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3499,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Decision) GetOrigin() homeportv1.Region {
@@ -3535,7 +3631,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3643,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3656,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeyList) GetStart() []byte {
@@ -3636,7 +3732,7 @@ type FirstStranded struct {
 
 func (x *FirstStranded) Reset() {
 	*x = FirstStranded{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3648,7 +3744,7 @@ func (x *FirstStranded) String() string {
 func (*FirstStranded) ProtoMessage() {}
 
 func (x *FirstStranded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3661,7 +3757,7 @@ func (x *FirstStranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
 func (*FirstStranded) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FirstStranded) GetEpoch() uint64 {
@@ -3696,7 +3792,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3804,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3817,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -3772,7 +3868,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3880,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3893,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Handover) GetTenant() string {
@@ -3874,14 +3970,16 @@ type Resolution struct {
 	// As in that write's Entry.
 	Replaced uint64 `protobuf:"varint,5,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Of a replay.
-	Beneath       *Beneath `protobuf:"bytes,180,opt,name=beneath,proto3" json:"beneath,omitempty"`
+	Beneath *Beneath `protobuf:"bytes,180,opt,name=beneath,proto3" json:"beneath,omitempty"`
+	// As in its Resolve.
+	Order         uint64 `protobuf:"fixed64,6,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +3991,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +4004,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -3951,6 +4049,13 @@ func (x *Resolution) GetBeneath() *Beneath {
 	return nil
 }
 
+func (x *Resolution) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
 // Beneath is what a replay replaced, if other replays are looked behind whatever their order. See order.go.
 type Beneath struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3964,7 +4069,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4081,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4094,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -4021,6 +4126,7 @@ type Item struct {
 	// If it is an operator's replay that was stranded in its turn, the name of the item that was replayed.
 	ReplayOf []byte `protobuf:"bytes,8,opt,name=replay_of,json=replayOf,proto3" json:"replay_of,omitempty"`
 	// As in the Resolution that closed it.
+	Order    uint64   `protobuf:"fixed64,9,opt,name=order,proto3" json:"order,omitempty"`
 	RemadeBy uint64   `protobuf:"varint,120,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
 	Replaced uint64   `protobuf:"varint,121,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	Beneath  *Beneath `protobuf:"bytes,180,opt,name=beneath,proto3" json:"beneath,omitempty"`
@@ -4048,7 +4154,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4166,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4179,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -4130,6 +4236,13 @@ func (x *Item) GetReplayOf() []byte {
 		return x.ReplayOf
 	}
 	return nil
+}
+
+func (x *Item) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
 }
 
 func (x *Item) GetRemadeBy() uint64 {
@@ -4230,6 +4343,67 @@ func (x *Item) GetWrittenEpoch() uint64 {
 	return 0
 }
 
+// ItemOutline reads a stored Item's state, and leaves its write undecoded.
+type ItemOutline struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Write         []byte                   `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	State         homeportv1.StrandedState `protobuf:"varint,5,opt,name=state,proto3,enum=homeport.v1.StrandedState" json:"state,omitempty"`
+	Order         uint64                   `protobuf:"fixed64,9,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ItemOutline) Reset() {
+	*x = ItemOutline{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ItemOutline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ItemOutline) ProtoMessage() {}
+
+func (x *ItemOutline) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ItemOutline.ProtoReflect.Descriptor instead.
+func (*ItemOutline) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ItemOutline) GetWrite() []byte {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *ItemOutline) GetState() homeportv1.StrandedState {
+	if x != nil {
+		return x.State
+	}
+	return homeportv1.StrandedState(0)
+}
+
+func (x *ItemOutline) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
 // Watch is kept for a tenant from a takeover until none of its stranded writes is open.
 type Watch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4246,7 +4420,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4258,7 +4432,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4271,7 +4445,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -4319,7 +4493,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4505,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4518,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -4397,7 +4571,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4409,7 +4583,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4422,7 +4596,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -4463,7 +4637,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4475,7 +4649,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4488,7 +4662,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -4611,7 +4785,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +4797,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +4810,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -5074,7 +5248,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5086,7 +5260,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5099,7 +5273,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -5134,7 +5308,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5146,7 +5320,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5159,7 +5333,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -5191,7 +5365,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5203,7 +5377,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5216,7 +5390,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -5252,7 +5426,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5264,7 +5438,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5277,7 +5451,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -5314,7 +5488,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5326,7 +5500,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5339,7 +5513,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -5376,7 +5550,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5388,7 +5562,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5401,7 +5575,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -5437,7 +5611,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5449,7 +5623,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5462,7 +5636,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -5501,7 +5675,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5513,7 +5687,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5526,7 +5700,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -5592,7 +5766,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5604,7 +5778,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5617,7 +5791,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -5699,7 +5873,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5711,7 +5885,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5724,7 +5898,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -5784,7 +5958,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5796,7 +5970,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5809,7 +5983,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -5849,7 +6023,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5861,7 +6035,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5874,7 +6048,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -5894,7 +6068,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5906,7 +6080,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5919,7 +6093,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -5940,7 +6114,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xa6\x12\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xe8\x12\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -5956,7 +6130,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\btakeover\x18\v \x01(\v2\x18.homeport.shard.TakeoverH\x00R\btakeover\x123\n" +
 	"\tundo_step\x18\f \x01(\v2\x14.homeport.shard.StepH\x00R\bundoStep\x123\n" +
 	"\asalvage\x18\r \x01(\v2\x17.homeport.shard.SalvageH\x00R\asalvage\x12*\n" +
-	"\x04seed\x18\x0e \x01(\v2\x14.homeport.shard.SeedH\x00R\x04seed\x12 \n" +
+	"\x04seed\x18\x0e \x01(\v2\x14.homeport.shard.SeedH\x00R\x04seed\x12@\n" +
+	"\freplay_clean\x18\x13 \x01(\v2\x1b.homeport.shard.ReplayCleanH\x00R\vreplayClean\x12 \n" +
 	"\n" +
 	"dictionary\x18\x10 \x01(\fH\x00R\n" +
 	"dictionary\x12/\n" +
@@ -6043,11 +6218,17 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\rdecides_homes\x18\t \x01(\bR\fdecidesHomes\x12\x16\n" +
 	"\x06logged\x18\n" +
 	" \x01(\bR\x06logged\x12\x1b\n" +
-	"\tinbox_key\x18\v \x01(\x06R\binboxKey\"}\n" +
+	"\tinbox_key\x18\v \x01(\x06R\binboxKey\"\x93\x01\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12%\n" +
-	"\x0eawait_delivery\x18x \x01(\bR\rawaitDelivery\"\xb8\x02\n" +
+	"\x0eawait_delivery\x18x \x01(\bR\rawaitDelivery\x12\x14\n" +
+	"\x05order\x18\x03 \x01(\x06R\x05order\"\x94\x01\n" +
+	"\vReplayClean\x12+\n" +
+	"\x04step\x18\x01 \x01(\v2\x17.homeport.v1.ReplayStepR\x04step\x12\x14\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x14\n" +
+	"\x05items\x18\x03 \x01(\rR\x05items\x12,\n" +
+	"\x12may_await_delivery\x18\x04 \x01(\bR\x10mayAwaitDelivery\"\xb8\x02\n" +
 	"\x05Batch\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -6296,7 +6477,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\twas_owner\x18\x06 \x01(\x0e2\x13.homeport.v1.RegionR\bwasOwner\x12\x1b\n" +
 	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\x12\x1b\n" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12(\n" +
-	"\x0fimported_epochs\x18\xc4\x01 \x01(\x04R\x0eimportedEpochs\"\xd5\x01\n" +
+	"\x0fimported_epochs\x18\xc4\x01 \x01(\x04R\x0eimportedEpochs\"\xeb\x01\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x120\n" +
@@ -6304,10 +6485,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x1b\n" +
 	"\tremade_by\x18\x04 \x01(\x04R\bremadeBy\x12\x1a\n" +
 	"\breplaced\x18\x05 \x01(\x04R\breplaced\x122\n" +
-	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\"1\n" +
+	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\x12\x14\n" +
+	"\x05order\x18\x06 \x01(\x06R\x05order\"1\n" +
 	"\aBeneath\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xfc\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x92\a\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -6318,7 +6500,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vresolved_by\x18\x06 \x01(\tR\n" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\x12\x1b\n" +
-	"\treplay_of\x18\b \x01(\fR\breplayOf\x12\x1b\n" +
+	"\treplay_of\x18\b \x01(\fR\breplayOf\x12\x14\n" +
+	"\x05order\x18\t \x01(\x06R\x05order\x12\x1b\n" +
 	"\tremade_by\x18x \x01(\x04R\bremadeBy\x12\x1a\n" +
 	"\breplaced\x18y \x01(\x04R\breplaced\x122\n" +
 	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\x123\n" +
@@ -6336,7 +6519,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"base_epoch\x18\xaf\x03 \x01(\x04R\tbaseEpoch\x12$\n" +
 	"\rwritten_epoch\x18\xcc\x03 \x01(\x04R\fwrittenEpochB\x16\n" +
-	"\x14_stranded_discard_byJ\x06\b\xd4\x01\x10\xd5\x01\"\x9c\x01\n" +
+	"\x14_stranded_discard_byJ\x06\b\xd4\x01\x10\xd5\x01\"k\n" +
+	"\vItemOutline\x12\x14\n" +
+	"\x05write\x18\x01 \x01(\fR\x05write\x120\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x14\n" +
+	"\x05order\x18\t \x01(\x06R\x05order\"\x9c\x01\n" +
 	"\x05Watch\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +
 	"\x05forks\x18\x02 \x03(\v2\x14.homeport.shard.ForkR\x05forks\x12\x12\n" +
@@ -6539,7 +6726,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -6550,188 +6737,194 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*SetQuota)(nil),                   // 6: homeport.shard.SetQuota
 	(*Move)(nil),                       // 7: homeport.shard.Move
 	(*Resolve)(nil),                    // 8: homeport.shard.Resolve
-	(*Batch)(nil),                      // 9: homeport.shard.Batch
-	(*PeerRestart)(nil),                // 10: homeport.shard.PeerRestart
-	(*Tick)(nil),                       // 11: homeport.shard.Tick
-	(*Reconcile)(nil),                  // 12: homeport.shard.Reconcile
-	(*PeerStanding)(nil),               // 13: homeport.shard.PeerStanding
-	(*Word)(nil),                       // 14: homeport.shard.Word
-	(*KeepFork)(nil),                   // 15: homeport.shard.KeepFork
-	(*Vouch)(nil),                      // 16: homeport.shard.Vouch
-	(*Takeover)(nil),                   // 17: homeport.shard.Takeover
-	(*Step)(nil),                       // 18: homeport.shard.Step
-	(*Salvage)(nil),                    // 19: homeport.shard.Salvage
-	(*LostEntries)(nil),                // 20: homeport.shard.LostEntries
-	(*Rescue)(nil),                     // 21: homeport.shard.Rescue
-	(*Seed)(nil),                       // 22: homeport.shard.Seed
-	(*Restore)(nil),                    // 23: homeport.shard.Restore
-	(*SetAside)(nil),                   // 24: homeport.shard.SetAside
-	(*Lacking)(nil),                    // 25: homeport.shard.Lacking
-	(*LostValue)(nil),                  // 26: homeport.shard.LostValue
-	(*Entry)(nil),                      // 27: homeport.shard.Entry
-	(*KeyedRequest)(nil),               // 28: homeport.shard.KeyedRequest
-	(*Setting)(nil),                    // 29: homeport.shard.Setting
-	(*Decision)(nil),                   // 30: homeport.shard.Decision
-	(*KeyList)(nil),                    // 31: homeport.shard.KeyList
-	(*FirstStranded)(nil),              // 32: homeport.shard.FirstStranded
-	(*Undo)(nil),                       // 33: homeport.shard.Undo
-	(*Handover)(nil),                   // 34: homeport.shard.Handover
-	(*Resolution)(nil),                 // 35: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 36: homeport.shard.Beneath
-	(*Item)(nil),                       // 37: homeport.shard.Item
-	(*Watch)(nil),                      // 38: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 39: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 40: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 41: homeport.shard.Namesakes
-	(*State)(nil),                      // 42: homeport.shard.State
-	(*Replay)(nil),                     // 43: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 44: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 45: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 46: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 47: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 48: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 49: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 50: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 51: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 52: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 53: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 54: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 55: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 56: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 57: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 58: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 59: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 60: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 61: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 62: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 63: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 64: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 65: homeport.v1.Loss
+	(*ReplayClean)(nil),                // 9: homeport.shard.ReplayClean
+	(*Batch)(nil),                      // 10: homeport.shard.Batch
+	(*PeerRestart)(nil),                // 11: homeport.shard.PeerRestart
+	(*Tick)(nil),                       // 12: homeport.shard.Tick
+	(*Reconcile)(nil),                  // 13: homeport.shard.Reconcile
+	(*PeerStanding)(nil),               // 14: homeport.shard.PeerStanding
+	(*Word)(nil),                       // 15: homeport.shard.Word
+	(*KeepFork)(nil),                   // 16: homeport.shard.KeepFork
+	(*Vouch)(nil),                      // 17: homeport.shard.Vouch
+	(*Takeover)(nil),                   // 18: homeport.shard.Takeover
+	(*Step)(nil),                       // 19: homeport.shard.Step
+	(*Salvage)(nil),                    // 20: homeport.shard.Salvage
+	(*LostEntries)(nil),                // 21: homeport.shard.LostEntries
+	(*Rescue)(nil),                     // 22: homeport.shard.Rescue
+	(*Seed)(nil),                       // 23: homeport.shard.Seed
+	(*Restore)(nil),                    // 24: homeport.shard.Restore
+	(*SetAside)(nil),                   // 25: homeport.shard.SetAside
+	(*Lacking)(nil),                    // 26: homeport.shard.Lacking
+	(*LostValue)(nil),                  // 27: homeport.shard.LostValue
+	(*Entry)(nil),                      // 28: homeport.shard.Entry
+	(*KeyedRequest)(nil),               // 29: homeport.shard.KeyedRequest
+	(*Setting)(nil),                    // 30: homeport.shard.Setting
+	(*Decision)(nil),                   // 31: homeport.shard.Decision
+	(*KeyList)(nil),                    // 32: homeport.shard.KeyList
+	(*FirstStranded)(nil),              // 33: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 34: homeport.shard.Undo
+	(*Handover)(nil),                   // 35: homeport.shard.Handover
+	(*Resolution)(nil),                 // 36: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 37: homeport.shard.Beneath
+	(*Item)(nil),                       // 38: homeport.shard.Item
+	(*ItemOutline)(nil),                // 39: homeport.shard.ItemOutline
+	(*Watch)(nil),                      // 40: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 41: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 42: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 43: homeport.shard.Namesakes
+	(*State)(nil),                      // 44: homeport.shard.State
+	(*Replay)(nil),                     // 45: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 46: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 47: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 48: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 49: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 50: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 51: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 52: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 53: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 54: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 55: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 56: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 57: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 58: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 59: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 60: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 61: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 62: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 63: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 64: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 65: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 66: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 67: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 68: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	56,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
-	9,   // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
+	58,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	10,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	5,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	7,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
 	8,   // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
-	11,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	12,  // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
-	16,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	17,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	18,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
-	19,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	22,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	54,  // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	55,  // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
-	6,   // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	18,  // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	18,  // 16: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	21,  // 17: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	18,  // 18: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	20,  // 19: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	23,  // 20: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	24,  // 21: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
-	10,  // 22: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	18,  // 23: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	18,  // 24: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
-	15,  // 25: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
-	4,   // 26: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	3,   // 27: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	57,  // 28: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	57,  // 29: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	2,   // 30: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	58,  // 31: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	59,  // 32: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	58,  // 33: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	60,  // 34: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	58,  // 35: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	61,  // 36: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	13,  // 37: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
-	14,  // 38: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	14,  // 39: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	14,  // 40: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	14,  // 41: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	27,  // 42: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	58,  // 43: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	44,  // 44: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	37,  // 45: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	37,  // 46: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	37,  // 47: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	42,  // 48: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	26,  // 49: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	26,  // 50: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	35,  // 51: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 52: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	62,  // 53: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	33,  // 54: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	34,  // 55: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	35,  // 56: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	63,  // 57: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	37,  // 58: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	28,  // 59: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	44,  // 60: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	44,  // 61: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	29,  // 62: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	37,  // 63: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	51,  // 64: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	37,  // 65: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	0,   // 66: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	30,  // 67: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	30,  // 68: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	58,  // 69: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	30,  // 70: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	58,  // 71: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	58,  // 72: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	30,  // 73: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	32,  // 74: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	44,  // 75: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	44,  // 76: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	58,  // 77: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	58,  // 78: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	58,  // 79: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	58,  // 80: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	58,  // 81: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	64,  // 82: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	36,  // 83: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	27,  // 84: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	58,  // 85: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	64,  // 86: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	36,  // 87: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	61,  // 88: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	31,  // 89: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	58,  // 90: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	39,  // 91: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	40,  // 92: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	44,  // 93: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	61,  // 94: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	50,  // 95: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	51,  // 96: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	51,  // 97: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	53,  // 98: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	52,  // 99: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	49,  // 100: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	48,  // 101: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	44,  // 102: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	44,  // 103: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	44,  // 104: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	45,  // 105: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	45,  // 106: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	44,  // 107: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	46,  // 108: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	63,  // 109: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	43,  // 110: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	20,  // 111: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	47,  // 112: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	44,  // 113: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	44,  // 114: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	63,  // 115: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	65,  // 116: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	53,  // 117: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	118, // [118:118] is the sub-list for method output_type
-	118, // [118:118] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	12,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
+	13,  // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
+	17,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	18,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	19,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
+	20,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	23,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	9,   // 12: homeport.shard.Command.replay_clean:type_name -> homeport.shard.ReplayClean
+	56,  // 13: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	57,  // 14: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	6,   // 15: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
+	19,  // 16: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	19,  // 17: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
+	22,  // 18: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	19,  // 19: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	21,  // 20: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	24,  // 21: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	25,  // 22: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	11,  // 23: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	19,  // 24: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	19,  // 25: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
+	16,  // 26: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
+	4,   // 27: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	3,   // 28: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	59,  // 29: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	59,  // 30: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	2,   // 31: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	60,  // 32: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	61,  // 33: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	60,  // 34: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	62,  // 35: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	63,  // 36: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	60,  // 37: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	64,  // 38: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	14,  // 39: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	15,  // 40: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	15,  // 41: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	15,  // 42: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	15,  // 43: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	28,  // 44: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	60,  // 45: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	46,  // 46: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	38,  // 47: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	38,  // 48: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	38,  // 49: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	44,  // 50: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	27,  // 51: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	27,  // 52: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	36,  // 53: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 54: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	65,  // 55: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	34,  // 56: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	35,  // 57: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	36,  // 58: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	66,  // 59: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	38,  // 60: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	29,  // 61: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	46,  // 62: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	46,  // 63: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	30,  // 64: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	38,  // 65: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	53,  // 66: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	38,  // 67: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	0,   // 68: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	31,  // 69: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	31,  // 70: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	60,  // 71: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	31,  // 72: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	60,  // 73: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	60,  // 74: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	31,  // 75: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	33,  // 76: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	46,  // 77: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	46,  // 78: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	60,  // 79: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	60,  // 80: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	60,  // 81: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	60,  // 82: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	60,  // 83: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	67,  // 84: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	37,  // 85: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	28,  // 86: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	60,  // 87: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	67,  // 88: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	37,  // 89: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	64,  // 90: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	32,  // 91: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	60,  // 92: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	67,  // 93: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	41,  // 94: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	42,  // 95: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	46,  // 96: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	64,  // 97: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	52,  // 98: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	53,  // 99: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	53,  // 100: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	55,  // 101: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	54,  // 102: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	51,  // 103: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	50,  // 104: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	46,  // 105: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	46,  // 106: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	46,  // 107: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	47,  // 108: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	47,  // 109: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	46,  // 110: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	48,  // 111: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	66,  // 112: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	45,  // 113: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	21,  // 114: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	49,  // 115: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	46,  // 116: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	46,  // 117: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	66,  // 118: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	68,  // 119: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	55,  // 120: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	121, // [121:121] is the sub-list for method output_type
+	121, // [121:121] is the sub-list for method input_type
+	121, // [121:121] is the sub-list for extension type_name
+	121, // [121:121] is the sub-list for extension extendee
+	0,   // [0:121] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -6752,6 +6945,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_UndoStep)(nil),
 		(*Command_Salvage)(nil),
 		(*Command_Seed)(nil),
+		(*Command_ReplayClean)(nil),
 		(*Command_Dictionary)(nil),
 		(*Command_AbandonedSnapshot)(nil),
 		(*Command_Losses)(nil),
@@ -6773,19 +6967,19 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_KeepFork)(nil),
 		(*Command_DisksCurrentAt)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[26].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[30].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[36].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[41].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[37].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,7 +37,7 @@ func ownershipRoutes() []*route {
 		method: "POST", path: "/v1/vouch", id: "vouch", summary: "Let a waiting region or waiting disks go on, on the operator's word.",
 		takes: vouch{}, gives: ok(message(&pb.Done{})), request: postVouch,
 	}, {
-		method: "GET", path: "/v1/operations/{id}", id: "getOperation", summary: "Follow a move, a failover or a failback.",
+		method: "GET", path: "/v1/operations/{id}", id: "getOperation", summary: "Follow a move, a failover, a failback or a replay.",
 		parameters: []*parameter{idParameter}, gives: ok(message(&pb.Operation{})), request: getOperation,
 	}, {
 		method: "GET", path: "/v1/stranded", id: "listStranded", summary: "List the ledger of stranded writes.",

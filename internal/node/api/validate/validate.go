@@ -60,6 +60,11 @@ func Request(request *pb.Request) *pb.Error {
 		return cmp.Or(validName("tenant", cmp.Or(r.Tenant, "any")), validPage(r.Cursor, r.Limit),
 			That(pb.StrandedState_name[int32(r.State)] != "", "state must be open, replayed, discarded or superseded"),
 			That(r.Kind == "" || r.Kind == pb.KindWrite || r.Kind == pb.KindCreation || r.Kind == pb.KindAny, "kind must be write, creation or any"))
+	case *pb.Request_SummarizeStranded:
+		r := body.SummarizeStranded
+		return cmp.Or(validName("tenant", cmp.Or(r.Tenant, "any")), validPage(r.Cursor, r.Limit))
+	case *pb.Request_ReplayStep:
+		return Invalid("only nodes send the steps of a replay; begin one with replay_stranded")
 	case nil:
 		return Invalid("the request is empty, or of a kind that this node does not know")
 	}
@@ -79,6 +84,8 @@ func validOrder(request *pb.Request) *pb.Error {
 		return cmp.Or(Region("from", body.Failover.From), generation.CheckDate(body.Failover.UnixMs))
 	case *pb.Request_Failback:
 		return Region("to", body.Failback.To)
+	case *pb.Request_ReplayStranded:
+		return validName("tenant", cmp.Or(body.ReplayStranded.Tenant, "any"))
 	case *pb.Request_Vouch:
 		return validWord(body.Vouch)
 	case *pb.Request_ClearLosses:

@@ -39,7 +39,10 @@ type Record struct {
 	// By shard, the last order that it had carried out by then.
 	LastOrders []uint64 `protobuf:"fixed64,8,rep,packed,name=last_orders,json=lastOrders,proto3" json:"last_orders,omitempty"`
 	// The first answer of a shard that no longer knows whether it carried the order out.
-	Forgotten     string `protobuf:"bytes,9,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Forgotten string `protobuf:"bytes,9,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// Of a replay, which also has an order: who asked for it, and how far each of its shards has got.
+	Actor         string       `protobuf:"bytes,10,opt,name=actor,proto3" json:"actor,omitempty"`
+	Runs          []*ReplayRun `protobuf:"bytes,11,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +140,92 @@ func (x *Record) GetForgotten() string {
 	return ""
 }
 
+func (x *Record) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *Record) GetRuns() []*ReplayRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// ReplayRun is one pass through a shard's ledger.
+type ReplayRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The last step's answer, with the counts of all the steps so far. The ledger is called complete only if it was at each.
+	SoFar *homeportv1.ReplayedStep `protobuf:"bytes,2,opt,name=so_far,json=soFar,proto3" json:"so_far,omitempty"`
+	// Why the shard was given up, if it was.
+	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The open writes, for as long as no step has said.
+	OpenBefore    uint64 `protobuf:"varint,4,opt,name=open_before,json=openBefore,proto3" json:"open_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayRun) Reset() {
+	*x = ReplayRun{}
+	mi := &file_internal_core_region_failover_failoverpb_failover_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayRun) ProtoMessage() {}
+
+func (x *ReplayRun) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_failover_failoverpb_failover_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayRun.ProtoReflect.Descriptor instead.
+func (*ReplayRun) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_failover_failoverpb_failover_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplayRun) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReplayRun) GetSoFar() *homeportv1.ReplayedStep {
+	if x != nil {
+		return x.SoFar
+	}
+	return nil
+}
+
+func (x *ReplayRun) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *ReplayRun) GetOpenBefore() uint64 {
+	if x != nil {
+		return x.OpenBefore
+	}
+	return 0
+}
+
 // Tenants is some of a move's tenants. They have documents of their own, so that progress does not
 // rewrite them.
 type Tenants struct {
@@ -148,7 +237,7 @@ type Tenants struct {
 
 func (x *Tenants) Reset() {
 	*x = Tenants{}
-	mi := &file_internal_core_region_failover_failoverpb_failover_proto_msgTypes[1]
+	mi := &file_internal_core_region_failover_failoverpb_failover_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +249,7 @@ func (x *Tenants) String() string {
 func (*Tenants) ProtoMessage() {}
 
 func (x *Tenants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_failover_failoverpb_failover_proto_msgTypes[1]
+	mi := &file_internal_core_region_failover_failoverpb_failover_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +262,7 @@ func (x *Tenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenants.ProtoReflect.Descriptor instead.
 func (*Tenants) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_failover_failoverpb_failover_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_region_failover_failoverpb_failover_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Tenants) GetNames() []string {
@@ -187,7 +276,7 @@ var File_internal_core_region_failover_failoverpb_failover_proto protoreflect.Fi
 
 const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xa1\x02\n" +
+	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xe9\x02\n" +
 	"\x06Record\x124\n" +
 	"\toperation\x18\x01 \x01(\v2\x16.homeport.v1.OperationR\toperation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -199,7 +288,16 @@ const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" 
 	"shardTerms\x12\x1f\n" +
 	"\vlast_orders\x18\b \x03(\x06R\n" +
 	"lastOrders\x12\x1c\n" +
-	"\tforgotten\x18\t \x01(\tR\tforgotten\"\x1f\n" +
+	"\tforgotten\x18\t \x01(\tR\tforgotten\x12\x14\n" +
+	"\x05actor\x18\n" +
+	" \x01(\tR\x05actor\x120\n" +
+	"\x04runs\x18\v \x03(\v2\x1c.homeport.failover.ReplayRunR\x04runs\"\x8e\x01\n" +
+	"\tReplayRun\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
+	"\x06so_far\x18\x02 \x01(\v2\x19.homeport.v1.ReplayedStepR\x05soFar\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x12\x1f\n" +
+	"\vopen_before\x18\x04 \x01(\x04R\n" +
+	"openBefore\"\x1f\n" +
 	"\aTenants\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05namesB@Z>tidewell.dev/homeport/internal/core/region/failover/failoverpbb\x06proto3"
 
@@ -215,21 +313,25 @@ func file_internal_core_region_failover_failoverpb_failover_proto_rawDescGZIP() 
 	return file_internal_core_region_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_core_region_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_core_region_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_core_region_failover_failoverpb_failover_proto_goTypes = []any{
-	(*Record)(nil),               // 0: homeport.failover.Record
-	(*Tenants)(nil),              // 1: homeport.failover.Tenants
-	(*homeportv1.Operation)(nil), // 2: homeport.v1.Operation
-	(homeportv1.Region)(0),       // 3: homeport.v1.Region
+	(*Record)(nil),                  // 0: homeport.failover.Record
+	(*ReplayRun)(nil),               // 1: homeport.failover.ReplayRun
+	(*Tenants)(nil),                 // 2: homeport.failover.Tenants
+	(*homeportv1.Operation)(nil),    // 3: homeport.v1.Operation
+	(homeportv1.Region)(0),          // 4: homeport.v1.Region
+	(*homeportv1.ReplayedStep)(nil), // 5: homeport.v1.ReplayedStep
 }
 var file_internal_core_region_failover_failoverpb_failover_proto_depIdxs = []int32{
-	2, // 0: homeport.failover.Record.operation:type_name -> homeport.v1.Operation
-	3, // 1: homeport.failover.Record.to:type_name -> homeport.v1.Region
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: homeport.failover.Record.operation:type_name -> homeport.v1.Operation
+	4, // 1: homeport.failover.Record.to:type_name -> homeport.v1.Region
+	1, // 2: homeport.failover.Record.runs:type_name -> homeport.failover.ReplayRun
+	5, // 3: homeport.failover.ReplayRun.so_far:type_name -> homeport.v1.ReplayedStep
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_failover_failoverpb_failover_proto_init() }
@@ -243,7 +345,7 @@ func file_internal_core_region_failover_failoverpb_failover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_failover_failoverpb_failover_proto_rawDesc), len(file_internal_core_region_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,26 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// StrandedSummary yields, for each tenant with open items, how many of its writes [Client.ReplayClean] would replay,
+// and how many it would leave open. An empty tenant means any.
+func (c *Client) StrandedSummary(ctx context.Context, tenant string) iter.Seq2[*pb.StrandedSummary, error] {
+	return pages(func(cursor string) ([]*pb.StrandedSummary, string, error) {
+		request := &pb.SummarizeStrandedRequest{Tenant: tenant, Cursor: cursor}
+		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_SummarizeStranded{SummarizeStranded: request}})
+		return response.GetSummarizeStranded().GetItems(), response.GetSummarizeStranded().GetNext(), err
+	})
+}
+
+// ReplayClean has the servers replay every open write that needs no force, each tenant's in order. An empty tenant
+// means any. Follow it with [Client.Operation]. It needs an admin's token, and is safe to repeat.
+func (c *Client) ReplayClean(ctx context.Context, tenant string) (*pb.Operation, error) {
+	request := &pb.ReplayStrandedRequest{Tenant: tenant}
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: request}})
+	return response.GetOperation(), err
+}

@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Whether a write is clean depends on the replays before it: they end its conflict `earlier`, use up its tenant's
+// quota, or take the stock that it asks for. So a summary has no rules of its own. It makes the steps of a bulk replay
+// (bulk_replay.go) as a trial over a snapshot, and counts what is still open afterwards.
+
+// writesTriedPerPage ends a page after the tenant that reaches it.
+const writesTriedPerPage = 20_000
+
+func (r *reading) summarizeStranded(q *pb.SummarizeStrandedRequest, scope *pb.TenantScope) *pb.Response {
+	_, end := r.table(schema.Watches)
+	if q.Tenant != "" {
+		end = r.named(schema.Watches, q.Tenant+"\x00")
+	}
+	list := &pb.SummarizeStrandedResponse{Complete: r.view.leading && r.view.LedgerComplete() && !r.lacksItems(q.Tenant)}
+	response := &pb.Response{Body: &pb.Response_SummarizeStranded{SummarizeStranded: list}}
+	r.atOneMoment(func() {
+		if r.hasForeignItems(scope, q.Tenant) {
+			response = pb.Errorf(pb.Code_CODE_FORBIDDEN, "some of these stranded writes may be of another tenant named %q; "+
+				"list your own, or have an admin ask", q.Tenant).Response()
+			return
+		}
+		room := page{limits.Page(q.Limit), writesTriedPerPage}
+		for _, tenant := range r.tenantsWithOpenItems(r.named(schema.Watches, max(q.Tenant, q.Cursor)), end, room.items+1) {
+			if room.full() {
+				list.Next = tenant
+				return
+			}
+			summary := r.summarize(tenant)
+			room.take(int(summary.Open))
+			list.Items = append(list.Items, summary)
+		}
+	})
+	return response
+}
+
+// hasForeignItems reports whether a tenant's own token may not know of some open item under its name (scope.go).
+func (r *reading) hasForeignItems(scope *pb.TenantScope, tenant string) bool {
+	if scope == nil || r.watchOf(tenant).Open == 0 {
+		return false
+	}
+	found, foreign := r.lacksCreation(tenant), r.foreignItems(scope, tenant, r.storedRow(tenant))
+	start, end := r.ledgerOf(tenant)
+	r.scan(start, end, func(_, value []byte) bool {
+		item := &shardpb.Item{}
+		r.check(item.UnmarshalVTUnsafe(value))
+		found = found || r.err == nil && item.State == open && foreign(item)
+		return !found
+	})
+	return found
+}
+
+// tenantsWithOpenItems returns the first few in a span of the watches.
+func (r *reading) tenantsWithOpenItems(start, end []byte, most int) (tenants []string) {
+	r.scan(start, end, func(key, value []byte) bool {
+		var watch shardpb.Watch
+		r.check(watch.UnmarshalVTUnsafe(value))
+		if watch.Open > 0 {
+			tenants = append(tenants, string(r.rest(key)))
+		}
+		return len(tenants) < most
+	})
+	return tenants
+}
+
+// summarize tries a tenant's replays for as long as its memory lasts, and it can read what they need.
+func (r *reading) summarize(tenant string) *pb.StrandedSummary {
+	summary := &pb.StrandedSummary{Tenant: tenant}
+	c, ap := r.beginTrial()
+	if c == nil {
+		return summary
+	}
+	c.edit(tenant).owner = c.here
+	c.edit(uncreated).owner = c.here
+	summary.Open, summary.Creations = c.openItems(tenant)
+	replay := &shardpb.ReplayClean{Step: &pb.ReplayStep{Tenant: tenant}, Items: itemsScannedPerStep}
+	for more := true; more && c.trial.bytes < r.shard.TrialBytes; {
+		made := ap.resolver.replayClean(c, replay)
+		left, _ := c.openItems(tenant)
+		if c.err != nil {
+			break
+		}
+		replay.Step.From, more = made.Next, made.Next != nil
+		summary.Clean = summary.Open - left
+		summary.Conflicting = min(summary.Conflicting+made.Conflicting, left) // A replay may close an earlier item too.
+	}
+	if !isDamage(c.err) {
+		r.check(c.err)
+	}
+	summary.Unjudged = summary.Open - summary.Clean - summary.Conflicting
+	return summary
+}
+
+// beginTrial returns a change that shares nothing with the shard's own but what the reading shows, and an applier for
+// it. It returns nil if the reading has failed.
+func (r *reading) beginTrial() (*change, *applier) {
+	state := &shardpb.State{}
+	if !r.load(r.stateKey(), state) || r.err != nil {
+		return nil, nil
+	}
+	tried := &trial{beneath: r.from}
+	c := &change{
+		source:    source{keys: r.keys, from: tried, dictionaries: r.dictionaries, applying: state},
+		workspace: &workspace{state: state, tenants: newTenantCache(r.keys, &TenantMemory{}, 0)},
+		shard:     r.shard, trial: tried, shardState: state.ShardState, here: r.shard.region,
+
+		afterFirstRelease: true, defaultMaxBytes: r.defaultQuota(),
+	}
+	c.tenants.partial.Store(true)
+	ap := &applier{}
+	ap.reset()
+	ap.banks.beginBank(c)
+	c.findLogEnds()
+	return c, ap
+}
