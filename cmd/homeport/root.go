@@ -32,7 +32,7 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 		statusCommand(), recoverCommand(), tenantCommand(), moveCommand(), failoverCommand(), failbackCommand(),
 		vouchCommand(), operationsCommand(), takeoversCommand(), lossesCommand(), strandedCommand(), verifyCommand(),
 		credentialCommand(), auditCommand(), backupCommand(), restoreCommand(), rehearseCommand(),
-		upgradeCommand(), versionCommand())
+		shardCommand(), upgradeCommand(), versionCommand())
 
 	group(root, "Read and write:",
 		getCommand(), putCommand(), deleteCommand(), listCommand(), logCommand(),

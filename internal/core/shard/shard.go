@@ -247,7 +247,7 @@ func (s *Shard) Report() *pb.ShardStatus {
 		StrandedOpen: s.state.StrandedOpen - s.state.CreationsOpen, CreationsOpen: s.state.CreationsOpen,
 		LossesOpen: openLosses(s.state.Losses), Alarm: s.state.Alarm,
 		Ruler: ownership.Term(a.Term).Founder(), TakeoverId: a.TakeoverId, ExactTerm: a.Term, BacklogEvents: a.Outbox.End - s.KnownDelivered(),
-		History: pb.HistoryName(s.History()),
+		History: pb.HistoryName(s.History()), Bytes: uint64(max(s.census.bytes, 0)), Requests: s.Requests(),
 	}
 	if s.status.Leading {
 		report.Leader, report.Stalled = s.m.Self().Name, s.group.Stalled()

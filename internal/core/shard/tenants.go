@@ -70,14 +70,19 @@ func (s *Shard) describeTenant(name string, r *row) *pb.Tenant {
 
 var absent = &row{}
 
-// census counts a shard's tenants.
-type census struct{ all, owned, away int }
+// census counts a shard's tenants, and their bytes.
+type census struct {
+	all, owned, away int
+	bytes            int64
+}
 
 func (c *census) add(name string, r *row, here pb.Region, n int) {
 	if name == uncreated || !r.exists() {
 		return
 	}
-	if c.all += n; r.owner == here {
+	c.all += n
+	c.bytes += int64(n) * r.size.bytes
+	if r.owner == here {
 		c.owned += n
 		if r.home != here {
 			c.away += n

@@ -290,10 +290,10 @@ func merge(best, report *pb.ShardStatus) *pb.ShardStatus {
 	if best == nil {
 		return report
 	}
-	lag := min(best.LagSeconds, report.LagSeconds)
+	lag, requests := min(best.LagSeconds, report.LagSeconds), best.Requests+report.Requests
 	if report.RaftTerm > best.RaftTerm || report.RaftTerm == best.RaftTerm && report.Leader != "" {
 		best = report
 	}
-	best.LagSeconds = lag
+	best.LagSeconds, best.Requests = lag, requests
 	return best
 }
