@@ -2435,7 +2435,11 @@ type ShardStatus struct {
 	Ruler Region `protobuf:"varint,16,opt,name=ruler,proto3,enum=homeport.v1.Region" json:"ruler,omitempty"`
 	// How long it has been working off a backlog, under any leader.
 	DrainingSeconds float64 `protobuf:"fixed64,17,opt,name=draining_seconds,json=drainingSeconds,proto3" json:"draining_seconds,omitempty"`
-	LossesOpen      uint64  `protobuf:"varint,30,opt,name=losses_open,json=lossesOpen,proto3" json:"losses_open,omitempty"`
+	// The sum of its tenants' bytes.
+	Bytes uint64 `protobuf:"varint,18,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The reads and proposals that its replicas have served, each since it was opened. It falls if one restarts or is silent.
+	Requests   uint64 `protobuf:"varint,19,opt,name=requests,proto3" json:"requests,omitempty"`
+	LossesOpen uint64 `protobuf:"varint,30,opt,name=losses_open,json=lossesOpen,proto3" json:"losses_open,omitempty"`
 	// As in StatusResponse and Link. The estimate is for all the shards that share this one's leader.
 	CatchingUp     bool    `protobuf:"varint,20,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	CatchUpSeconds float64 `protobuf:"fixed64,21,opt,name=catch_up_seconds,json=catchUpSeconds,proto3" json:"catch_up_seconds,omitempty"`
@@ -2609,6 +2613,20 @@ func (x *ShardStatus) GetRuler() Region {
 func (x *ShardStatus) GetDrainingSeconds() float64 {
 	if x != nil {
 		return x.DrainingSeconds
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
 	}
 	return 0
 }
@@ -4790,7 +4808,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
 	"lagUnknown\x12(\n" +
-	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xcf\a\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\x81\b\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -4811,7 +4829,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05alarm\x18\x0e \x01(\tR\x05alarm\x12\x1b\n" +
 	"\traft_term\x18\x0f \x01(\x04R\braftTerm\x12)\n" +
 	"\x05ruler\x18\x10 \x01(\x0e2\x13.homeport.v1.RegionR\x05ruler\x12)\n" +
-	"\x10draining_seconds\x18\x11 \x01(\x01R\x0fdrainingSeconds\x12\x1f\n" +
+	"\x10draining_seconds\x18\x11 \x01(\x01R\x0fdrainingSeconds\x12\x14\n" +
+	"\x05bytes\x18\x12 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\brequests\x18\x13 \x01(\x04R\brequests\x12\x1f\n" +
 	"\vlosses_open\x18\x1e \x01(\x04R\n" +
 	"lossesOpen\x12\x1f\n" +
 	"\vcatching_up\x18\x14 \x01(\bR\n" +
