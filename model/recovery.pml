@@ -23,6 +23,7 @@ mtype:rule = {
 	word_granted,    // 3: that goes for an operator's word too
 	inbox_granted,   // 3: it tells its peer shard that it has an entry only then
 	meets_again,     // 3: after a directory's new history, each shard meets its peer shard again
+	restart_bumps,   // 3: a restart that may have had a successor, of which no witness can tell, is followed by an epoch bump
 	dated,           // 4: a recovery's generation is at least its date
 	paced,           // 4: automatic raises do not outrun the calendar
 	later_recovery,  // 5: of two forks, only the one with the earlier recovery gives way unasked

@@ -50,6 +50,13 @@ inline swapDirectory(p) {
 	startDirectory(p)
 }
 
+// In a cut, East is vouched for on other machines, and writes. Those die, and it restarts on its former ones, whose disks are proved.
+inline runElsewhere() {
+	acknowledge(0); shards++; lastWriter = shards;
+	timePasses();
+	if :: Keeps(restart_bumps) -> Add(wantsBump, 0) :: else fi
+}
+
 #define Fault(condition, what) :: d_step { faults < FAULTS && (condition) -> faults++; what }
 
 #define Faults \
@@ -61,5 +68,6 @@ inline swapDirectory(p) {
 	Fault(true, swapShard(0); swapShard(2); printf("shards 0 and 2 return on other disks\n")) \
 	Fault(true, swapShard(0); startShard(2); printf("shards 0 and 2 lose power, and 0 returns on other disks\n")) \
 	Fault(true, swapDirectory(0); swapDirectory(2); swapShard(0); swapShard(2); printf("all of places 0 and 2 returns on other disks\n")) \
+	Fault(!hasWitness && MayWrite(0), runElsewhere(); printf("East writes on other machines, and returns to place 0\n")) \
 	Fault(!rehearsed, rehearsed = true; date++; oldShard[EAST].recovery = date; oldShard[EAST].writes = s[0].writes | Bit(WRITES); \
 		printf("copies of both regions are recovered elsewhere, and East's go on the shelf\n"))

@@ -1,6 +1,16 @@
 # 03. A former data folder passed for current
 
-**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). The witness keeps the directories' retired histories in a file. A directory that it finds retired begins a history, and so does every shard that has restarted under it. That replaced the witness's record of disks, and the suspicion of a loss beside a missing voter, which only a directory with no witness in reach still has. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted` passes, with a witness that has its folder. **One form is open:** where no witness can tell, a long restart lists a possible loss, but raises no epoch, so an epoch and a `seq` are given out twice. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasLostItsFile` is that story, and is expected to fail. The rest of this page is what came before.
+**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). The witness keeps the directories' retired histories in a file. A directory that it finds retired begins a history, and so does every shard that has restarted under it. That replaced the witness's record of disks, and the suspicion of a loss beside a missing voter, which only a directory with no witness in reach still has. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted` passes, with a witness that has its folder.
+
+**Where no witness can tell,** a long restart listed a possible loss, but raised no epoch, so an epoch and a `seq` were given out twice. The lease record now says that the region awaits an epoch bump (`lease/doubted_restart.go`).
+Until the other region has agreed to that, the region takes no lease from anyone and concedes nothing. A witness hears of a history only once its restart is judged, or a second leader would be told that the witness knew it.
+The tests are `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasLostItsFile` and those of `doubted_restart_test.go`. It costs such a restart about 6 s, and in a cut the heal or a word.
+
+**What is left** takes a false `former_machines_off`, as every form does, and is a limit of that word. Former machines that never stop see only a cut, so no wait of theirs can help.
+A witness on an old copy of its file says that it knows them. And the raise does not pass the generation of a dated takeover that only the successor knew: epochs then fall, and a possible loss is listed.
+Those last two look exactly like a restart of every process, so to wait there would make that restart need an operator.
+
+The rest of this page is what came before.
 
 **How it showed.** A node ran on a copy of its folder, and it and one peer acknowledged a write. While that peer was down, the node was started on the original folder again. The shard went on without the write, and listed no loss.
 

@@ -74,6 +74,16 @@ var successionMutants = []mutant{
 		[]edit{{"region/lease/doubted_restart.go", "k.waiting() || k.witnessKnew ||", "true ||"}},
 		catcher{"test/stories/copies", "TestBetweenTwoSitesAReturnToFormerMachinesListsALoss"},
 	},
+	{
+		"succession: raise no epoch after a long restart that no witness knows of",
+		[]edit{{"region/lease/doubted_restart.go", "c.AwaitsEpochBump = true", ""}},
+		catcher{"test/stories/copies", "TestFormerMachinesUseNoEpochAgain"},
+	},
+	{
+		"succession: take the witness's lease before that raise",
+		[]edit{{"region/lease/keeper.go", "!k.mayReuseEpochs() && ", ""}},
+		catcher{"test/stories/copies", "TestFormerMachinesWaitForTheirEpochBumpThroughAnotherRestart"},
+	},
 }
 
 // presuming plants a bug in an older guard, which the rules above hide unless an operator's word is false. So it takes

@@ -820,7 +820,7 @@ var mutants = []mutant{
 	},
 	{
 		"concede while an epoch bump is owed",
-		[]edit{{"region/lease/uptime.go", " && !k.leaseRecord.GetEpochBumpOwed()", ""}},
+		[]edit{{"region/lease/uptime.go", " && !k.owesEpochBump()", ""}},
 		catcher{"test/stories/olddisks", "TestARegionThatOwesAnEpochBumpGrantsNothing"},
 	},
 	{

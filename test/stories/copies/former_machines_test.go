@@ -223,7 +223,6 @@ func TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted(t *testi
 
 // With no file, the new boot cannot tell the former machines from the present ones.
 func TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasLostItsFile(t *testing.T) {
-	knownissue.Expect(t, 3, "without it")
 	writeOnAFormerMachine(t, func(c *Cluster, n *Node) func() {
 		moveBack := c.MoveAway(East, n)
 		return func() {

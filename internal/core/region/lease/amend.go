@@ -69,6 +69,14 @@ type amendment struct {
 // amend returns the next change that the lease record needs, or nil. Each is worked out afresh from the
 // current lease record, so one that is lost with its leader is simply made again by the next.
 func (k *keeper) amend(now machine.Instant) *amendment {
+	a := k.nextAmendment(now)
+	if a != nil && a.word {
+		a.leaseRecord.AwaitsEpochBump = false // A vouch says that the disks are current, and an order has a date.
+	}
+	return a
+}
+
+func (k *keeper) nextAmendment(now machine.Instant) *amendment {
 	c := k.leaseRecord.CloneVT()
 	if c.GetSettings() == nil {
 		return k.firstSettings(now, c)
@@ -112,11 +120,11 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	case !k.current():
 		k.adopt(c)
 		return &amendment{leaseRecord: c, what: "learned of a later failover term"}
-	case c.GetEpochBumpOwed() && k.epochBumpAgreed() && k.forgottenLeasesOver(now):
+	case k.owesEpochBump() && k.epochBumpAgreed() && k.forgottenLeasesOver(now):
 		k.countEpochBump(c)
 		c.RestartEpochBumps = c.GetFailoverTerm().GetEpochBumps()
-		return &amendment{leaseRecord: c, what: "agreed an epoch bump that a vouch had put off"}
-	case !c.GetEpochBumpOwed() && k.proposedEpochBumps > c.GetFailoverTerm().GetEpochBumps() && k.epochBumpAgreed():
+		return &amendment{leaseRecord: c, what: "agreed the epoch bump that it owed"}
+	case !k.owesEpochBump() && k.proposedEpochBumps > c.GetFailoverTerm().GetEpochBumps() && k.epochBumpAgreed():
 		k.countEpochBump(c)
 		return &amendment{leaseRecord: c, what: "agreed an epoch bump for a shard that may have forgotten writes"}
 	case k.isSurvivor() && k.settled == c.GetFailoverTerm().GetTerm():

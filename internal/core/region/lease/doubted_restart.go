@@ -10,7 +10,9 @@ import (
 // Only the witness can tell of the successor in retired.go. If there is none, or it is silent, or it does not know this
 // history, the directory goes on: a successor needed the word that these machines were powered off, and they were not.
 // But that word may have been false, and the successor's writes are then on no disk that runs. So if the region was
-// down for long enough, each of its shards lists a possible loss.
+// down for long enough, each of its shards lists a possible loss. It also takes no lease until the other region has
+// agreed an epoch bump, or it would give the successor's epochs and seqs out again. It stays absent meanwhile
+// (uptime.go), so in a cut the words that end an absence end this wait too.
 
 // successorNeeds is less than a successor takes to acknowledge a write, since it first waits out the longest lease.
 const successorNeeds = time.Duration(Longest)
@@ -45,6 +47,20 @@ func (k *keeper) restartJudged() bool {
 	return k.provedRestart == 0 || k.provedRestart == k.leaseRecord.GetJudgedRestart()
 }
 
+// mayReuseEpochs reports whether the region must take no lease, since a successor may have written under its epochs.
+func (k *keeper) mayReuseEpochs() bool {
+	return !k.restartJudged() || k.leaseRecord.GetAwaitsEpochBump()
+}
+
+// witnessEcho returns the stamp by which the witness believes an ask, and so comes to know its history. It must not
+// until the restart is judged, or the next leader would take that knowledge for an old one.
+func (k *keeper) witnessEcho() *leasepb.Stamp {
+	if !k.restartJudged() {
+		return nil
+	}
+	return k.witnessStamp
+}
+
 // judgeRestart records whether the restart is doubted. A directory that waits has listed its loss already.
 func (k *keeper) judgeRestart(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	if k.restartJudged() || k.awaitsVerdict(now) && !k.waiting() {
@@ -55,6 +71,7 @@ func (k *keeper) judgeRestart(now machine.Instant, c *leasepb.LeaseRecord) *amen
 		return &amendment{leaseRecord: c}
 	}
 	c.DoubtedDowntime = k.downtime
+	c.AwaitsEpochBump = true
 	return &amendment{leaseRecord: c, what: "no witness can tell whether the region ran elsewhere while it was down"}
 }
 

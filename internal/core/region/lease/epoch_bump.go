@@ -53,9 +53,14 @@ type epochBumping struct {
 	vouchUnixMs int64
 }
 
+// owesEpochBump reports whether a directory that is confirmed may yet have forgotten a takeover or a write.
+func (k *keeper) owesEpochBump() bool {
+	return k.leaseRecord.GetEpochBumpOwed() || k.leaseRecord.GetAwaitsEpochBump()
+}
+
 // needsEpochBump reports whether the region may have forgotten a takeover or a write, and has heard the other's reservation.
 func (k *keeper) needsEpochBump() bool {
-	if k.leaseRecord.GetEpochBumpOwed() {
+	if k.owesEpochBump() {
 		return k.remoteHeard != 0
 	}
 	return k.waiting() && k.mayBeConfirmed() && (k.remoteUnsure || k.remoteEstablished)
@@ -118,6 +123,7 @@ func (k *keeper) epochBumpAgreed() bool {
 // countEpochBump puts the agreed epoch bump, if there is one, in the failover term.
 func (k *keeper) countEpochBump(c *leasepb.LeaseRecord) {
 	c.FailoverTerm, c.EpochBumpOwed = c.GetFailoverTerm().WithEpochBumps(k.proposedEpochBumps), false
+	c.AwaitsEpochBump = false
 }
 
 // nextEpochBumps returns a count above any that a forgotten takeover may have included.

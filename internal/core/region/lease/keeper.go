@@ -137,7 +137,7 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 		RemoteEcho:  k.remoteStamp,
 		Deaf:        now.Sub(max(k.awake, k.remoteHeard, k.witnessHeard)) >= k.config.Length.Gap(),
 		VoteRequest: k.voteRequest(now),
-		Echo:        k.witnessStamp,
+		Echo:        k.witnessEcho(),
 		Length:      int64(k.config.Length),
 	}
 	ask.DeclarationAge, ask.Ordered = k.declarationAge(now), k.isOrderedUnconfirmed(now)
@@ -149,7 +149,7 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 
 func (k *keeper) grantsItself(now machine.Instant) bool {
 	switch {
-	case !k.current() || !k.share.present(now) || k.supplanted() || k.movedUnseen():
+	case !k.current() || !k.share.present(now) || k.supplanted() || k.mayReuseEpochs() || k.movedUnseen():
 		return false
 	case k.isSurvivor() && k.leaseRecord.GetVoted():
 		return now.Sub(k.awake) >= listen // the witness holds the vote, so it gives none to the other region
@@ -223,7 +223,7 @@ func (k *keeper) hearRegion(now machine.Instant, a *leasepb.RegionAnswer) {
 	k.remoteHeard, k.remoteUnsure = max(k.remoteHeard, asked), k.remoteUnsure || a.GetUnsure()
 	k.remoteEstablished = k.remoteEstablished || a.GetEstablished()
 	k.remoteReservation = k.remoteReservation.Max(a.GetReservation())
-	if !k.remoteIsSole(now) || !k.mayGrantShards(now) {
+	if !k.remoteIsSole(now) || !k.mayGrantShards(now) || k.mayReuseEpochs() {
 		return
 	}
 	if a.GetConcedes() {
@@ -261,7 +261,7 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	if left := time.Duration(a.GetNamesakeOutstanding()); left > 0 {
 		k.namesakeUntil = now.Add(left)
 	}
-	if a.GetGranted() && k.registered() && !k.supplanted() && !k.isUnseen(k.seats) {
+	if a.GetGranted() && k.registered() && !k.supplanted() && !k.mayReuseEpochs() && !k.isUnseen(k.seats) {
 		k.share.extend(asked, k.config.Length.lasts())
 		k.share.extendUptime(asked, uptimeLasts)
 	}

@@ -134,7 +134,7 @@ func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.LeaseRecord) {
 		r.Dated = untilDate > 0
 		leaveOut(r, cmp.Or(untilDate, skippedIfAbsent))
 		k.recoverByOrder(c)
-	case c.GetEpochBumpOwed():
+	case k.owesEpochBump():
 		leaveOut(r, skippedIfAbsent/2)
 		k.recoverByOrder(c)
 	case now >= k.share.expires || !k.twoSites():

@@ -43,5 +43,5 @@ func (s *share) extendUptime(from machine.Instant, lasts time.Duration) {
 // may have taken over and forgotten it. One whose log holds a takeover on an operator's word will have taken over as soon
 // as its disks let it, and a quorum read needs no disk.
 func (k *keeper) concedes() bool {
-	return k.current() && !k.isSurvivor() && !k.leaseRecord.GetLingering() && !k.leaseRecord.GetEpochBumpOwed() && k.wordProposed == 0
+	return k.current() && !k.isSurvivor() && !k.leaseRecord.GetLingering() && !k.owesEpochBump() && k.wordProposed == 0
 }

@@ -72,7 +72,7 @@ func (k *keeper) waits(now machine.Instant) []string {
 
 func (k *keeper) waitsAlone(now machine.Instant) (codes []string) {
 	fenced := now >= k.share.expires && (k.supplanted() || k.movedUnseen() || now < k.witnessDisownedUntil)
-	if k.waiting() || !k.share.present(now) || fenced {
+	if k.waiting() || !k.share.present(now) || fenced || k.mayReuseEpochs() {
 		codes = append(codes, pb.WaitRegionUnconfirmed)
 	}
 	if k.mayHavePredecessor(now) {

@@ -305,6 +305,8 @@ type LeaseRecord struct {
 	DoubtedDowntime *Downtime `protobuf:"bytes,503,opt,name=doubted_downtime,json=doubtedDowntime,proto3" json:"doubted_downtime,omitempty"`
 	// Set while the region has been without a lease, and the other has not answered since. It has only its start. See lapse.go.
 	Lapse *Downtime `protobuf:"bytes,510,opt,name=lapse,proto3" json:"lapse,omitempty"`
+	// The region takes no lease until it has the epoch bump that it owes for that restart, or an operator's word.
+	AwaitsEpochBump bool `protobuf:"varint,504,opt,name=awaits_epoch_bump,json=awaitsEpochBump,proto3" json:"awaits_epoch_bump,omitempty"`
 	// This directory's own seats, as the other region was last known to have recorded them. See seats.go.
 	KnownSeats []string `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
 	// The seats that it is telling the other region of, which may therefore have recorded them. Empty if they are the known ones.
@@ -521,6 +523,13 @@ func (x *LeaseRecord) GetLapse() *Downtime {
 		return x.Lapse
 	}
 	return nil
+}
+
+func (x *LeaseRecord) GetAwaitsEpochBump() bool {
+	if x != nil {
+		return x.AwaitsEpochBump
+	}
+	return false
 }
 
 func (x *LeaseRecord) GetKnownSeats() []string {
@@ -2805,7 +2814,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\"\n" +
 	"\frecovered_in\x18\x9c\x04 \x01(\x04R\vrecoveredIn\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xa4\f\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xd1\f\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12!\n" +
 	"\vinitialized\x18\xc4\x04 \x03(\x06R\vinitialized\x12\x14\n" +
@@ -2830,7 +2839,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\tancestors\x18\xf5\x03 \x03(\x06R\tancestors\x12&\n" +
 	"\x0ejudged_restart\x18\xf6\x03 \x01(\x06R\rjudgedRestart\x12D\n" +
 	"\x10doubted_downtime\x18\xf7\x03 \x01(\v2\x18.homeport.lease.DowntimeR\x0fdoubtedDowntime\x12/\n" +
-	"\x05lapse\x18\xfe\x03 \x01(\v2\x18.homeport.lease.DowntimeR\x05lapse\x12\x1f\n" +
+	"\x05lapse\x18\xfe\x03 \x01(\v2\x18.homeport.lease.DowntimeR\x05lapse\x12+\n" +
+	"\x11awaits_epoch_bump\x18\xf8\x03 \x01(\bR\x0fawaitsEpochBump\x12\x1f\n" +
 	"\vknown_seats\x186 \x03(\tR\n" +
 	"knownSeats\x12\x1d\n" +
 	"\n" +

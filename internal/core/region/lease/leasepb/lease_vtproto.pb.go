@@ -82,6 +82,7 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.JudgedRestart = m.JudgedRestart
 	r.DoubtedDowntime = m.DoubtedDowntime.CloneVT()
 	r.Lapse = m.Lapse.CloneVT()
+	r.AwaitsEpochBump = m.AwaitsEpochBump
 	r.Ousted = m.Ousted.CloneVT()
 	r.Supplanted = m.Supplanted
 	r.SeatsLeft = m.SeatsLeft
@@ -970,6 +971,18 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.AwaitsEpochBump {
+		i--
+		if m.AwaitsEpochBump {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.DoubtedDowntime != nil {
 		size, err := m.DoubtedDowntime.MarshalToSizedBufferVT(dAtA[:i])
@@ -3719,6 +3732,9 @@ func (m *LeaseRecord) SizeVT() (n int) {
 		l = m.DoubtedDowntime.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AwaitsEpochBump {
+		n += 3
+	}
 	if m.Lapse != nil {
 		l = m.Lapse.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5916,6 +5932,26 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 504:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsEpochBump", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsEpochBump = bool(v != 0)
 		case 510:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lapse", wireType)

@@ -1,0 +1,65 @@
+package copies
+
+import (
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+// eachUntoldReturn has East acknowledge a write on other machines, in a cut, of which no witness can then tell.
+// The story is to start East's former machines.
+func eachUntoldReturn(t *testing.T, story func(c *Cluster, lost *pb.CommitResponse)) {
+	t.Parallel()
+	for name, site := range map[string]struct {
+		configure func(*core.Config)
+		silence   func(*Cluster)
+	}{
+		"two sites":                 {TwoSites, func(*Cluster) {}},
+		"the witness is dead":       {ManualFailover, func(c *Cluster) { c.Witness.Kill() }},
+		"the witness has forgotten": {ManualFailover, func(c *Cluster) { c.BootWitnessAgain() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := NewClusterWithATenantEach(t, site.configure)
+			lost := runElsewhereInACut(c)
+			site.silence(c)
+			story(c, lost)
+			c.DemandEveryTenantWritable()
+			Equal(c, "that a possible loss is listed", len(c.Losses(West)) > 0, true)
+		})
+	}
+}
+
+func TestFormerMachinesUseNoEpochAgain(t *testing.T) {
+	eachUntoldReturn(t, func(c *Cluster, lost *pb.CommitResponse) {
+		c.Heal()
+		c.StartRegion(East)
+		Equal(c, "that the first write has a higher epoch", c.EpochOfAWrite(East, "acme") > lost.Epoch, true)
+	})
+}
+
+// By their second start, the witness has heard the former machines.
+func TestFormerMachinesWaitForTheirEpochBumpThroughAnotherRestart(t *testing.T) {
+	eachUntoldReturn(t, func(c *Cluster, lost *pb.CommitResponse) {
+		c.StartRegion(East)
+		demandNoLease(c, 10*time.Second, c.Nodes[East])
+		c.StopFor(0, c.Crash, East)
+		demandNoLease(c, 10*time.Second, c.Nodes[East])
+		Equal(c, "that the status names the wait", c.WaitsFor(East, pb.WaitRegionUnconfirmed), true)
+		c.Heal()
+		Equal(c, "that the first write has a higher epoch", c.EpochOfAWrite(East, "acme") > lost.Epoch, true)
+	})
+}
+
+func TestFormerMachinesThatAreRecoveredAloneUseNoEpochAgain(t *testing.T) {
+	eachUntoldReturn(t, func(c *Cluster, lost *pb.CommitResponse) {
+		c.Crash(West)
+		c.Heal()
+		c.StartRegion(East)
+		c.Recover()
+		Equal(c, "that the first write has a higher epoch", c.EpochOfAWrite(East, "acme") > lost.Epoch, true)
+		c.StartRegion(West)
+	})
+}
