@@ -43,6 +43,10 @@ func TestAWordThatWaitsForHungDisksIsDropped(t *testing.T) {
 	orderAndBringBack(c)
 	c.Run(diskHang)
 	Equal(c, "the number of takeovers", len(c.Takeovers(East)), 0)
+	// East's disks could not record the epoch bump that West's long restart needs.
+	Equal(c, "that West waits", c.WaitsFor(West, pb.WaitRegionUnconfirmed), true)
+	c.Must(West, Vouch("region"))
+	c.Run(time.Second)
 	c.Must(West, Put("bolt", "a", "1", ""))
 }
 
