@@ -1,10 +1,13 @@
 # 262. A node that runs twice raises no alarm
 
-**Open.** No answer about data is wrong.
+**How it showed.** A copy of `east-0` was started at another address while the original ran. The region rightly ignored it, but
+`homeport status` said only that both regions served. The copy's own status listed `voters_missing`, and advised starting a node that was healthy.
 
-**How it shows.** A copy of `east-0` is started at another address while the original runs. The region rightly ignores it, but
-`homeport status` says only that both regions serve. The copy's own status lists `voters_missing`, and advises starting a node that is healthy.
+**Cause.** The directory's leader refused the copy, and said so only in its log.
 
-**The test** is `TestTheStatusNamesANodeThatRunsTwice` in `test/stories/copies`, which is marked. No fix was tried.
+**Fix.** It tells the copy too, and both raise an alarm with the two addresses (`directory/duplicates.go`). The copy lists no wait, so `homeport recover` gives it no word.
+The alarm needs 3 s of refusals, since a node that has merely moved is refused until its former address is missed.
+
+**The test** is `TestTheStatusNamesANodeThatRunsTwice` in `test/stories/copies`.
 
 **Found by** a check of the promises on real processes.

@@ -2,10 +2,12 @@ package copies
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/test/knownissue"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -26,7 +28,6 @@ func TestARevocationWaitsOutTheOriginalOfANodeThatWasCopied(t *testing.T) {
 }
 
 func TestTheStatusNamesANodeThatRunsTwice(t *testing.T) {
-	knownissue.Expect(t, 262, "that an alarm names the node")
 	c := NewCluster(t)
 	c.Create("acme", East)
 	original := c.Nodes[East][0]
@@ -36,4 +37,29 @@ func TestTheStatusNamesANodeThatRunsTwice(t *testing.T) {
 	c.Run(time.Minute)
 	c.Must(East, Put("acme", "x", "1", ""))
 	Equal(c, "that an alarm names the node", c.HasAlarm(East, original.Name), true)
+
+	own := c.DoAt(copied, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus()
+	saysSo := slices.ContainsFunc(own.GetAlarms(), func(alarm string) bool { return strings.Contains(alarm, "two nodes") })
+	Equal(c, "that the copy's own status says so", saysSo, true)
+	Equal(c, "the words that the copy asks for", len(own.GetWaits()), 0)
+
+	copied.Kill()
+	c.Run(5 * time.Second)
+	Equal(c, "that the alarm outlasts the copy", c.HasAlarm(East, original.Name), false)
+}
+
+// West's leader asks East's for its cluster map as soon as it is first asked itself, and that question is lost.
+func TestARegionFindsTheOtherAtItsNewAddresses(t *testing.T) {
+	c := NewClusterWithATenantEach(t, ManualFailover)
+	c.Crash(East)
+	c.Blocked = func(from, to machine.Peer) bool { return from.Site == machine.West && to.Site == machine.East }
+	for _, n := range c.Nodes[East] {
+		n.Peer.Address = "later-" + n.Peer.Address
+	}
+	c.StartRegion(East)
+	c.Run(15 * time.Second)
+	c.Heal()
+	c.Attend()
+	c.Eventually("West says that the link is up", func() bool { return c.Status(West).GetLink().GetUp() })
+	c.DemandEveryTenantWritable()
 }

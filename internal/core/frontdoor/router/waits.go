@@ -11,6 +11,9 @@ import (
 
 // waits lists what this node knows to be waiting for an operator. It needs no leader of any group.
 func (v *surveys) waits() []*pb.Wait {
+	if v.directory.IsDuplicate() {
+		return nil // No word should let it go on.
+	}
 	here, other := v.region.Name(), v.region.Other().Name()
 	waits := append(v.lease.Waits(), v.standingWaits()...)
 	if v.directory.AwaitsCredentials() && !v.lease.Standing().RemoteDirectoryUp {

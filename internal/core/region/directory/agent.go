@@ -21,6 +21,8 @@ type agent struct {
 	chasing cooldown
 	// hintedAt is when a node that holds the directory last answered.
 	hintedAt machine.Instant
+	// original is a node that the controller hears under this one's name.
+	original duplicate
 
 	session  uint64 // the ticket of the present one
 	leader   machine.Peer
@@ -93,6 +95,10 @@ func (a *agent) hello(to machine.Peer) {
 }
 
 func (a *agent) hinted(from machine.Sender, h *directorypb.Hint) {
+	if h.NameTakenAt != "" {
+		a.noteDuplicate(&a.original, h.NameTakenAt)
+		return
+	}
 	if from.Peer == a.leader && h.Leader != from.Address {
 		a.heard = 0 // The controller has resigned or restarted.
 	}

@@ -3,7 +3,6 @@ package directory
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 	"tidewell.dev/homeport/internal/limits"
@@ -31,6 +30,8 @@ type contact struct {
 
 	holdings *directorypb.Holdings // nil until it reports
 	report   *directorypb.Report
+
+	duplicate duplicate // another node that calls under its name
 }
 
 func (st *controller) contact(name, address string) *contact {
@@ -122,9 +123,7 @@ func (st *controller) hello(from machine.Sender, h *directorypb.Hello) {
 	}
 	c := st.contact(from.Name, from.Address)
 	if st.reporting(c.name) != nil && (c.peer != from.Peer || h.Disk < c.holdings.Disk) {
-		if st.warning.due(st.m.Now(), time.Minute) {
-			st.m.Log().Warn("two nodes have one name", "member", c.name, "at", c.peer.Address, "and_at", from.Address)
-		}
+		st.refuseDuplicate(c, from)
 		return
 	}
 	if st.outrun(from, h.Version) {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -50,6 +51,10 @@ func (st *controller) searchRemote() {
 	var addresses []string
 	for _, name := range holders(findGroup(remote, uint32(replica.DirectoryGroup))) {
 		addresses = append(addresses, findMember(remote, name).GetPeer())
+	}
+	// If that region has moved, only the controller that last called from there is at a known address.
+	if l.source.Address != "" && !slices.Contains(addresses, l.source.Address) {
+		addresses = append(addresses, l.source.Address)
 	}
 	if seeds := st.config.Remote; len(seeds) > 0 {
 		addresses = append(addresses, seeds[l.turn/(len(addresses)+2)%len(seeds)])

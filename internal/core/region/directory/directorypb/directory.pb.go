@@ -786,8 +786,10 @@ func (x *Hello) GetDisk() uint64 {
 
 // Hint names the leader's address, if it is known. The leader sends it unasked to a silent member.
 type Hint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Leader string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	// From the leader, in answer to a Hello: the address of another node that runs under the receiver's name.
+	NameTakenAt   string `protobuf:"bytes,2,opt,name=name_taken_at,json=nameTakenAt,proto3" json:"name_taken_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -825,6 +827,13 @@ func (*Hint) Descriptor() ([]byte, []int) {
 func (x *Hint) GetLeader() string {
 	if x != nil {
 		return x.Leader
+	}
+	return ""
+}
+
+func (x *Hint) GetNameTakenAt() string {
+	if x != nil {
+		return x.NameTakenAt
 	}
 	return ""
 }
@@ -1874,9 +1883,10 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\beditions\x18\x02 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
 	"\ainstant\x18\x04 \x01(\x03R\ainstant\x12\x13\n" +
-	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\"\x1e\n" +
+	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\"B\n" +
 	"\x04Hint\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xaa\x02\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\"\n" +
+	"\rname_taken_at\x18\x02 \x01(\tR\vnameTakenAt\"\xaa\x02\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
