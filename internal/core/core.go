@@ -121,7 +121,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel,
 		RemoteReplicas: link.RemoteReplicas, Recall: shard.Recall, Rebuild: shard.Rebuild, Scavenge: shard.Scavenge, Splice: shard.Splice, Adjoins: shard.Adjoins, Unsent: link.Unsent,
 		Labelled: shard.NeedsLabel, Isolated: l.Isolated, HasWitness: c.Witness != "",
-		WitnessAnswers: func() bool { return l.Standing().WitnessAnswers },
+		NoSuccessorIsHidden: l.NoSuccessorIsHidden,
 		CanReseed: func(id replica.GroupID, summary []byte) bool {
 			if id == replica.DirectoryGroup {
 				return d.RemoteIsLed()

@@ -1,6 +1,6 @@
 # 208. An erased replica lost its proof, and its shard waited for an operator
 
-**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). A restart of processes beside a missing voter begins no history, so that voter erases nothing. `TestAMachineMayDieWhileAReplicaThatMissedARestartIsRefilled` passes. After a real power loss the same story still waits for `vouch disks`, since only one voter then has anything. The rest of this page is what came before.
+**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). A restart of processes beside a missing voter begins no history, so that voter erases nothing. `TestAMachineMayDieWhileAReplicaThatMissedARestartIsRefilled` passes. Between two sites, the other region rules a successor out after a brief restart ([bug 244](244-one-reboot-during-a-restart-needs-an-operator.md)), and `TestBetweenTwoSitesAMachineMayDieWhileAReplicaIsRefilled` passes. After a real power loss the same story still waits for `vouch disks`, since only one voter then has anything. The rest of this page is what came before.
 
 **How it showed.** In seed 2000761097, two of West's nodes restarted while a third was cut off, and went on without it. The third then erased its replicas.
 Before they were refilled, one of the two was destroyed, and the other's process restarted. West waited for `homeport vouch disks`, as its alarm said, though no machine had rebooted. Nothing was lost.

@@ -19,7 +19,7 @@ var restartMutants = []mutant{
 	},
 	{
 		"restarts: give the witness no time to answer",
-		[]edit{{"raft/replica/compare.go", "if vf.awaitsWitness(p.voters) {", "if false {"}},
+		[]edit{{"raft/replica/compare.go", "if vf.awaitsOtherSites(p.voters) {", "if false {"}},
 		catcher{"test/stories/olddisks", "TestOneRebootDuringARestartOfProcessesListsNoLoss"},
 	},
 	{

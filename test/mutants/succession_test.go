@@ -84,6 +84,11 @@ var successionMutants = []mutant{
 		[]edit{{"region/lease/keeper.go", "!k.mayReuseEpochs() && ", ""}},
 		catcher{"test/stories/copies", "TestFormerMachinesWaitForTheirEpochBumpThroughAnotherRestart"},
 	},
+	{
+		"succession: let the other region rule a successor out, however long it has heard nothing",
+		[]edit{{"region/lease/brief_restart.go", "-running < successorNeeds", "-running < time.Hour"}},
+		catcher{"test/stories/copies", "TestBetweenTwoSitesTwoFormerMachinesWaitForTheWord"},
+	},
 }
 
 // presuming plants a bug in an older guard, which the rules above hide unless an operator's word is false. So it takes

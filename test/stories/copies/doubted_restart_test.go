@@ -63,3 +63,18 @@ func TestFormerMachinesThatAreRecoveredAloneUseNoEpochAgain(t *testing.T) {
 		c.StartRegion(West)
 	})
 }
+
+// The successor may still run with the third voter, and grant its own lease.
+// West has not heard East for too long to rule that out.
+func TestBetweenTwoSitesTwoFormerMachinesWaitForTheWord(t *testing.T) {
+	c := NewClusterWithATenantEach(t, TwoSites)
+	lost := runElsewhereInACut(c)
+	c.Heal()
+	former := c.Nodes[East][:2]
+	for _, n := range former {
+		c.StartNode(East, n, n.Disk)
+	}
+	demandNoLease(c, 20*time.Second, former)
+	c.Recover()
+	Equal(c, "that the first write has a higher epoch", c.EpochOfAWrite(East, "acme") > lost.Epoch, true)
+}

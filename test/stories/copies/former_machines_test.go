@@ -12,7 +12,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -312,7 +311,6 @@ func TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss(t *testing.T) {
 }
 
 func TestProcessesThatRestartSecondsApartBetweenTwoSitesListNoLoss(t *testing.T) {
-	knownissue.Expect(t, 124, "the losses")
 	c := NewCluster(t, TwoSites)
 	c.Create("acme", East)
 	restartApart(c, c.Nodes[East][:2])

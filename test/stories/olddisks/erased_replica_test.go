@@ -8,7 +8,6 @@ import (
 
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -49,7 +48,6 @@ func TestAMachineMayDieWhileAReplicaThatMissedARestartIsRefilled(t *testing.T) {
 }
 
 func TestBetweenTwoSitesAMachineMayDieWhileAReplicaIsRefilled(t *testing.T) {
-	knownissue.Expect(t, 208, "that West waits for a voter")
 	c := NewCluster(t, TwoSites)
 	loseAMachineAfterAMissedRestart(c, c.RestartProcessesOfWest, time.Minute)
 	Equal(c, "that West waits for a voter", c.WaitsFor(West, pb.WaitVotersMissing), false)

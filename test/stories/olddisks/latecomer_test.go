@@ -7,7 +7,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -104,7 +103,6 @@ func TestOneRebootInAWholeRestartWaitsAWhileForTheWitness(t *testing.T) {
 }
 
 func TestBetweenTwoSitesOneRebootDuringARestartNeedsNobody(t *testing.T) {
-	knownissue.Expect(t, 244, "never: both regions at rest")
 	c := NewClusterWithATenantEach(t, TwoSites)
 	c.Nodes[East][0].Kill()
 	c.StopFor(0, c.Crash, East)

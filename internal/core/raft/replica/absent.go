@@ -37,11 +37,12 @@ import (
 // That guess is needless where somebody outside the group keeps its histories: step 1 began one, and retired b's and c's.
 // The Restart is then not Lossy. It is still made, so that a directory which may have lost that record doubts the shard.
 
-// successorsAreRecorded reports whether that is so. The directory does it for a shard, and the witness for the directory.
+// successorsAreRecorded reports whether that is so. The directory does it for a shard. The witness does it for the
+// directory, and so does the other region after a brief restart.
 func (vf *verifier) successorsAreRecorded() bool {
 	_, grantee := vf.state.(Grantee)
-	witnessAnswers := vf.host.config.WitnessAnswers
-	return grantee || witnessAnswers != nil && witnessAnswers()
+	noneIsHidden := vf.host.config.NoSuccessorIsHidden
+	return grantee || noneIsHidden != nil && noneIsHidden()
 }
 
 // mayHaveHadSuccessor reports whether this replica, which has just opened, may have gone on from another machine unknown to all that answer.
@@ -57,11 +58,12 @@ const latecomersWait, lossyLatecomersWait = second, 3 * second
 // lateWitnessWait is for a witness that is started after the nodes, where to go on without it would need an operator.
 const lateWitnessWait = 30 * second
 
-// awaitsWitness reports whether only the witness's silence would make a Restart Lossy, and it has had no time to answer.
-// Replicas that open together hear each other sooner than they hear it.
-func (vf *verifier) awaitsWitness(voters []string) bool {
-	waited := vf.host.now - vf.suspectSince
-	early := vf.host.config.HasWitness && (waited < latecomersWait || vf.lingering && waited < lateWitnessWait)
+// awaitsOtherSites reports whether only their silence would make a Restart Lossy, and they have had no time to answer.
+// Replicas that open together hear each other sooner than they hear the witness or the other region.
+func (vf *verifier) awaitsOtherSites(voters []string) bool {
+	waited, config := vf.host.now-vf.suspectSince, &vf.host.config
+	early := config.NoSuccessorIsHidden != nil && waited < latecomersWait ||
+		config.HasWitness && vf.lingering && waited < lateWitnessWait
 	return early && vf.mayHaveHadSuccessor(voters) && !vf.mayHaveLost(voters) && !vf.successorsAreRecorded()
 }
 

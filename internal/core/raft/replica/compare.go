@@ -115,7 +115,7 @@ func (vf *verifier) compare() {
 	if !voter || !enough || vf.log.last().index == 0 && !slices.ContainsFunc(present, vf.historian.hasLog) {
 		return
 	}
-	if vf.awaitsWitness(p.voters) {
+	if vf.awaitsOtherSites(p.voters) {
 		return
 	}
 	if absent := without(p.voters, present...); len(absent) > 0 && !vf.vouched && !vf.canSpare(absent[0], p.voters) {

@@ -66,9 +66,9 @@ type Config struct {
 	VouchAfter time.Duration
 	// Isolated, if set, reports whether a group that suspected a loss now would take no writes until an operator spoke. See absent.go.
 	Isolated func() bool
-	// WitnessAnswers, if set, reports whether a witness is in reach, which would tell a retired directory so. See absent.go.
-	WitnessAnswers func() bool
-	// HasWitness says that one may yet answer.
+	// NoSuccessorIsHidden, if set, reports whether somebody would tell a retired directory so. See absent.go.
+	NoSuccessorIsHidden func() bool
+	// HasWitness says that a witness may yet do that.
 	HasWitness bool
 }
 

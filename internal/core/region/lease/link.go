@@ -26,6 +26,10 @@ type link struct {
 	witnessPinged machine.Instant
 	// couldWaitOut is when the latest probe was sent whose answerer's region could have waited this one's directory out.
 	couldWaitOut machine.Instant
+	// remoteUpAt is when the latest bulletin was asked for in which the other region's directory was up.
+	remoteUpAt machine.Instant
+	// startedInTime says that this process started too soon for a hidden successor. See brief_restart.go.
+	startedInTime bool
 }
 
 func (l *link) witnessAnswers(now machine.Instant) bool {

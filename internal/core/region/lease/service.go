@@ -165,6 +165,7 @@ func (s *Service) tick() {
 	s.proposals[s.m.Self().Name] = proposal{s.config.settings(), now}
 	s.logRefusal()
 	s.markUptime(now)
+	s.view.link.noteRemoteDirectory(&s.view.share)
 	if l := s.leadership(); l != nil {
 		l.beat()
 	}
@@ -284,6 +285,7 @@ func (s *Service) receiveRemote(from machine.Sender, e *leasepb.Envelope) {
 			}
 		} else if s.stamped(body.Pong) {
 			s.view.link.answered(from.Peer, machine.Instant(body.Pong.GetInstant()), e)
+			s.view.link.noteOwnSilence(s.started, e)
 		}
 	default:
 		if l := s.leadership(); l != nil {
@@ -299,6 +301,8 @@ func (s *Service) pong(ping *leasepb.Stamp) *leasepb.Envelope {
 		Body:       &leasepb.Envelope_Pong{Pong: ping},
 		HoldsLease: holdsLease,
 		CanWaitOut: holdsLease && (share.failoverTerm.IsSurvivor(share.region) || share.bulletin.GetWitnessUp()),
+
+		RemoteSilentFor: s.view.remoteSilentFor(s.m.Now()),
 	}
 }
 
