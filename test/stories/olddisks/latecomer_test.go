@@ -45,12 +45,23 @@ func TestRecoverEndsTheWaitForAProcessThatNeverStarts(t *testing.T) {
 	c := NewClusterWithATenantEach(t, TwoSites)
 	c.Nodes[East][2].Kill()
 	c.Crash(East)
+	c.Run(6 * time.Second) // long enough for a successor
 	startOnTheirDisks(c, c.Nodes[East][:2]...)
 	c.Run(10 * time.Second)
 	Equal(c, "that East says why it waits", c.WaitsFor(East, pb.WaitVotersMissing), true)
 	_, err := c.RunRecover(0)
 	Equal(c, "the command's error", err, nil)
 	c.DemandEveryTenantWritable()
+}
+
+func TestABriefRestartDoesNotWaitForAProcessThatNeverStarts(t *testing.T) {
+	c := NewClusterWithATenantEach(t, TwoSites)
+	c.Nodes[East][2].Kill()
+	c.Crash(East)
+	startOnTheirDisks(c, c.Nodes[East][:2]...)
+	Equal(c, "the epoch", c.EpochOfAWrite(East, "acme"), 1)
+	c.DemandEveryTenantWritable()
+	Equal(c, "the possible losses", len(c.Losses(East)), 0)
 }
 
 func TestARegionThatWasTakenOverDoesNotWaitForItsLastProcess(t *testing.T) {
