@@ -1246,9 +1246,11 @@ type Envelope struct {
 	// With a node's pong: it holds a lease.
 	HoldsLease bool `protobuf:"varint,9,opt,name=holds_lease,json=holdsLease,proto3" json:"holds_lease,omitempty"`
 	// With a node's pong: its region could wait out a predecessor of the other's directory, with no operator.
-	CanWaitOut    bool `protobuf:"varint,10,opt,name=can_wait_out,json=canWaitOut,proto3" json:"can_wait_out,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CanWaitOut bool `protobuf:"varint,10,opt,name=can_wait_out,json=canWaitOut,proto3" json:"can_wait_out,omitempty"`
+	// With a node's pong, if it holds a lease: nanoseconds, or more, since the other region's directory last answered its own.
+	RemoteSilentFor *int64 `protobuf:"varint,11,opt,name=remote_silent_for,json=remoteSilentFor,proto3,oneof" json:"remote_silent_for,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -1381,6 +1383,13 @@ func (x *Envelope) GetCanWaitOut() bool {
 		return x.CanWaitOut
 	}
 	return false
+}
+
+func (x *Envelope) GetRemoteSilentFor() int64 {
+	if x != nil && x.RemoteSilentFor != nil {
+		return *x.RemoteSilentFor
+	}
+	return 0
 }
 
 type isEnvelope_Body interface {
@@ -2901,7 +2910,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x06behind\x18\x02 \x01(\bR\x06behind\":\n" +
 	"\x05Stamp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x18\n" +
-	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xac\x04\n" +
+	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xf3\x04\n" +
 	"\bEnvelope\x12'\n" +
 	"\x03ask\x18\x01 \x01(\v2\x13.homeport.lease.AskH\x00R\x03ask\x12C\n" +
 	"\rregion_answer\x18\x02 \x01(\v2\x1c.homeport.lease.RegionAnswerH\x00R\fregionAnswer\x12F\n" +
@@ -2916,8 +2925,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"holdsLease\x12 \n" +
 	"\fcan_wait_out\x18\n" +
 	" \x01(\bR\n" +
-	"canWaitOutB\x06\n" +
-	"\x04body\"\xdd\x04\n" +
+	"canWaitOut\x12/\n" +
+	"\x11remote_silent_for\x18\v \x01(\x03H\x01R\x0fremoteSilentFor\x88\x01\x01B\x06\n" +
+	"\x04bodyB\x14\n" +
+	"\x12_remote_silent_for\"\xdd\x04\n" +
 	"\x03Ask\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12>\n" +
 	"\flease_record\x18\x02 \x01(\v2\x1b.homeport.lease.LeaseRecordR\vleaseRecord\x12\x18\n" +

@@ -340,6 +340,10 @@ func (m *Envelope) CloneVT() *Envelope {
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isEnvelope_Body }).CloneVT()
 	}
+	if rhs := m.RemoteSilentFor; rhs != nil {
+		tmpVal := *rhs
+		r.RemoteSilentFor = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1882,6 +1886,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RemoteSilentFor != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RemoteSilentFor))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.CanWaitOut {
 		i--
@@ -3954,6 +3963,9 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.CanWaitOut {
 		n += 2
+	}
+	if m.RemoteSilentFor != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RemoteSilentFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7642,6 +7654,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CanWaitOut = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteSilentFor", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemoteSilentFor = &v
 		case 520:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Relay", wireType)
