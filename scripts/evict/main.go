@@ -7,8 +7,9 @@
 // Four times a second it adds up a node's resident memory and the cached pages of its files, and has the kernel drop
 // as many of those pages as exceed the limit. It ends when the folder is gone.
 //
-// A memory cgroup would be exact. This chooses pages at random where the kernel would keep the hottest, lets the cache
-// overshoot between two rounds, and never makes a node wait for memory to be reclaimed.
+// A memory cgroup would be exact. The kernel would keep the hottest pages; this keeps those of the store's index, which
+// are read far more often than any other, and chooses the rest at random. It also lets the cache overshoot between two
+// rounds, and never makes a node wait for memory to be reclaimed.
 package main
 
 import (
@@ -18,6 +19,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -65,15 +67,18 @@ func residentBytes(pidFile string) int {
 
 // evict leaves at most so many bytes of a folder in the cache. It passes over errors, since files come and go all the time.
 func evict(folder string, room int) {
-	var extents []extent
+	var index, others []extent
 	_ = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			extents = append(extents, cachedExtents(path)...)
+		switch {
+		case err != nil || !entry.Type().IsRegular():
+		case holdsIndex(path):
+			index = append(index, cachedExtents(path)...)
+		default:
+			others = append(others, cachedExtents(path)...)
 		}
 		return nil
 	})
-	rand.Shuffle(len(extents), func(i, j int) { extents[i], extents[j] = extents[j], extents[i] })
-	for _, e := range extents {
+	for _, e := range slices.Concat(shuffled(index), shuffled(others)) {
 		if room -= e.cached; room >= 0 {
 			continue
 		}
@@ -82,6 +87,17 @@ func evict(folder string, room int) {
 			_ = file.Close()
 		}
 	}
+}
+
+// holdsIndex goes by the mirror, which only the index has.
+func holdsIndex(path string) bool {
+	_, err := os.Stat(path + ".mirror")
+	return err == nil
+}
+
+func shuffled(extents []extent) []extent {
+	rand.Shuffle(len(extents), func(i, j int) { extents[i], extents[j] = extents[j], extents[i] })
+	return extents
 }
 
 func cachedExtents(path string) (extents []extent) {
