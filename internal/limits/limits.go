@@ -20,6 +20,13 @@ const (
 	OpaqueBytes         = 1024    // of a token, an ETag, a cursor or an id
 )
 
+// What a commit may ask its tenant's owner to work out. The documents that result are bounded as those of puts are.
+const (
+	PathBytes      = 1024
+	CommitFields   = 1 << 16 // the names in its paths, and the members of its patches and conditions
+	InspectedBytes = 8 << 20 // of the documents that it looks into, each counted once
+)
+
 // What one page may hold. A page takes at least one item, however large.
 const (
 	PageItems        = 1000

@@ -196,7 +196,9 @@ type Error struct {
 	Provisional bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// With CODE_OWNER_UNREACHABLE, CODE_FENCED and CODE_NOT_CAUGHT_UP: the link is cut, and this region does not expect to take the
 	// other over. Without it the refusal may end within seconds, so the request is worth holding.
-	LinkCut       bool `protobuf:"varint,9,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
+	LinkCut bool `protobuf:"varint,9,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
+	// With CODE_PRECONDITION_FAILED: each operation that its record does not allow.
+	Failed        []*FailedOp `protobuf:"bytes,10,rep,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,75 @@ func (x *Error) GetLinkCut() bool {
 	return false
 }
 
+func (x *Error) GetFailed() []*FailedOp {
+	if x != nil {
+		return x.Failed
+	}
+	return nil
+}
+
+type FailedOp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its index in the commit.
+	Op  uint32 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
+	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The record's, or empty if there is no record.
+	Etag          string `protobuf:"bytes,3,opt,name=etag,proto3" json:"etag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedOp) Reset() {
+	*x = FailedOp{}
+	mi := &file_proto_homeportv1_data_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedOp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedOp) ProtoMessage() {}
+
+func (x *FailedOp) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_data_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedOp.ProtoReflect.Descriptor instead.
+func (*FailedOp) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FailedOp) GetOp() uint32 {
+	if x != nil {
+		return x.Op
+	}
+	return 0
+}
+
+func (x *FailedOp) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *FailedOp) GetEtag() string {
+	if x != nil {
+		return x.Etag
+	}
+	return ""
+}
+
 type Tenant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -319,7 +390,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[1]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +402,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[1]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +415,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{1}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Tenant) GetName() string {
@@ -445,7 +516,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[2]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +528,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[2]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +541,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{2}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetQuotaRequest) GetTenant() string {
@@ -509,7 +580,7 @@ type EpochChange struct {
 
 func (x *EpochChange) Reset() {
 	*x = EpochChange{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[3]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +592,7 @@ func (x *EpochChange) String() string {
 func (*EpochChange) ProtoMessage() {}
 
 func (x *EpochChange) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[3]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +605,7 @@ func (x *EpochChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
 func (*EpochChange) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{3}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EpochChange) GetEpoch() uint64 {
@@ -587,7 +658,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[4]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +670,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[4]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +683,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{4}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTenantRequest) GetTenant() string {
@@ -655,7 +726,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[5]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +738,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[5]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +751,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{5}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateTenantResponse) GetTenant() *Tenant {
@@ -718,7 +789,7 @@ type GetTenantRequest struct {
 
 func (x *GetTenantRequest) Reset() {
 	*x = GetTenantRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[6]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +801,7 @@ func (x *GetTenantRequest) String() string {
 func (*GetTenantRequest) ProtoMessage() {}
 
 func (x *GetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[6]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +814,7 @@ func (x *GetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTenantRequest.ProtoReflect.Descriptor instead.
 func (*GetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{6}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetTenantRequest) GetTenant() string {
@@ -774,23 +845,30 @@ func (x *GetTenantRequest) GetLatest() bool {
 	return false
 }
 
-// Op puts or deletes one record.
+// Op puts or deletes one record, unless it has one of check, merge and add. Those need the record to exist.
 type Op struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// A JSON document. Empty deletes the record.
+	// A JSON document, or a merge's patch. Empty deletes the record.
 	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// Apply only if the record has this ETag, or exists at all if it is "*". ETags have no quotes here.
 	IfMatch string `protobuf:"bytes,3,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
 	// Apply only if the record does not exist.
-	IfAbsent      bool `protobuf:"varint,4,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	IfAbsent bool `protobuf:"varint,4,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// Write nothing, and only judge the conditions. With if_absent, the record must not exist.
+	Check bool `protobuf:"varint,5,opt,name=check,proto3" json:"check,omitempty"`
+	// The value is a JSON Merge Patch (RFC 7396).
+	Merge bool `protobuf:"varint,6,opt,name=merge,proto3" json:"merge,omitempty"`
+	Add   *Add `protobuf:"bytes,7,opt,name=add,proto3" json:"add,omitempty"`
+	// A JSON object of JSON Pointers (RFC 6901) and values. Apply only if the record holds each value there.
+	If            []byte `protobuf:"bytes,8,opt,name=if,proto3" json:"if,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[7]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +880,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[7]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +893,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{7}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Op) GetKey() string {
@@ -846,6 +924,150 @@ func (x *Op) GetIfAbsent() bool {
 	return false
 }
 
+func (x *Op) GetCheck() bool {
+	if x != nil {
+		return x.Check
+	}
+	return false
+}
+
+func (x *Op) GetMerge() bool {
+	if x != nil {
+		return x.Merge
+	}
+	return false
+}
+
+func (x *Op) GetAdd() *Add {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+func (x *Op) GetIf() []byte {
+	if x != nil {
+		return x.If
+	}
+	return nil
+}
+
+// Add changes a 64-bit integer in a document.
+type Add struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A JSON Pointer.
+	Path string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	By   int64  `protobuf:"zigzag64,2,opt,name=by,proto3" json:"by,omitempty"`
+	// Apply only if the sum is within these.
+	Min           *int64 `protobuf:"zigzag64,3,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Max           *int64 `protobuf:"zigzag64,4,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Add) Reset() {
+	*x = Add{}
+	mi := &file_proto_homeportv1_data_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Add) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Add) ProtoMessage() {}
+
+func (x *Add) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_data_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Add.ProtoReflect.Descriptor instead.
+func (*Add) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Add) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Add) GetBy() int64 {
+	if x != nil {
+		return x.By
+	}
+	return 0
+}
+
+func (x *Add) GetMin() int64 {
+	if x != nil && x.Min != nil {
+		return *x.Min
+	}
+	return 0
+}
+
+func (x *Add) GetMax() int64 {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return 0
+}
+
+type OpResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The integer that an add left.
+	Value         *int64 `protobuf:"zigzag64,1,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpResult) Reset() {
+	*x = OpResult{}
+	mi := &file_proto_homeportv1_data_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpResult) ProtoMessage() {}
+
+func (x *OpResult) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_data_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpResult.ProtoReflect.Descriptor instead.
+func (*OpResult) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *OpResult) GetValue() int64 {
+	if x != nil && x.Value != nil {
+		return *x.Value
+	}
+	return 0
+}
+
 // CommitRequest applies its operations in order, all or none. Conditions see the state before the commit.
 type CommitRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -862,7 +1084,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[8]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1096,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[8]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1109,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{8}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitRequest) GetTenant() string {
@@ -930,18 +1152,20 @@ type CommitResponse struct {
 	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Seq   uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
-	// The ETag of every record that the commit put.
+	// The ETag of every record that the commit put or changed.
 	Etag string `protobuf:"bytes,4,opt,name=etag,proto3" json:"etag,omitempty"`
 	// Of two writes to a tenant with the same epoch and span, the one with the higher seq survives only if the other
 	// does, so its token can stand for both. Otherwise it cannot: a region that returns on old disks uses seqs again.
-	Span          uint64 `protobuf:"fixed64,5,opt,name=span,proto3" json:"span,omitempty"`
+	Span uint64 `protobuf:"fixed64,5,opt,name=span,proto3" json:"span,omitempty"`
+	// One for each operation. A commit that has only puts and deletes, and no `if`, has none.
+	Results       []*OpResult `protobuf:"bytes,6,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[9]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1177,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[9]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1190,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{9}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitResponse) GetToken() string {
@@ -1004,6 +1228,13 @@ func (x *CommitResponse) GetSpan() uint64 {
 	return 0
 }
 
+func (x *CommitResponse) GetResults() []*OpResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 type GetRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1018,7 +1249,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[10]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1261,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[10]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1274,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{10}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetTenant() string {
@@ -1089,7 +1320,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[11]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1332,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[11]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1345,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{11}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResponse) GetValue() []byte {
@@ -1166,7 +1397,7 @@ type GetManyRequest struct {
 
 func (x *GetManyRequest) Reset() {
 	*x = GetManyRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1409,7 @@ func (x *GetManyRequest) String() string {
 func (*GetManyRequest) ProtoMessage() {}
 
 func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1422,7 @@ func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManyRequest.ProtoReflect.Descriptor instead.
 func (*GetManyRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{12}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetManyRequest) GetTenant() string {
@@ -1236,7 +1467,7 @@ type GetManyResponse struct {
 
 func (x *GetManyResponse) Reset() {
 	*x = GetManyResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1479,7 @@ func (x *GetManyResponse) String() string {
 func (*GetManyResponse) ProtoMessage() {}
 
 func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1492,7 @@ func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManyResponse.ProtoReflect.Descriptor instead.
 func (*GetManyResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{13}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetManyResponse) GetItems() []*Record {
@@ -1312,7 +1543,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1555,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1568,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{14}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRequest) GetTenant() string {
@@ -1416,7 +1647,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1659,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1672,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{15}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Record) GetKey() string {
@@ -1486,7 +1717,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1729,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1742,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{16}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListResponse) GetItems() []*Record {
@@ -1568,7 +1799,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1811,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1824,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{17}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadLogRequest) GetOrigin() Region {
@@ -1651,7 +1882,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1894,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1907,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{18}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadLogResponse) GetItems() []*LogEntry {
@@ -1724,7 +1955,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1967,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1980,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{19}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogEntry) GetOffset() uint64 {
@@ -1837,7 +2068,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2080,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2093,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{20}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{23}
 }
 
 // RoutesResponse says where this region keeps each shard. ShardOf maps a tenant to its shard.
@@ -1882,7 +2113,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2125,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2138,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{21}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RoutesResponse) GetRegion() Region {
@@ -1957,7 +2188,7 @@ type RouteNode struct {
 
 func (x *RouteNode) Reset() {
 	*x = RouteNode{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2200,7 @@ func (x *RouteNode) String() string {
 func (*RouteNode) ProtoMessage() {}
 
 func (x *RouteNode) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2213,7 @@ func (x *RouteNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteNode.ProtoReflect.Descriptor instead.
 func (*RouteNode) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{22}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RouteNode) GetName() string {
@@ -2023,7 +2254,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2266,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2279,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{23}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Route) GetCopies() []uint32 {
@@ -2062,7 +2293,7 @@ var File_proto_homeportv1_data_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\x95\x02\n" +
+	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xc4\x02\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.homeport.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12'\n" +
@@ -2072,7 +2303,13 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x10\n" +
 	"\x03seq\x18\a \x01(\x04R\x03seq\x12 \n" +
 	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x19\n" +
-	"\blink_cut\x18\t \x01(\bR\alinkCut\"\x93\x03\n" +
+	"\blink_cut\x18\t \x01(\bR\alinkCut\x12-\n" +
+	"\x06failed\x18\n" +
+	" \x03(\v2\x15.homeport.v1.FailedOpR\x06failed\"@\n" +
+	"\bFailedOp\x12\x0e\n" +
+	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
+	"\x04etag\x18\x03 \x01(\tR\x04etag\"\x93\x03\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -2116,24 +2353,39 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x16\n" +
-	"\x06latest\x18\x04 \x01(\bR\x06latest\"d\n" +
+	"\x06latest\x18\x04 \x01(\bR\x06latest\"\xc4\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x19\n" +
 	"\bif_match\x18\x03 \x01(\tR\aifMatch\x12\x1b\n" +
-	"\tif_absent\x18\x04 \x01(\bR\bifAbsent\"\x9d\x01\n" +
+	"\tif_absent\x18\x04 \x01(\bR\bifAbsent\x12\x14\n" +
+	"\x05check\x18\x05 \x01(\bR\x05check\x12\x14\n" +
+	"\x05merge\x18\x06 \x01(\bR\x05merge\x12\"\n" +
+	"\x03add\x18\a \x01(\v2\x10.homeport.v1.AddR\x03add\x12\x0e\n" +
+	"\x02if\x18\b \x01(\fR\x02if\"g\n" +
+	"\x03Add\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\x12R\x02by\x12\x15\n" +
+	"\x03min\x18\x03 \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
+	"\x03max\x18\x04 \x01(\x12H\x01R\x03max\x88\x01\x01B\x06\n" +
+	"\x04_minB\x06\n" +
+	"\x04_max\"/\n" +
+	"\bOpResult\x12\x19\n" +
+	"\x05value\x18\x01 \x01(\x12H\x00R\x05value\x88\x01\x01B\b\n" +
+	"\x06_value\"\x9d\x01\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04both\x18\x05 \x01(\bR\x04both\"v\n" +
+	"\x04both\x18\x05 \x01(\bR\x04both\"\xa7\x01\n" +
 	"\x0eCommitResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04etag\x18\x04 \x01(\tR\x04etag\x12\x12\n" +
-	"\x04span\x18\x05 \x01(\x06R\x04span\"e\n" +
+	"\x04span\x18\x05 \x01(\x06R\x04span\x12/\n" +
+	"\aresults\x18\x06 \x03(\v2\x15.homeport.v1.OpResultR\aresults\"e\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
@@ -2259,61 +2511,67 @@ func file_proto_homeportv1_data_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_proto_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_proto_homeportv1_data_proto_goTypes = []any{
 	(Region)(0),                  // 0: homeport.v1.Region
 	(Code)(0),                    // 1: homeport.v1.Code
 	(*Error)(nil),                // 2: homeport.v1.Error
-	(*Tenant)(nil),               // 3: homeport.v1.Tenant
-	(*SetQuotaRequest)(nil),      // 4: homeport.v1.SetQuotaRequest
-	(*EpochChange)(nil),          // 5: homeport.v1.EpochChange
-	(*CreateTenantRequest)(nil),  // 6: homeport.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil), // 7: homeport.v1.CreateTenantResponse
-	(*GetTenantRequest)(nil),     // 8: homeport.v1.GetTenantRequest
-	(*Op)(nil),                   // 9: homeport.v1.Op
-	(*CommitRequest)(nil),        // 10: homeport.v1.CommitRequest
-	(*CommitResponse)(nil),       // 11: homeport.v1.CommitResponse
-	(*GetRequest)(nil),           // 12: homeport.v1.GetRequest
-	(*GetResponse)(nil),          // 13: homeport.v1.GetResponse
-	(*GetManyRequest)(nil),       // 14: homeport.v1.GetManyRequest
-	(*GetManyResponse)(nil),      // 15: homeport.v1.GetManyResponse
-	(*ListRequest)(nil),          // 16: homeport.v1.ListRequest
-	(*Record)(nil),               // 17: homeport.v1.Record
-	(*ListResponse)(nil),         // 18: homeport.v1.ListResponse
-	(*ReadLogRequest)(nil),       // 19: homeport.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),      // 20: homeport.v1.ReadLogResponse
-	(*LogEntry)(nil),             // 21: homeport.v1.LogEntry
-	(*RoutesRequest)(nil),        // 22: homeport.v1.RoutesRequest
-	(*RoutesResponse)(nil),       // 23: homeport.v1.RoutesResponse
-	(*RouteNode)(nil),            // 24: homeport.v1.RouteNode
-	(*Route)(nil),                // 25: homeport.v1.Route
+	(*FailedOp)(nil),             // 3: homeport.v1.FailedOp
+	(*Tenant)(nil),               // 4: homeport.v1.Tenant
+	(*SetQuotaRequest)(nil),      // 5: homeport.v1.SetQuotaRequest
+	(*EpochChange)(nil),          // 6: homeport.v1.EpochChange
+	(*CreateTenantRequest)(nil),  // 7: homeport.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil), // 8: homeport.v1.CreateTenantResponse
+	(*GetTenantRequest)(nil),     // 9: homeport.v1.GetTenantRequest
+	(*Op)(nil),                   // 10: homeport.v1.Op
+	(*Add)(nil),                  // 11: homeport.v1.Add
+	(*OpResult)(nil),             // 12: homeport.v1.OpResult
+	(*CommitRequest)(nil),        // 13: homeport.v1.CommitRequest
+	(*CommitResponse)(nil),       // 14: homeport.v1.CommitResponse
+	(*GetRequest)(nil),           // 15: homeport.v1.GetRequest
+	(*GetResponse)(nil),          // 16: homeport.v1.GetResponse
+	(*GetManyRequest)(nil),       // 17: homeport.v1.GetManyRequest
+	(*GetManyResponse)(nil),      // 18: homeport.v1.GetManyResponse
+	(*ListRequest)(nil),          // 19: homeport.v1.ListRequest
+	(*Record)(nil),               // 20: homeport.v1.Record
+	(*ListResponse)(nil),         // 21: homeport.v1.ListResponse
+	(*ReadLogRequest)(nil),       // 22: homeport.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),      // 23: homeport.v1.ReadLogResponse
+	(*LogEntry)(nil),             // 24: homeport.v1.LogEntry
+	(*RoutesRequest)(nil),        // 25: homeport.v1.RoutesRequest
+	(*RoutesResponse)(nil),       // 26: homeport.v1.RoutesResponse
+	(*RouteNode)(nil),            // 27: homeport.v1.RouteNode
+	(*Route)(nil),                // 28: homeport.v1.Route
 }
 var file_proto_homeportv1_data_proto_depIdxs = []int32{
 	1,  // 0: homeport.v1.Error.code:type_name -> homeport.v1.Code
 	0,  // 1: homeport.v1.Error.owner:type_name -> homeport.v1.Region
-	0,  // 2: homeport.v1.Tenant.home:type_name -> homeport.v1.Region
-	0,  // 3: homeport.v1.Tenant.owner:type_name -> homeport.v1.Region
-	5,  // 4: homeport.v1.Tenant.history:type_name -> homeport.v1.EpochChange
-	0,  // 5: homeport.v1.Tenant.first_home:type_name -> homeport.v1.Region
-	0,  // 6: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
-	0,  // 7: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
-	3,  // 8: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
-	11, // 9: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
-	9,  // 10: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
-	17, // 11: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
-	17, // 12: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
-	0,  // 13: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
-	21, // 14: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
-	9,  // 15: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
-	3,  // 16: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
-	0,  // 17: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
-	24, // 18: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
-	25, // 19: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 2: homeport.v1.Error.failed:type_name -> homeport.v1.FailedOp
+	0,  // 3: homeport.v1.Tenant.home:type_name -> homeport.v1.Region
+	0,  // 4: homeport.v1.Tenant.owner:type_name -> homeport.v1.Region
+	6,  // 5: homeport.v1.Tenant.history:type_name -> homeport.v1.EpochChange
+	0,  // 6: homeport.v1.Tenant.first_home:type_name -> homeport.v1.Region
+	0,  // 7: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
+	0,  // 8: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
+	4,  // 9: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
+	14, // 10: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
+	11, // 11: homeport.v1.Op.add:type_name -> homeport.v1.Add
+	10, // 12: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
+	12, // 13: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
+	20, // 14: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
+	20, // 15: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
+	0,  // 16: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
+	24, // 17: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
+	10, // 18: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
+	4,  // 19: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
+	0,  // 20: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
+	27, // 21: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
+	28, // 22: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_data_proto_init() }
@@ -2321,16 +2579,18 @@ func file_proto_homeportv1_data_proto_init() {
 	if File_proto_homeportv1_data_proto != nil {
 		return
 	}
-	file_proto_homeportv1_data_proto_msgTypes[1].OneofWrappers = []any{}
 	file_proto_homeportv1_data_proto_msgTypes[2].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[17].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[3].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[9].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[10].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_data_proto_rawDesc), len(file_proto_homeportv1_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

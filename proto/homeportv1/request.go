@@ -111,7 +111,7 @@ func (r *Response) Message() proto.Message {
 	return envelope.Get(envelope.WhichOneof(envelope.Descriptor().Oneofs().ByName("body"))).Message().Interface()
 }
 
-// OnlyDeletes reports whether a commit deletes records and puts none. It is false of nil.
+// OnlyDeletes reports whether a commit deletes records and puts or changes none. It is false of nil.
 func (c *CommitRequest) OnlyDeletes() bool {
-	return c != nil && !slices.ContainsFunc(c.Ops, func(op *Op) bool { return len(op.Value) > 0 })
+	return c != nil && !slices.ContainsFunc(c.Ops, func(op *Op) bool { return len(op.Value) > 0 || op.Edits() })
 }

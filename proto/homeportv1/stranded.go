@@ -52,8 +52,11 @@ func (c StrandedConflict) Explain(record string) string {
 		return "its idempotency key has since been used for a different write" + choice
 	case c == StrandedConflict_STRANDED_CONFLICT_QUOTA:
 		return "it would take its tenant past its quota, even by force; delete some records, or ask an admin to raise the quota"
+	case c == StrandedConflict_STRANDED_CONFLICT_GUARD:
+		return fmt.Sprintf("record %q no longer allows what it asked, even by force; replay the earlier items first, "+
+			"or else change the record or discard this", record)
 	case record != "":
-		return fmt.Sprintf("record %q may have been deleted since, and a replay would undo that", record) + choice
+		return fmt.Sprintf("record %q may have been changed or deleted since, and a replay would undo that", record) + choice
 	default:
 		return "what this write overwrote was lost with a region's disks" + choice
 	}

@@ -33,7 +33,7 @@ var rows = [][]string{
 	{"core/raft/replica"},
 	{"core/storage/compression", "core/call", "core/raft/admission"},
 	{"core/frontdoor/quota"},
-	{"core/generation"},
+	{"core/generation", "edit"},
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"core/storage/engine", "proto", "release", "system/userfile", "system/logqueue"},
 	{"core/storage/durable", "system/osfs"},
