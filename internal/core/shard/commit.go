@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -70,28 +71,25 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if _, missing := c.unsent(r.Ops); missing {
 		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
 	}
-	before, e := cm.overwritten(c, r.Tenant, r.Ops, lost)
+	made, e := cm.judgeOps(c, r, lost)
 	if e != nil {
 		return refused(e)
 	}
-	for i, op := range r.Ops {
-		if e := cm.unmet(c, op, before[i]); e != nil {
-			return refused(e)
-		}
-		op.IfMatch, op.IfAbsent = "", false
-	}
-	added, e := cm.withinQuota(c, r.Tenant, r.Ops, before)
+	added, e := cm.withinQuota(c, r.Tenant, made.ops, made.before)
 	if e != nil {
 		return refused(e)
 	}
 	entry := &cm.entry
-	entry.Tenant, entry.Ops = r.Tenant, r.Ops
+	entry.Tenant, entry.Ops = r.Tenant, made.ops
+	entry.Asked = made.asked
 	entry.IdempotencyKey, entry.Fingerprint = r.IdempotencyKey, fingerprint
-	entry.Replaced = c.replacedByCommit(r, before)
-	offset := cm.write(c, entry, before, added)
+	entry.Replaced = c.replacedByCommit(entry, made.before)
+	offset := cm.write(c, entry, made.before, added)
 	*entry = shardpb.Entry{}
 	t = c.current(r.Tenant)
-	return cm.answer(c, r.Tenant, &idempotencyRecord{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
+	return cm.answer(c, r.Tenant, &idempotencyRecord{
+		origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq, results: string(made.asked.GetResults()),
+	})
 }
 
 // errRetryElsewhere refuses the retry of a stranded write in a region that does not own its tenant. Such a write is proposed only because
@@ -103,21 +101,30 @@ func errRetryElsewhere(r *pb.CommitRequest, t *row) *pb.Error {
 	return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this repeats a stranded write, and only %s can make it; write there, or try again later", t.owner.Name())
 }
 
-func (cm *committer) unmet(c *change, op *pb.Op, stored []byte) *pb.Error {
-	r := parseRecord(stored)
-	switch {
-	case !op.IfAbsent && op.IfMatch == "":
-	case isStandIn(stored):
-		c.stopReplay(c.shardState.Outbox.End)
-		return damagedRecord(op.Key)
-	case op.IfAbsent && stored != nil:
-		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q already exists", op.Key)
-	case op.IfMatch != "" && stored == nil:
-		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q does not exist", op.Key)
-	case op.IfMatch != "" && op.IfMatch != "*" && op.IfMatch != c.shardState.Position(r.origin, r.offset).ETag():
-		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q has changed; read it again and retry with its new ETag", op.Key)
+// judgeOps returns what a commit would write, if its records allow it.
+func (cm *committer) judgeOps(c *change, r *pb.CommitRequest, lost []*shardpb.LostRecord) (outcome, *pb.Error) {
+	if r.WorkedOut() {
+		return cm.workOut(c, r, lost)
 	}
-	return nil
+	before, e := cm.overwritten(c, r.Tenant, r.Ops, lost)
+	if e != nil {
+		return outcome{}, e
+	}
+	var failed failures
+	for i, op := range r.Ops {
+		if isStandIn(before[i]) && needsRecord(op) {
+			if failed.refusal != nil {
+				break
+			}
+			c.stopReplay(c.shardState.Outbox.End)
+			return outcome{}, damagedRecord(op.Key)
+		}
+		if why := unmet(c.shardState, op, before[i]); why != nil {
+			failed.add(c.shardState, i, op.Key, before[i], why)
+		}
+		op.IfMatch, op.IfAbsent = "", false
+	}
+	return outcome{ops: r.Ops, before: before}, failed.refusal
 }
 
 // write gives an accepted write its place in the tenant's order, and keeps what undoes it.
@@ -130,6 +137,7 @@ func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, ad
 	}
 	undo := waitingUndo{floor: max(c.shardState.UndoFloor, c.shardState.Outbox.Trimmed), lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
 	cm.ledger.supersedeRepeats(c, e)
+	c.workOutMarks(e, overwritten)
 	c.attachDictionaries(e)
 	undo.offset = cm.outbox.append(c, e)
 	if slices.ContainsFunc(overwritten, isStandIn) { // It cannot be undone, so if a takeover strands it the shard is re-seeded.
@@ -152,7 +160,10 @@ func (cm *committer) answer(c *change, tenant string, r *idempotencyRecord) (ans
 
 func (c *change) describeCommit(tenant string, r *idempotencyRecord) *pb.CommitResponse {
 	p := c.shardState.Position(r.origin, r.offset)
-	return &pb.CommitResponse{Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.epoch, Seq: r.seq, Span: p.Incarnation + uint64(p.Term)}
+	return &pb.CommitResponse{
+		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.epoch, Seq: r.seq, Span: p.Incarnation + uint64(p.Term),
+		Results: decodeResults(r.results),
+	}
 }
 
 // fingerprint tells a repeat of a write from another write under the same key. Conditions are left
@@ -160,9 +171,15 @@ func (c *change) describeCommit(tenant string, r *idempotencyRecord) *pb.CommitR
 func fingerprint(ops []*pb.Op) (sum uint64) {
 	for _, op := range ops {
 		sum = xxh3.HashSeed(op.Value, xxh3.HashStringSeed(op.Key, sum))
+		if !op.Replaces() {
+			sum = xxh3.HashSeed(codec.Encode(op.Add), xxh3.HashStringSeed("\x00"+op.Verb(), sum))
+		}
 	}
 	return sum
 }
+
+// isDelete takes an operation of an entry.
+func isDelete(op *pb.Op) bool { return len(op.Value) == 0 }
 
 func noSuchTenant(name string) *pb.Error {
 	return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "there is no tenant %q; create it with PUT /v1/tenants/%[1]s", name)

@@ -20,6 +20,10 @@ type CompressedCommit struct {
 // Compress leaves the request as it is, since it may yet go to another node. Safe from any goroutine.
 func (*Shard) Compress(r *pb.CommitRequest) *CompressedCommit {
 	p := &CompressedCommit{request: r}
+	if r.WorkedOut() { // Its documents are compressed once they are known.
+		p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: r}, Fingerprint: fingerprint(r.Ops)})
+		return p
+	}
 	compressed := pb.CommitRequest{Tenant: r.Tenant, IdempotencyKey: r.IdempotencyKey, Epoch: r.Epoch, Ops: make([]*pb.Op, len(r.Ops))}
 	ops := make([]pb.Op, len(r.Ops))
 	for i, op := range r.Ops {

@@ -18,6 +18,7 @@ const (
 	conflictKey     = pb.StrandedConflict_STRANDED_CONFLICT_KEY
 	conflictTenant  = pb.StrandedConflict_STRANDED_CONFLICT_TENANT
 	conflictQuota   = pb.StrandedConflict_STRANDED_CONFLICT_QUOTA
+	conflictGuard   = pb.StrandedConflict_STRANDED_CONFLICT_GUARD
 )
 
 // verdict is what a replay of an open item would meet now.
@@ -76,11 +77,17 @@ func (s *source) judgeWrite(item *shardpb.Item, now present) verdict {
 	if conflict := s.judgeTenant(item, watch, tenant); conflict != noConflict {
 		return verdict{conflict: conflict}
 	}
-	if s.loadParts(item); len(w.GetUndo().GetBefore()) != len(w.Ops) { // it was salvaged without its undo
+	if s.loadParts(item); w.Undo == nil || len(w.Undo.Before) != len(w.Ops) { // it was salvaged without its undo
 		return verdict{conflict: conflictUnknown}
 	}
-	v, records := s.judgeRecords(item, watch)
-	if v.conflict == noConflict && !tenant.hasRoomFor(growth(w.Ops, records), now.defaultQuota()) {
+	var v verdict
+	made := outcome{ops: w.Ops}
+	if w.Asked != nil {
+		v, made = s.judging(item, watch).judgeAsked(now)
+	} else {
+		v, made.before = s.judgeRecords(item, watch)
+	}
+	if v.conflict == noConflict && !tenant.hasRoomFor(growth(made.ops, made.before), now.defaultQuota()) {
 		v.conflict = conflictQuota
 	}
 	return v
@@ -142,12 +149,16 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 		if remade = j.remadeBy(w.Tenant, lastSeq); !j.mayFollow(remade) || j.replacedBy(remade) > j.fork {
 			return conflictWritten
 		}
+		if j.beneathEdits(w.Ops[op].Key, lastSeq) > j.fork {
+			return conflictWritten
+		}
 	}
 	switch {
 	case slices.ContainsFunc(remade, func(r *shardpb.Item) bool { return !foundNone && placeOf(r) == found.place() }):
 		return noConflict
-	case len(remade) > 0 && !slices.ContainsFunc(remade, j.earlierInBranch):
-		// The record was left by the replay of an earlier branch.
+	case len(remade) > 0 && !slices.ContainsFunc(remade, j.earlierInBranch),
+		len(remade) > 0 && j.ownMark(w.Tenant, w.Ops[op].Key, lastSeq).Base != lastSeq:
+		// The record was left by the replay of an earlier branch, or by edits, which may have been replayed in any order.
 		if j.awaitsReplay(w.Tenant, found.place()) {
 			return conflictEarlier
 		}

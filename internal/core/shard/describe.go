@@ -42,7 +42,10 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 // key since. The current documents are the first to go, as they can be read from their records.
 func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 	s.loadParts(item)
-	w, room := item.Write, limits.StrandedContextBytes
+	w := item.Write
+	asked, askedBytes := s.describeAsked(w)
+	described.Asked = asked
+	room := limits.StrandedContextBytes - askedBytes
 	described.Incomplete = described.Incomplete || w.Incomplete
 	column := func(document func(op int) []byte) (documents [][]byte, omitted bool) {
 		documents = make([][]byte, len(w.Ops))
@@ -85,6 +88,11 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 			IfMatch: op.IfMatch, IfAbsent: op.IfAbsent,
 		})
 		nameNullDocuments(described.Ops[i])
+	}
+	for i, op := range slices.Backward(w.Ops) {
+		if isUnknownOutcome(op) {
+			described.Ops = slices.Delete(described.Ops, i, i+1)
+		}
 	}
 	if item.State == open && !isCreation(item) && !described.CurrentOmitted {
 		described.CurrentDigest = currentDigest(len(current), func(op int) []byte { return current[op] })

@@ -58,7 +58,7 @@ func (s *source) dictionary(id compression.ID) (*compression.Dictionary, error) 
 
 // compress returns a tenant's document as an operation that is about to be written holds it. Every replica gets the
 // same bytes. They may be the document's own.
-func (*change) compress(_ string, document []byte) []byte { //nolint:unused // for operations that rewrite a document
+func (*change) compress(_ string, document []byte) []byte {
 	return compression.Compress(nil, document)
 }
 

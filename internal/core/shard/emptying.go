@@ -83,6 +83,7 @@ func (l *ledger) empty(c *change, e *shardpb.Entry, stranded bool) {
 // withoutDocuments empties an item, and encodes it.
 func withoutDocuments(item *shardpb.Item) []byte {
 	item.Write.Ops, item.Write.Undo, item.Emptied = nil, nil, true
+	item.Write.Asked = nil
 	return codec.Encode(item)
 }
 

@@ -30,13 +30,15 @@ type idempotencyRecord struct {
 	offset, epoch, seq uint64
 	replaced           uint64 // as in the write's entry
 	unixSeconds        uint64 // the date of that entry, or zero if it is unknown
+	results            string // see encodeResults
 	generation         uint32 // in which a commit found it; not stored
 }
 
 func (r idempotencyRecord) appendTo(b []byte) []byte {
 	b = append(binary.LittleEndian.AppendUint64(b, r.fingerprint), byte(r.origin))
 	b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, r.offset), r.epoch), r.seq)
-	return binary.AppendUvarint(binary.AppendUvarint(b, r.replaced), r.unixSeconds)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, r.replaced), r.unixSeconds)
+	return append(b, r.results...)
 }
 
 func parseIdempotencyRecord(b []byte) *idempotencyRecord {
@@ -44,7 +46,7 @@ func parseIdempotencyRecord(b []byte) *idempotencyRecord {
 		return nil
 	}
 	r := &idempotencyRecord{fingerprint: binary.LittleEndian.Uint64(b), origin: pb.Region(b[8])}
-	uvarints(b[9:], &r.offset, &r.epoch, &r.seq, &r.replaced, &r.unixSeconds)
+	r.results = string(uvarints(b[9:], &r.offset, &r.epoch, &r.seq, &r.replaced, &r.unixSeconds))
 	return r
 }
 

@@ -26,9 +26,10 @@ const (
 func (l *ledger) storeNewItem(c *change, name []byte, item *shardpb.Item) {
 	w := item.Write
 	ops, undo := w.Ops, w.Undo
+	asked := w.Asked
 	if w.SizeVT() > largestWholeItem && !isCreation(item) {
-		c.set(c.itemPart(name, partOps), codec.Encode(&shardpb.Entry{Ops: ops}))
-		w.Ops = nil
+		c.set(c.itemPart(name, partOps), codec.Encode(&shardpb.Entry{Ops: ops, Asked: asked}))
+		w.Ops, w.Asked = nil, nil
 		if undo != nil {
 			c.set(c.itemPart(name, partUndo), codec.Encode(undo))
 			w.Undo = &shardpb.Undo{} // since none at all would say that it is unknown
@@ -36,12 +37,16 @@ func (l *ledger) storeNewItem(c *change, name []byte, item *shardpb.Item) {
 	}
 	c.set(c.item(name), codec.Encode(item))
 	w.Ops, w.Undo = ops, undo
+	w.Asked = asked
 }
+
+// hasOps is true also of a write that only checked its records.
+func hasOps(w *shardpb.Entry) bool { return len(w.Ops) > 0 || w.Asked != nil }
 
 // loadOps gives a stored item its operations, if it lacks them. It must not be stored again afterwards.
 // If a re-seed has gone without that part (lacking.go), the item is left with none, and is marked as incomplete.
 func (s *source) loadOps(item *shardpb.Item) {
-	if len(item.Write.Ops) == 0 && !isCreation(item) && !item.Emptied {
+	if !hasOps(item.Write) && !isCreation(item) && !item.Emptied {
 		if !s.load(s.itemPart(nameOf(item), partOps), item.Write) { // decoding adds to what a message has
 			item.Write.Incomplete = true
 		}

@@ -33,12 +33,13 @@ func (writeKind) enact(c *change, l *ledger, origin pb.Region, offset uint64, e 
 		c.setRecord(e.Tenant, op.Key, stored)
 	}
 	l.keepTombstones(c, e)
+	c.keepMarks(e, 1)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
 	t.size.add(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
 		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{
 			fingerprint: e.Fingerprint, origin: origin, offset: offset, epoch: e.Epoch, seq: e.Seq, replaced: e.Replaced,
-			unixSeconds: uint64(max(e.UnixMs, 0) / 1000),
+			unixSeconds: uint64(max(e.UnixMs, 0) / 1000), results: string(e.Asked.GetResults()),
 		})
 		c.dateKey(origin, offset, e)
 		l.keepRetry(c, e)
@@ -53,6 +54,7 @@ func (writeKind) retract(c *change, l *ledger, e *shardpb.Entry) {
 		}
 	}
 	l.dropTombstones(c, e)
+	c.keepMarks(e, -1)
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
 	t.size.subtract(size{e.RecordsAdded, e.BytesAdded})
@@ -82,6 +84,7 @@ func (writeKind) index(c *change, l *ledger, name []byte, item *shardpb.Item) {
 	l.listPiece(c, item)
 	l.keepEarlierRetry(c, item)
 	c.noteFiledDeletes(name, item.Write)
+	c.listEdits(item)
 }
 
 func (writeKind) judgeRetry(s *source, item *shardpb.Item, now present) verdict {

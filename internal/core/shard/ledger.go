@@ -129,6 +129,8 @@ func (l *ledger) addItem(c *change, item *shardpb.Item) *shardpb.Item {
 		item.ReplayOf = e.Resolutions[i].Item
 	}
 	e.Resolutions, e.Dictionaries = nil, nil
+	e.Marks = nil
+	item.Edits = slices.ContainsFunc(e.Asked.GetOps(), (*pb.Op).Edits)
 	l.storeNewItem(c, name, item)
 	l.countOpen(c, item, 1)
 	c.kindOfItem(item).index(c, l, name, item)

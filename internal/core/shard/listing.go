@@ -114,7 +114,7 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 			fetched := r.fetched
 			described := r.describeListed(r.rest(key), item, lacksItems)
 			work.bytes -= r.fetched - fetched
-			if size := described.SizeVT() + limits.DecodedItemBytes*len(described.Ops); len(list.Items) > 0 && size > room.bytes {
+			if size := described.SizeVT() + limits.DecodedItemBytes*(len(described.Ops)+len(described.Asked)); len(list.Items) > 0 && size > room.bytes {
 				list.Next = described.Id
 			} else {
 				room.take(size)

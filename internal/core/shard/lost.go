@@ -28,7 +28,7 @@ func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecor
 	for i, op := range commit.Ops {
 		switch d, writtenOff := s.group.LostValue(s.keys.record(commit.Tenant, op.Key)); {
 		case d == nil:
-		case !writtenOff || op.IfMatch != "" || op.IfAbsent:
+		case !writtenOff || needsRecord(op):
 			return nil, damagedRecord(op.Key)
 		default:
 			length := documentBytes(s.group.LostStart(d.Key), d.Checksum.Size)

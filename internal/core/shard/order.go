@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // A replay or a retry comes late in its tenant's order, but stands for a write that a client made earlier. A stranded write may
@@ -86,8 +85,14 @@ func (j judging) behind(seq uint64) uint64 {
 func (s *source) replacedByReplay(item *shardpb.Item, records [][]byte) (seq uint64, under *shardpb.Beneath) {
 	w, under := item.Write, &shardpb.Beneath{}
 	j := s.judging(s.original(item), s.watchOf(w.Tenant))
+	edited := s.editedBy(w)
 	for i, op := range w.Ops {
+		if edited[op.Key] != nil { // It replaces nothing, and its marks show what lies beneath it.
+			continue
+		}
 		last := s.lastWrite(w.Tenant, op.Key, records[i], j.deletesKnown)
+		hidden := j.beneathEdits(op.Key, last)
+		seq, under.Seq = max(seq, hidden), max(under.Seq, hidden)
 		seq = max(seq, j.behind(last))
 		remade := s.remadeBy(w.Tenant, last)
 		if b := beneath(remade); b != nil {
@@ -103,7 +108,7 @@ func (s *source) replacedByReplay(item *shardpb.Item, records [][]byte) (seq uin
 
 // replacedByCommit is the same for a client's write. It may be the retry of a write that has yet to reach the ledger, so
 // the writes that it replaces are looked behind only when it closes an item (replacedByRetry).
-func (c *change) replacedByCommit(r *pb.CommitRequest, records [][]byte) (seq uint64) {
+func (c *change) replacedByCommit(r *shardpb.Entry, records [][]byte) (seq uint64) {
 	if !c.state.Watching || r.IdempotencyKey == "" {
 		return 0
 	}
@@ -111,8 +116,11 @@ func (c *change) replacedByCommit(r *pb.CommitRequest, records [][]byte) (seq ui
 	if len(periods) == 0 {
 		return 0
 	}
+	edited := c.editedBy(r)
 	for i, op := range r.Ops {
-		seq = max(seq, c.lastWrite(r.Tenant, op.Key, records[i], !overflowed(periods)))
+		if edited[op.Key] == nil {
+			seq = max(seq, c.lastWrite(r.Tenant, op.Key, records[i], !overflowed(periods)))
+		}
 	}
 	return seq
 }
@@ -122,7 +130,15 @@ func (s *source) replacedByRetry(item *shardpb.Item, replaced uint64) uint64 {
 	if replaced == 0 || len(item.Write.Ops) != 1 { // A large item has its operations apart, and they are not read for this.
 		return replaced
 	}
+	if s.wasEdit(item.Write.Tenant, replaced) { // What lay beneath that is no longer known.
+		return replaced
+	}
 	return s.judging(s.original(item), s.watchOf(item.Write.Tenant)).behind(replaced)
+}
+
+// wasEdit reports whether a write made an item again that had an add or a merge.
+func (s *source) wasEdit(tenant string, seq uint64) bool {
+	return slices.ContainsFunc(s.remadeBy(tenant, seq), (*shardpb.Item).GetEdits)
 }
 
 // anyWrite stands for a write whose seq is not known, and which may be later than any stranded write.

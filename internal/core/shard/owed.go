@@ -503,7 +503,7 @@ func placedItem(p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	item := &shardpb.Item{Origin: p.Origin, Offset: p.Incarnation, LogIncarnation: p.Incarnation, LogOffset: p.Offset, MayBeInForce: p.Incarnation == 0, Write: &shardpb.Entry{
 		Kind: e.Kind, UnixMs: e.UnixMs, Incarnation: p.Offset, Term: uint64(p.Term), Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Handovers: e.Handovers,
 		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete,
-		PieceOf: e.PieceOf,
+		PieceOf: e.PieceOf, Asked: e.Asked,
 	}}
 	if isCreation(item) {
 		item.BaseEpoch = baseEpoch(e.Handovers[0].Epoch, e.EpochBumps) + e.Handovers[0].ImportedEpochs

@@ -79,7 +79,7 @@ func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shard
 	e := &shardpb.Entry{UnixMs: command.UnixMs, Incarnation: p.Order, Fingerprint: command.Fingerprint}
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
-		e.Tenant, e.Ops, e.IdempotencyKey = body.Commit.Tenant, body.Commit.Ops, body.Commit.IdempotencyKey
+		x.check(takeCommand(e, body.Commit))
 	case *shardpb.Command_Create:
 		e.Kind, e.Tenant = shardpb.Kind_KIND_CREATION, body.Create.Tenant
 		e.Handovers = []*shardpb.Handover{{Tenant: e.Tenant, Home: body.Create.Home, Creation: body.Create.Creation}}
@@ -279,7 +279,7 @@ func (r *reading) logsWrite(item *shardpb.Item) bool {
 		return false
 	}
 	s.check(e.UnmarshalVT(s.itemAt(&cursor{series: s.log(item.Origin)}, item.LogOffset)))
-	if s.err != nil || e.Kind != shardpb.Kind_KIND_WRITE || len(e.Ops) == 0 || e.Incomplete {
+	if s.err != nil || e.Kind != shardpb.Kind_KIND_WRITE || !hasOps(e) || e.Incomplete {
 		return false
 	}
 	if w := item.Write; w.Incomplete {

@@ -159,13 +159,15 @@ func (r *reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost of
 			continue
 		}
 		commit := command.GetCommit()
-		for _, op := range commit.Ops {
+		sent := &shardpb.Entry{}
+		r.check(takeCommand(sent, commit))
+		for _, op := range sent.Ops {
 			op.IfMatch, op.IfAbsent = "", false
 		}
 		made := func(epoch, seq uint64, incomplete bool) *shardpb.Entry {
 			return &shardpb.Entry{
-				Tenant: commit.Tenant, Ops: commit.Ops, IdempotencyKey: commit.IdempotencyKey, Fingerprint: command.Fingerprint, UnixMs: command.UnixMs,
-				Epoch: epoch, Seq: seq, Incomplete: incomplete,
+				Tenant: commit.Tenant, Ops: sent.Ops, IdempotencyKey: commit.IdempotencyKey, Fingerprint: command.Fingerprint, UnixMs: command.UnixMs,
+				Epoch: epoch, Seq: seq, Incomplete: incomplete, Asked: sent.Asked,
 			}
 		}
 		if answer := r.findIdempotencyRecord(commit.Tenant, commit.IdempotencyKey); answer != nil {
@@ -175,7 +177,7 @@ func (r *reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost of
 			continue
 		}
 		for offset, left := range writes {
-			if left.Tenant != commit.Tenant || !hasPuts(commit.Ops, left.Ops) {
+			if left.Tenant != commit.Tenant || !hasPuts(sent.Ops, left.Ops) {
 				continue
 			}
 			if other := likely[offset]; other == nil {

@@ -136,9 +136,9 @@ func (rs *resolver) replay(c *change, item *shardpb.Item, r *shardpb.Resolve) *p
 	}
 }
 
-// refusal returns nil if a replay may go on. A quota refuses it later, even if it is forced.
+// refusal returns nil if a replay may go on. A quota or a guard refuses it later, even if it is forced.
 func (v verdict) refusal(r *pb.ResolveRequest) *pb.Error {
-	if v.conflict == noConflict || v.conflict == conflictQuota || r.Force {
+	if v.conflict == noConflict || v.conflict == conflictQuota || v.conflict == conflictGuard || r.Force {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", v.conflict.Explain(v.record))
@@ -148,7 +148,7 @@ func (v verdict) refusal(r *pb.ResolveRequest) *pb.Error {
 // client's retry are between them applied once.
 func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *shardpb.Resolve) *pb.Error {
 	w := item.Write
-	if c.loadOps(item); len(w.Ops) == 0 {
+	if c.loadOps(item); !hasOps(w) {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that write's documents were lost before the other region sent the shard; try again once the alarm has ended, or discard it")
 	}
 	for _, op := range w.Ops {
@@ -164,7 +164,7 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 	all := slices.Clone(w.Ops)
 	if piece, lacking := c.leaveOutOfReplay(item); lacking != nil {
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this replay lacks record %q of the write that it was of; replay that write's own item, which closes this one too", lacking.Key)
-	} else if len(w.Ops) == 0 {
+	} else if piece != nil && len(w.Ops) == 0 {
 		rs.supersedeByPieces(c, item, piece, r.Actor)
 		return nil
 	} else if whole := c.wholeWithForcedPiece(item, all); whole != nil {
@@ -182,6 +182,13 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 			return errRestsOnHidden()
 		}
 	}
+	if w.Asked != nil {
+		made, e := c.workOutAgain(item)
+		if e != nil {
+			return e
+		}
+		w.Ops, w.Asked = made.ops, made.asked
+	}
 	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before)
 	if e != nil {
 		return e
@@ -193,6 +200,7 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 			Item: nameOf(item), State: replayed, Actor: r.Actor, Order: r.Order,
 			RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under,
 		}},
+		Asked: w.Asked,
 	}, before, added)
 	if c.afterFirstRelease {
 		rs.closeWholeOf(c, item)
@@ -223,9 +231,12 @@ func (s *source) overtaken(item *shardpb.Item, records [][]byte) (key string, ov
 	mayBeLater := func(remade []*shardpb.Item) bool { return len(remade) > 0 && !slices.ContainsFunc(remade, isEarlier) }
 	// Only a takeover keeps tombstones, and a rescued item may arrive long after they have gone.
 	deletesKnown := !isRescued(first) && s.judging(first, s.watchOf(w.Tenant)).deletesKnown
+	isLater := func(seq uint64) bool { return mayBeLater(s.remadeBy(w.Tenant, seq)) }
+	edited := s.editedBy(w)
 	for i, op := range w.Ops {
+		last := s.lastWrite(w.Tenant, op.Key, records[i], deletesKnown)
 		if records[i] == nil && !deletesKnown && slices.ContainsFunc(s.remadeDeletes(w.Tenant, op.Key), mayBeLater) ||
-			mayBeLater(s.remadeBy(w.Tenant, s.lastWrite(w.Tenant, op.Key, records[i], deletesKnown))) {
+			slices.ContainsFunc(s.writesMet(w.Tenant, op.Key, last, edited[op.Key]), isLater) {
 			return op.Key, true
 		}
 	}

@@ -122,12 +122,12 @@ func ListWeight(messages, strings int) int {
 // DecodedWeight returns what the lists in an answer take once they are decoded, beyond their own bytes. A page of a log or of the ledger
 // can have thousands of operations for each item.
 func DecodedWeight(response *pb.Response) int {
-	messages := len(response.GetResolved().GetOps())
+	messages := len(response.GetResolved().GetOps()) + len(response.GetResolved().GetAsked())
 	for _, entry := range response.GetReadLog().GetItems() {
 		messages += len(entry.Ops) + len(entry.Tenants)
 	}
 	for _, item := range response.GetListStranded().GetItems() {
-		messages += len(item.Ops)
+		messages += len(item.Ops) + len(item.Asked)
 	}
 	return ListWeight(messages, 0)
 }

@@ -1,0 +1,205 @@
+package shard
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/edit"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// The documents that a stranded commit was worked out to are of records that the survivor never had. To put them would
+// undo all that has been added since. So a replay works the commit out again, on the records as they are.
+//
+// Force overrides a conflict, and never a guard: an operator may decide whose write wins, but not that stock goes
+// below its min. The ETag of a put, a delete, an add or a merge is no guard. It makes any later write a conflict.
+
+// parseAsked returns what a write was asked, as its entry has that. It leaves out the records that the entry no
+// longer writes, since their pieces have been made (pieces.go).
+func (s *source) parseAsked(w *shardpb.Entry) *edit.Commit {
+	commit, refusal := edit.Parse(w.Asked.GetOps())
+	if refusal != nil {
+		s.check(refusal)
+		return &edit.Commit{}
+	}
+	written := indexByKey(w.Ops)
+	commit.Records = slices.DeleteFunc(commit.Records, func(r *edit.Record) bool {
+		_, kept := written[r.Key]
+		return r.LastChange() != nil && !kept
+	})
+	return commit
+}
+
+func indexByKey(ops []*pb.Op) map[string]int {
+	index := make(map[string]int, len(ops))
+	for i, op := range ops {
+		index[op.Key] = i
+	}
+	return index
+}
+
+// wholeAsked is parseAsked, and gives each put its document back.
+func (s *source) wholeAsked(w *shardpb.Entry) *edit.Commit {
+	commit, written := s.parseAsked(w), indexByKey(w.Ops)
+	for _, r := range commit.Records {
+		if last := r.LastChange(); last != nil && last.Replaces() {
+			last.Op = withValue(last.Op, s.decompress(w.Tenant, w.Ops[written[r.Key]].Value))
+		}
+	}
+	return commit
+}
+
+// editedBy returns the records that a write changes only by adds and merges, by their keys.
+func (s *source) editedBy(w *shardpb.Entry) map[string]*edit.Record {
+	if w.Asked == nil {
+		return nil
+	}
+	edited := map[string]*edit.Record{}
+	for _, r := range s.parseAsked(w).Records {
+		if r.Edited() {
+			edited[r.Key] = r
+		}
+	}
+	return edited
+}
+
+// reworking prepares to work a loaded item out again.
+func (j judging) reworking(now present) *working {
+	w, logs := j.item.Write, now.logs()
+	return &working{
+		source: j.source, Commit: j.wholeAsked(w), tenant: w.Tenant, logs: logs,
+		read: func(r *edit.Record) []byte { return j.get(j.record(w.Tenant, r.Key)) },
+		unmet: func(op *pb.Op, stored []byte) error {
+			if !op.Check || namesETag(op) && j.holdsRemakeOf(op.IfMatch, op.Key, stored) {
+				return nil
+			}
+			return unmet(logs, op, stored)
+		},
+	}
+}
+
+// holdsRemakeOf reports whether a record is what a stranded write with this ETag left, made again under another.
+func (j judging) holdsRemakeOf(etag, key string, stored []byte) bool {
+	seq := parseRecord(stored).seq
+	hadIt := func(r *shardpb.Item) bool { return itemPosition(r).ETag() == etag }
+	return stored != nil && slices.ContainsFunc(j.remadeBy(j.item.Write.Tenant, seq), hadIt) &&
+		j.beneathEdits(key, seq) <= j.fork
+}
+
+// judgeAsked is judgeRecords for a write that was worked out. It prefers a conflict that force would end to a guard.
+func (j judging) judgeAsked(now present) (v verdict, made outcome) {
+	w := j.reworking(now)
+	made, refusal := w.workOut()
+	written := indexByKey(j.item.Write.Ops)
+	for _, r := range w.Records[:len(w.stored)] {
+		conflict, stored := noConflict, w.stored[r.Key]
+		switch {
+		case isStandIn(stored):
+			conflict = conflictUnknown
+		case r.Edited():
+			conflict = j.judgeEdits(written[r.Key], r, stored)
+		case r.LastChange() != nil:
+			conflict = j.judgeRecord(written[r.Key], stored)
+		}
+		if conflict == conflictWritten || conflict == conflictUnknown {
+			return verdict{conflict: conflict, record: r.Key}, made
+		}
+		if conflict == conflictEarlier && v.conflict == noConflict {
+			v = verdict{conflict: conflict, record: r.Key}
+		}
+	}
+	if refusal != nil && v.conflict == noConflict {
+		v = verdict{conflict: conflictGuard, record: w.obstacle}
+	}
+	return v, made
+}
+
+// judgeEdits is judgeRecord for a record that the item only added to or merged into.
+func (j judging) judgeEdits(op int, r *edit.Record, stored []byte) pb.StrandedConflict {
+	w, current := j.item.Write, parseRecord(stored)
+	asFound := current.place() == parseRecord(w.Undo.Before[op]).place()
+	if stored == nil || asFound || slices.ContainsFunc(r.Ops, func(op *edit.Op) bool { return namesETag(op.Op) }) {
+		return j.judgeRecord(op, stored)
+	}
+	own, minded := j.ownMark(w.Tenant, r.Key, current.seq), marksMinded(r)
+	foreign := func(m fieldMark) bool { return j.lastForeign(j.markOf(w.Tenant, r.Key, m)) > j.fork }
+	switch {
+	case j.behind(own.Base) > j.fork, slices.ContainsFunc(minded, foreign):
+		return conflictWritten
+	case own.UnmarkedMerge > j.fork, own.UnmarkedAdd > j.fork && merges(r):
+		return conflictUnknown
+	case j.followsUnmade(r.Key, minded):
+		return conflictEarlier
+	}
+	return noConflict
+}
+
+// workOutAgain returns what the replay of a loaded item writes.
+func (c *change) workOutAgain(item *shardpb.Item) (outcome, *pb.Error) {
+	w := c.judging(item, c.watchOf(item.Write.Tenant)).reworking(c)
+	made, refusal := w.workOut()
+	if refusal != nil {
+		return outcome{}, refusal
+	}
+	for _, r := range w.Records {
+		if r.Edited() && adds(r) && c.mayHaveAdded(item, r.Key, w.stored[r.Key]) {
+			return outcome{}, pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q may have this write's add already, "+
+				"and a replay would count it twice; look at the record, make the write yourself if need be, and discard this", r.Key)
+		}
+	}
+	return c.forEntry(w, made), nil
+}
+
+// mayHaveAdded is for an item that was rescued from damage. A put may be made twice, but an add may not. The record has
+// the add if the write is in force after all, or if it was put as the damaged shard's records had it.
+func (s *source) mayHaveAdded(item *shardpb.Item, key string, stored []byte) bool {
+	w := item.Write
+	if item.MayBeInForce {
+		return true
+	}
+	if !isRescued(item) || !slices.ContainsFunc(w.Ops, isUnknownOutcome) {
+		return false
+	}
+	base := s.ownMark(w.Tenant, key, parseRecord(stored).seq).Base
+	return slices.ContainsFunc(s.remadeBy(w.Tenant, base), func(piece *shardpb.Item) bool { return piece.Write.Incomplete })
+}
+
+// takeCommand gives an entry the operations of a commit of which only the command is left. What an add or a merge
+// left in a record is then not known, and an empty merge stands for it.
+func takeCommand(e *shardpb.Entry, r *pb.CommitRequest) error {
+	e.Tenant = r.Tenant
+	e.IdempotencyKey = r.IdempotencyKey
+	if !r.WorkedOut() {
+		e.Ops = r.Ops
+		return nil
+	}
+	commit, refusal := edit.Parse(r.Ops)
+	if refusal != nil {
+		return refusal
+	}
+	e.Asked = &shardpb.Asked{Ops: keptOps(commit)}
+	for _, record := range commit.Records {
+		switch last := record.LastChange(); {
+		case last == nil:
+		case last.Replaces():
+			e.Ops = append(e.Ops, &pb.Op{Key: record.Key, Value: last.Value})
+		default:
+			e.Ops = append(e.Ops, &pb.Op{Key: record.Key, Value: []byte("{}"), Merge: true})
+		}
+	}
+	return nil
+}
+
+func isUnknownOutcome(op *pb.Op) bool { return op.Merge }
+
+// describeAsked returns a loaded write's operations as its client sent them, in memory of their own, and their size.
+func (s *source) describeAsked(w *shardpb.Entry) (ops []*pb.Op, size int) {
+	if w.Asked == nil {
+		return nil, 0
+	}
+	for _, op := range s.wholeAsked(w).Ops {
+		ops = append(ops, op.CloneVT())
+		size += op.SizeVT()
+	}
+	return ops, size
+}
