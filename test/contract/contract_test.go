@@ -35,6 +35,8 @@ func testContract(t *testing.T, options local.Options) {
 	run("idempotency", testIdempotency)
 	run("tokens", testTokens)
 	run("logs", testLogs)
+	run("orders", testOrders)
+	run("bad-edits", testBadEdits)
 	run("moves", testMoves)
 	run("operator", testOperator)
 	run("open-routes", testOpenRoutes)

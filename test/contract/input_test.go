@@ -71,5 +71,5 @@ func (t trial) sendToNowhere() {
 	for _, path := range []string{"/v1/nothing", "/nothing", "/v1/logs/north.0", "/v1/logs/east.01", fmt.Sprint("/v1/logs/east.", shards)} {
 		t.do("east-1", "GET "+path, "").refused(404, "not_found")
 	}
-	t.do("east-1", "PATCH ~/records/k", "2").refused(405, "invalid")
+	t.do("east-1", "POST ~/records/k", "2").refused(405, "invalid")
 }

@@ -33,7 +33,7 @@ func TestNoRouteIgnoresAGuardInItsBodyOrItsHeaders(t *testing.T) {
 		if !strings.HasPrefix(path, "/v1/") {
 			continue
 		}
-		isDocument := method == http.MethodPut && strings.Contains(path, "/records/")
+		isDocument := (method == http.MethodPut || method == http.MethodPatch) && strings.Contains(path, "/records/")
 		if why := whyInvalid(httptest.NewRequest(method, path, strings.NewReader(`{"only_if": true}`))); !isDocument && !strings.Contains(why, "only_if") {
 			t.Errorf("%s ignored a field of its body: %q", route, why)
 		}

@@ -44,7 +44,7 @@ func parse(arrived []byte, prefix string) (_ *http.Request, headBytes int) {
 // plain reports whether net/http would do no more with a request than give it to the handler, and then wait for the next.
 func plain(r *http.Request, prefix string) bool {
 	switch r.Method {
-	case http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete:
+	case http.MethodGet, http.MethodPut, http.MethodPost, http.MethodPatch, http.MethodDelete:
 	default:
 		return false
 	}

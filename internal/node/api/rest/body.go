@@ -100,7 +100,11 @@ func (in *input) discard() {
 
 // decode reads a JSON object into a struct. An absent body is an empty object.
 func (in *input) decode(most int, into any) {
-	body := bytes.TrimSpace(in.body(most))
+	in.decodeObject(in.body(most), into)
+}
+
+func (in *input) decodeObject(body []byte, into any) {
+	body = bytes.TrimSpace(body)
 	if in.refusal != nil || len(body) == 0 {
 		return
 	}

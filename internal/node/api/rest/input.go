@@ -23,6 +23,7 @@ type input struct {
 	query   url.Values
 	refusal *pb.Error
 	secret  string // of the credential that the request makes
+	ops     int    // of the commit that it makes
 }
 
 // newInput begins to read a request that takes these parameters, and refuses it if it has others.

@@ -41,6 +41,9 @@ func openAPI(routes []*route) []byte {
 				Required: schema.Ref == "" || len(schemas.SchemaFromRef(schema.Ref).Required) > 0,
 				Content:  map[string]*huma.MediaType{jsonType: {Schema: schema}},
 			}
+			if r.method == http.MethodPatch {
+				operation.RequestBody.Content["application/merge-patch+json"] = &huma.MediaType{Schema: schema}
+			}
 		}
 		for status, describe := range r.gives {
 			response := describe(schemas)

@@ -44,7 +44,25 @@ type problem struct {
 	Owner   string `json:"owner,omitempty" enum:"east,west" doc:"The current owner, with stale_epoch."`
 	Token   string `json:"token,omitempty" doc:"What Homeport-Token has. With lost, of a log: the mark to go on with."`
 
+	Failed []failedOp `json:"failed,omitempty" doc:"With precondition_failed: each operation that its record does not allow."`
+
 	Provisional bool `json:"provisional,omitempty" doc:"With stranded, until the deposed region has rejoined: a rival takeover, or the loss of the survivor's disks, could still put the write back in force."`
+}
+
+type failedOp struct {
+	Op   uint32  `json:"op" doc:"Its index in the commit."`
+	Key  string  `json:"key"`
+	ETag *string `json:"etag" doc:"The record's, or null if there is no record."`
+}
+
+func describeFailed(refusal *pb.Error) (described []failedOp) {
+	for i, f := range refusal.Failed {
+		described = append(described, failedOp{Op: f.Op, Key: f.Key})
+		if f.Etag != "" {
+			described[i].ETag = new(quoteETag(f.Etag))
+		}
+	}
+	return described
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, refusal *pb.Error) {
@@ -54,6 +72,7 @@ func refuse(w http.ResponseWriter, r *http.Request, refusal *pb.Error) {
 func refuseWith(w http.ResponseWriter, r *http.Request, status int, refusal *pb.Error) {
 	p := problem{Title: http.StatusText(status), Status: status, Code: refusal.Code.Name(), Detail: refusal.Detail,
 		Epoch: refusal.Epoch, Owner: refusal.Owner.Name(), Token: refusal.Token, Provisional: refusal.Provisional}
+	p.Failed = describeFailed(refusal)
 	switch {
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 	case refusal.OutcomeUnknown:

@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // An answer's JSON is its protobuf message, field for field: numbers as numbers, enums by their short
@@ -18,15 +20,16 @@ import (
 // Where JSON differs from protobuf.
 var (
 	renamed = map[protoreflect.FullName]string{"homeport.v1.Tenant.name": "tenant"}
-	hidden  = set("Credential.secret_hash", "Credential.tenant_creation", "Tenant.creation", "CommitResponse.span", "Op.if_match", "Op.if_absent")
+	hidden  = set("Credential.secret_hash", "Credential.tenant_creation", "Tenant.creation", "CommitResponse.span")
 	// omittedIfEmpty are fields that only some answers have.
-	omittedIfEmpty = set("Done.provisional", "Tenant.history", "CommitResponse.etag", "Op.value", "Credential.tenant", "DigestResponse.by_tenant",
+	omittedIfEmpty = set("Done.provisional", "Tenant.history", "CommitResponse.etag", "Credential.tenant", "DigestResponse.by_tenant",
 		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms", "StrandedWrite.before_unknown",
 		"StrandedWrite.conflict_key", "StrandedWrite.home", "StrandedWrite.before_omitted", "StrandedWrite.current_omitted",
 		"StrandedWrite.current_digest", "StrandedWrite.emptied", "StrandedWrite.made", "StrandedOp.null_documents",
 		"StrandedWrite.outcome_unknown", "StrandedWrite.incomplete", "StrandedWrite.may_be_in_force", "StrandedOp.if_match", "StrandedOp.if_absent",
 		"Record.value", "Record.etag", "Record.absent",
 		"StrandedSummary.unjudged", "StrandedSummary.creations", "Operation.conflicting", "Operation.tenant",
+		"CommitResponse.results", "OpResult.value", "StrandedWrite.asked",
 		"Loss.cleared_by", "Loss.cleared_unix_ms", "LogEntry.tenant", "LogEntry.epoch", "LogEntry.seq", "LogEntry.ops", "LogEntry.tenants")
 )
 
@@ -72,13 +75,19 @@ func membersOf(message protoreflect.MessageDescriptor) []member {
 func JSON(message proto.Message) []byte { return appendMessage(nil, message.ProtoReflect()) }
 
 func appendMessage(b []byte, message protoreflect.Message) []byte {
+	if o, is := message.Interface().(*pb.Op); is {
+		return appendOp(b, o)
+	}
 	b = append(b, '{')
 	for _, m := range membersOf(message.Descriptor()) {
 		empty := (m.optional || m.nullable) && !message.Has(m.field)
+		if empty && m.optional && isOpsOfWrite(message, m) {
+			empty = false
+		}
 		if empty && m.optional {
 			continue
 		}
-		b = appendName(b, nameIn(message, m))
+		b = appendName(b, m.name)
 		switch {
 		case empty:
 			b = append(b, "null"...)
@@ -95,15 +104,10 @@ func appendMessage(b []byte, message protoreflect.Message) []byte {
 	return append(b, '}')
 }
 
-// nameIn makes an Op look as it does in a commit, where its key is called "put" or "delete".
-func nameIn(message protoreflect.Message, m member) string {
-	switch {
-	case m.field.FullName() != "homeport.v1.Op.key":
-		return m.name
-	case message.Has(message.Descriptor().Fields().ByName("value")):
-		return "put"
-	}
-	return "delete"
+// isOpsOfWrite is true of a member that a log's write always has, even one that only checked its records.
+func isOpsOfWrite(message protoreflect.Message, m member) bool {
+	entry, is := message.Interface().(*pb.LogEntry)
+	return is && entry.Kind == pb.KindWrite && m.name == "ops"
 }
 
 func appendValue(b []byte, m member, value protoreflect.Value) []byte {
@@ -123,7 +127,7 @@ func appendValue(b []byte, m member, value protoreflect.Value) []byte {
 		return strconv.AppendBool(b, value.Bool())
 	case protoreflect.DoubleKind:
 		return strconv.AppendFloat(b, value.Float(), 'f', -1, 64)
-	case protoreflect.Int64Kind, protoreflect.Int32Kind:
+	case protoreflect.Int64Kind, protoreflect.Sint64Kind, protoreflect.Int32Kind:
 		return strconv.AppendInt(b, value.Int(), 10)
 	}
 	return strconv.AppendUint(b, value.Uint(), 10)

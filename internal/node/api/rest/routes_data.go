@@ -3,7 +3,6 @@ package rest
 import (
 	"cmp"
 	"encoding/json"
-	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -61,6 +60,9 @@ func dataRoutes() []*route {
 	}, {
 		method: "PUT", path: record, id: "putRecord", summary: "Save a JSON document of up to 1 MiB.",
 		parameters: recordParameters, takes: json.RawMessage{}, gives: saved, request: putRecord, answer: answerCommit,
+	}, {
+		method: "PATCH", path: record, id: "mergeRecord", summary: "Apply a JSON Merge Patch (RFC 7396) to a record that exists.",
+		parameters: recordParameters, takes: json.RawMessage{}, gives: saved, request: mergeRecord, answer: answerCommit,
 	}, {
 		method: "DELETE", path: record, id: "deleteRecord", summary: "Delete a record, whether or not it exists.",
 		parameters: recordParameters, gives: saved, request: deleteRecord, answer: answerCommit,
@@ -135,6 +137,15 @@ func putRecord(in *input) *pb.Request {
 	return writeRecord(in, document)
 }
 
+func mergeRecord(in *input) *pb.Request {
+	// A JSON Patch is an array, and as a merge patch an array would replace the whole document.
+	isJSONPatch := strings.Contains(strings.ToLower(in.http.Header.Get("Content-Type")), "json-patch")
+	in.refuse(validate.That(!isJSONPatch, "PATCH takes a JSON Merge Patch (RFC 7396), and no JSON Patch"))
+	request := writeRecord(in, in.body(limits.RecordBytes))
+	request.GetCommit().Ops[0].Merge = true
+	return request
+}
+
 func deleteRecord(in *input) *pb.Request { return writeRecord(in, nil) }
 
 func writeRecord(in *input, document []byte) *pb.Request {
@@ -147,60 +158,27 @@ type commit struct {
 	Ops ops `json:"ops" nullable:"false" minItems:"1" maxItems:"1000"`
 }
 
-type ops []op
-
-// op is either a put with its value, or a delete.
-type op struct {
-	Put         *string         `json:"put,omitempty"`
-	Value       json.RawMessage `json:"value,omitempty"`
-	Delete      *string         `json:"delete,omitempty"`
-	IfMatch     condition       `json:"if_match,omitempty" minLength:"1" maxLength:"256" doc:"As the header If-Match."`
-	IfNoneMatch condition       `json:"if_none_match,omitempty" pattern:"^\\*$" doc:"As the header If-None-Match."`
-}
-
-// condition is a string that can be neither null nor empty: the ETag of a read that failed must not make a write unconditional.
-type condition string
-
-func (c *condition) UnmarshalJSON(value []byte) error {
-	if json.Unmarshal(value, (*string)(c)) != nil || *c == "" {
-		return validate.Invalid(`"if_match" and "if_none_match" cannot be %.50s; give a condition a value or leave it out`, value)
+// ParseCommit reads the body of a commit, for the command line.
+func ParseCommit(text []byte) (*pb.CommitRequest, *pb.Error) {
+	if len(text) > limits.RequestBytes {
+		return nil, validate.TooLarge("a commit may take %d bytes", limits.RequestBytes)
 	}
-	return nil
-}
-
-func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
-	form := func(own map[string]*huma.Schema) *huma.Schema {
-		required := slices.Sorted(maps.Keys(own))
-		own["if_match"], own["if_none_match"] = s.Properties["if_match"], s.Properties["if_none_match"]
-		return &huma.Schema{Type: "object", Properties: own, Required: required, AdditionalProperties: false}
-	}
-	return &huma.Schema{OneOf: []*huma.Schema{
-		form(map[string]*huma.Schema{"put": nameSchema("order-1"), "value": documentSchema()}),
-		form(map[string]*huma.Schema{"delete": nameSchema("cart-1")}),
-	}}
-}
-
-func (o *ops) decode(decoder *json.Decoder) (err error) {
-	*o, err = decodeArray[op](decoder, limits.CommitOps, validate.TooManyOps)
-	return err
+	var in input
+	var body commit
+	in.decodeObject(text, &body)
+	request := &pb.CommitRequest{Ops: in.operations(body.Ops)}
+	return request, in.refusal
 }
 
 func postCommit(in *input) *pb.Request {
 	var body commit
 	in.decode(limits.RequestBytes, &body)
-	translated := make([]*pb.Op, len(body.Ops))
-	for i, o := range body.Ops {
-		if (o.Put == nil) == (o.Delete == nil) || (o.Put == nil) != (o.Value == nil) {
-			in.refuse(validate.Invalid(`operation %d must be {"put": KEY, "value": DOCUMENT} or {"delete": KEY}`, i))
-			return commitOf(in)
-		}
-		translated[i] = &pb.Op{Key: *cmp.Or(o.Put, o.Delete), Value: o.Value, IfMatch: unquoteETag(string(o.IfMatch)), IfAbsent: o.IfNoneMatch != ""}
-		in.refuse(validate.That(o.IfNoneMatch == "" || o.IfNoneMatch == "*", `"if_none_match" can only be "*"`))
-	}
+	translated := in.operations(body.Ops)
 	return commitOf(in, translated...)
 }
 
 func commitOf(in *input, ops ...*pb.Op) *pb.Request {
+	in.ops = len(ops)
 	request := &pb.CommitRequest{Tenant: in.text(tenantParameter), Ops: ops,
 		IdempotencyKey: in.condition(idempotencyParameter), Both: in.is(durabilityParameter, "both")}
 	if epoch := in.number(epochParameter, 63); epoch != nil {
@@ -215,7 +193,11 @@ func answerCommit(w http.ResponseWriter, in *input, response *pb.Response) {
 	if in.http.Method == http.MethodDelete {
 		saved = &pb.CommitResponse{Token: saved.Token, Epoch: saved.Epoch, Seq: saved.Seq}
 	}
-	if in.http.Method == http.MethodPut {
+	if in.http.Method == http.MethodPost && len(saved.Results) == 0 {
+		saved = saved.CloneVT()
+		saved.Results = slices.Repeat([]*pb.OpResult{{}}, in.ops)
+	}
+	if in.http.Method == http.MethodPut || in.http.Method == http.MethodPatch {
 		w.Header()["ETag"] = []string{quoteETag(saved.Etag)}
 	}
 	w.Header()[tokenHeader] = []string{saved.Token}

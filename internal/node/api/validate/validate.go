@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"tidewell.dev/homeport/internal/core/generation"
+	"tidewell.dev/homeport/internal/edit"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -128,12 +129,15 @@ func validCommit(r *pb.CommitRequest) *pb.Error {
 		if refusal != nil {
 			return refusal
 		}
-		bytes += len(op.Value)
+		bytes += len(op.Value) + len(op.If)
 		if bytes > limits.CommitBytes {
 			return TooLarge("a commit's documents may take %d bytes in all; split it", limits.CommitBytes)
 		}
 		refusal = cmp.Or(validName("key", op.Key), validText("an ETag", op.IfMatch, limits.OpaqueBytes),
 			validDocument(op), StrongETag(op.IfMatch))
+	}
+	if refusal == nil && r.WorkedOut() {
+		_, refusal = edit.Parse(r.Ops)
 	}
 	return refusal
 }

@@ -62,7 +62,7 @@ export function ledger({ cluster, parameters: { tenant = '', state = 'open', cur
 }
 
 /** Says what a replay of an open item would meet. */
-function prospect({ kind, conflict, conflict_key: key, before_unknown, outcome_unknown, may_be_in_force, incomplete }, earlier) {
+function prospect({ kind, asked, conflict, conflict_key: key, before_unknown, outcome_unknown, may_be_in_force, incomplete }, earlier) {
   if (kind === 'creation') return conflict ? 'The name has since been created by another request.' : 'A replay creates the tenant again.';
   if (conflict === 'earlier' && !key) return 'Its tenant’s creation was stranded too: decide on that first.';
   if (may_be_in_force) return 'The tenant may have this write already, so replaying it may undo later ones.';
@@ -71,12 +71,13 @@ function prospect({ kind, conflict, conflict_key: key, before_unknown, outcome_u
   const awaited = earlier.find(each => each.state === 'open' && each.ops.some(op => op.key === key));
   return {
     written: 'Changed since: a replay would overwrite that.',
-    unknown: before_unknown ? 'What it found was lost with a region’s disks.' : 'A record may have been deleted since.',
+    unknown: before_unknown ? 'What it found was lost with a region’s disks.' : 'A record may have been changed or deleted since.',
     earlier: awaited ? `It builds on seq ${count(awaited.seq)}: decide on that first.` : 'It builds on a stranded write that has not been replayed.',
     key: 'A different write has since used its idempotency key.',
     tenant: 'The tenant that it was written to was not created again.',
     quota: 'It would take the tenant past its quota, even by force.',
-  }[conflict] ?? 'Its records are as it found them.';
+    guard: 'Its records no longer allow what it asked, even by force.',
+  }[conflict] ?? (asked ? 'A replay works out again what it asked.' : 'Its records are as it found them.');
 }
 
 function awaiting({ stranded_open: writes, creations_open: creations, stranded_complete: complete }) {
@@ -138,6 +139,7 @@ function force(item, learn) {
     verb: item.kind === 'creation' ? 'Replay' : 'Overwrite',
     body: () => h('p', item.kind === 'creation'
       ? 'This says that the tenant that has the name now is the same one. It is left as it is, and the stranded writes may then be replayed into it.'
+      : item.asked ? 'What it asked is worked out again on the records as they are now, over any later change.'
       : `The stranded write replaces whatever its ${item.ops.length > 1 ? 'records hold' : 'record holds'} now, whole. Nothing is merged.`),
     act: () => resolve(item, 'replay', order).then(learn, refused),
   }));

@@ -1,0 +1,168 @@
+package rest
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+type ops []op
+
+func (o *ops) decode(decoder *json.Decoder) (err error) {
+	*o, err = decodeArray[op](decoder, limits.CommitOps, validate.TooManyOps)
+	return err
+}
+
+// op is one operation of a commit. It names its key under its verb.
+type op struct {
+	Put    *string `json:"put,omitempty"`
+	Delete *string `json:"delete,omitempty"`
+	Add    *string `json:"add,omitempty"`
+	Merge  *string `json:"merge,omitempty"`
+	Check  *string `json:"check,omitempty"`
+
+	Value json.RawMessage `json:"value,omitempty"`
+	Path  *string         `json:"path,omitempty"`
+	By    json.RawMessage `json:"by,omitempty"`
+	Min   json.RawMessage `json:"min,omitempty"`
+	Max   json.RawMessage `json:"max,omitempty"`
+
+	If          json.RawMessage `json:"if,omitempty"`
+	IfMatch     condition       `json:"if_match,omitempty" minLength:"1" maxLength:"256" doc:"As the header If-Match."`
+	IfNoneMatch condition       `json:"if_none_match,omitempty" pattern:"^\\*$" doc:"As the header If-None-Match."`
+}
+
+// condition is a string that can be neither null nor empty: the ETag of a read that failed must not make a write unconditional.
+type condition string
+
+func (c *condition) UnmarshalJSON(value []byte) error {
+	if json.Unmarshal(value, (*string)(c)) != nil || *c == "" {
+		return validate.Invalid(`"if_match" and "if_none_match" cannot be %.50s; give a condition a value or leave it out`, value)
+	}
+	return nil
+}
+
+const pointerPattern = `^(/([^~/]|~[01])*)*$`
+
+func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
+	type members = map[string]*huma.Schema
+	form := func(required, optional members) *huma.Schema {
+		all := members{
+			"if_match": s.Properties["if_match"], "if_none_match": s.Properties["if_none_match"],
+			"if": {
+				Type: "object", MinProperties: new(1), Description: "Only if the record holds each value at its JSON Pointer.",
+				Extensions: map[string]any{"propertyNames": map[string]any{"pattern": pointerPattern}},
+			},
+		}
+		maps.Copy(all, required)
+		maps.Copy(all, optional)
+		names := slices.Sorted(maps.Keys(required))
+		return &huma.Schema{Type: "object", Properties: all, Required: names, AdditionalProperties: false}
+	}
+	integer := func(about string) *huma.Schema {
+		return &huma.Schema{Type: "integer", Format: "int64", Description: about}
+	}
+	path := &huma.Schema{
+		Type: "string", Pattern: pointerPattern, MaxLength: new(limits.PathBytes),
+		Description: "A JSON Pointer (RFC 6901) to an integer.",
+	}
+	return &huma.Schema{OneOf: []*huma.Schema{
+		form(members{"put": nameSchema("order-1"), "value": documentSchema()}, nil),
+		form(members{"delete": nameSchema("cart-1")}, nil),
+		form(members{"add": nameSchema("stock-1"), "path": path, "by": integer("What to add.")},
+			members{"min": integer("The least sum allowed."), "max": integer("The greatest sum allowed.")}),
+		form(members{"merge": nameSchema("order-1"), "value": {Description: "A JSON Merge Patch (RFC 7396)."}}, nil),
+		form(members{"check": nameSchema("buyer-1")}, nil),
+	}}
+}
+
+// operations leaves to package validate all that a gRPC request could get wrong too.
+func (in *input) operations(list ops) []*pb.Op {
+	translated := make([]*pb.Op, len(list))
+	for i := range list {
+		translated[i] = in.operation(i, &list[i])
+	}
+	return translated
+}
+
+func (in *input) operation(i int, o *op) *pb.Op {
+	translated := &pb.Op{
+		Value: o.Value, Merge: o.Merge != nil, Check: o.Check != nil,
+		If: o.If, IfMatch: unquoteETag(string(o.IfMatch)), IfAbsent: o.IfNoneMatch != "",
+	}
+	verbs := 0
+	for _, key := range []*string{o.Put, o.Delete, o.Add, o.Merge, o.Check} {
+		if key != nil {
+			translated.Key = *key
+			verbs++
+		}
+	}
+	switch {
+	case verbs != 1:
+		in.refuse(validate.Invalid(`operation %d must name its key with one of "put", "delete", "add", "merge" and "check"`, i))
+	case (o.Put != nil || o.Merge != nil) != (o.Value != nil):
+		in.refuse(validate.Invalid(`operation %d: a put or a merge needs a "value", and no other takes one`, i))
+	case o.Add == nil && (o.Path != nil || o.By != nil || o.Min != nil || o.Max != nil):
+		in.refuse(validate.Invalid(`operation %d: only an add takes "path", "by", "min" and "max"`, i))
+	case o.Add != nil && (o.Path == nil || o.By == nil):
+		in.refuse(validate.Invalid(`operation %d: an add needs "path" and "by"`, i))
+	case o.Add != nil:
+		translated.Add = &pb.Add{
+			Path: *o.Path, By: *in.integer(i, "by", o.By), Min: in.integer(i, "min", o.Min), Max: in.integer(i, "max", o.Max),
+		}
+	}
+	in.refuse(validate.That(o.IfNoneMatch == "" || o.IfNoneMatch == "*", `"if_none_match" can only be "*"`))
+	return translated
+}
+
+// integer returns nil for a member that was left out. It refuses null, which would drop a bound.
+func (in *input) integer(i int, name string, value json.RawMessage) *int64 {
+	if value == nil {
+		return nil
+	}
+	n, err := strconv.ParseInt(string(value), 10, 64)
+	if err != nil {
+		in.refuse(validate.Invalid("operation %d: %q must be a 64-bit integer, not %.50s", i, name, value))
+	}
+	return &n
+}
+
+// appendOp makes an operation look as it does in a commit.
+func appendOp(b []byte, o *pb.Op) []byte {
+	b = appendString(appendName(append(b, '{'), o.Verb()), o.Key)
+	if len(o.Value) > 0 {
+		b = append(appendName(b, "value"), o.Value...)
+	}
+	if add := o.Add; add != nil {
+		b = appendString(appendName(b, "path"), add.Path)
+		b = appendInteger(b, "by", &add.By)
+		b = appendInteger(b, "min", add.Min)
+		b = appendInteger(b, "max", add.Max)
+	}
+	if len(o.If) > 0 {
+		b = append(appendName(b, "if"), o.If...)
+	}
+	if o.IfMatch == "*" {
+		b = appendString(appendName(b, "if_match"), o.IfMatch)
+	} else if o.IfMatch != "" {
+		b = appendString(appendName(b, "if_match"), quoteETag(o.IfMatch))
+	}
+	if o.IfAbsent {
+		b = appendString(appendName(b, "if_none_match"), "*")
+	}
+	return append(b, '}')
+}
+
+func appendInteger(b []byte, name string, n *int64) []byte {
+	if n == nil {
+		return b
+	}
+	return strconv.AppendInt(appendName(b, name), *n, 10)
+}
