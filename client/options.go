@@ -16,7 +16,7 @@ const empty = "\xff"
 // contradicted marks, in the same way, an operation that was given two different ETags. To keep either would drop the other's guard.
 const contradicted = "\xfe"
 
-// A WriteOption changes a Put, Delete or Commit. One that is given an empty string makes the write
+// A WriteOption changes a Put, Delete, Add, Merge or Commit. One that is given an empty string makes the write
 // fail with [ErrInvalid]; it is never taken for no option.
 type WriteOption func(*pb.CommitRequest)
 
@@ -35,11 +35,26 @@ func IfMatch(etag string) WriteOption {
 // IfAbsent writes only if the record does not exist. In a Commit it holds for every operation.
 func IfAbsent() WriteOption { return eachOp(func(op *pb.Op) { op.IfAbsent = true }) }
 
+// If writes only if the record holds each value at its JSON Pointer. It takes a JSON object, such as {"/status": "open"}.
+// In a Commit it holds for every operation. If one has other conditions already, the write fails with [ErrInvalid].
+func If(conditions string) WriteOption {
+	return eachOp(func(op *pb.Op) {
+		if len(op.If) > 0 && string(op.If) != conditions {
+			op.If = []byte(contradicted)
+			return
+		}
+		op.If = []byte(cmp.Or(conditions, empty))
+	})
+}
+
 func eachOp(change func(*pb.Op)) WriteOption {
 	return func(r *pb.CommitRequest) {
 		ops := make([]*pb.Op, len(r.Ops))
 		for i, op := range r.Ops {
-			ops[i] = &pb.Op{Key: op.Key, Value: op.Value, IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
+			ops[i] = &pb.Op{
+				Key: op.Key, Value: op.Value, Check: op.Check, Merge: op.Merge, Add: op.Add,
+				IfMatch: op.IfMatch, IfAbsent: op.IfAbsent, If: op.If,
+			}
 			change(ops[i])
 		}
 		r.Ops = ops
@@ -90,6 +105,12 @@ func checkWriteOptions(r *pb.CommitRequest) error {
 	}
 	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return op.GetIfMatch() == contradicted }) {
 		return pb.Errorf(pb.Code_CODE_INVALID, "the option IfMatch differs from an ETag that an operation already has; give only one")
+	}
+	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return string(op.GetIf()) == empty }) {
+		return errEmpty("If")
+	}
+	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return string(op.GetIf()) == contradicted }) {
+		return pb.Errorf(pb.Code_CODE_INVALID, "the option If differs from one that an operation already has; join them")
 	}
 	if r.IdempotencyKey == empty {
 		return errEmpty("IdempotencyKey")

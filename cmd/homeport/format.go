@@ -111,9 +111,15 @@ func describeOps[Op interface {
 	GetKey() string
 	GetValue() []byte
 }](ops []Op) string {
+	if len(ops) == 0 {
+		return "no change"
+	}
 	text := "put " + ops[0].GetKey()
 	if len(ops[0].GetValue()) == 0 {
 		text = "delete " + ops[0].GetKey()
+	}
+	if asked, is := any(ops[0]).(*pb.Op); is {
+		text = asked.Verb() + " " + asked.Key
 	}
 	if len(ops) > 1 {
 		text += fmt.Sprintf(" and %d more", len(ops)-1)

@@ -28,11 +28,7 @@ failover if need be, and the write is made at most once.`,
 	ifAbsent := command.Flags().Bool("if-absent", false, "only if there is no such record")
 	options := writeFlags(command)
 	return remote(command, func(s *session, args []string) error {
-		source := s.in
-		if len(args) == 3 {
-			source = strings.NewReader(args[2])
-		}
-		document, err := io.ReadAll(io.LimitReader(source, limits.RecordBytes+1))
+		document, err := s.argumentOrInput(args[2:], limits.RecordBytes)
 		if err != nil {
 			return err
 		}
@@ -47,10 +43,19 @@ failover if need be, and the write is made at most once.`,
 	})
 }
 
+// argumentOrInput returns the optional last argument, or else standard input, up to one byte too many.
+func (s *session) argumentOrInput(optional []string, most int64) ([]byte, error) {
+	if len(optional) > 0 {
+		return []byte(optional[0]), nil
+	}
+	return io.ReadAll(io.LimitReader(s.in, most+1))
+}
+
 // writeFlags adds the flags of every write, and returns what reads them.
 func writeFlags(command *cobra.Command) func() []client.WriteOption {
 	flags := command.Flags()
 	ifMatch := flags.String("if-match", "", "only if the record has this `etag`")
+	holds := flags.String("if", "", "only if the record holds each value of this JSON `object` at its JSON Pointer")
 	epoch := flags.Uint64("epoch", 0, "only under this epoch")
 	key := flags.String("idempotency-key", "", "a `name` for the write; a repeat of it writes nothing")
 	// With this no failover strands the write. Off, since the write then waits for a round trip between the regions, and cannot be acknowledged in
@@ -62,6 +67,9 @@ func writeFlags(command *cobra.Command) func() []client.WriteOption {
 		if flags.Changed("if-match") {
 			etag := cmp.Or(strings.Trim(*ifMatch, `"`), *ifMatch) // it may have quotes, as JSON and HTTP give it
 			options = append(options, client.IfMatch(etag))
+		}
+		if flags.Changed("if") {
+			options = append(options, client.If(*holds))
 		}
 		if flags.Changed("epoch") {
 			options = append(options, client.Epoch(*epoch))

@@ -35,8 +35,8 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 		shardCommand(), upgradeCommand(), versionCommand())
 
 	group(root, "Read and write:",
-		getCommand(), putCommand(), deleteCommand(), listCommand(), logCommand(),
-		importCommand(), exportCommand())
+		getCommand(), putCommand(), deleteCommand(), addCommand(), mergeCommand(), commitCommand(),
+		listCommand(), logCommand(), importCommand(), exportCommand())
 
 	group(root, "Measure and check it:",
 		benchCommand(), recordCommand(), checkCommand())

@@ -96,6 +96,9 @@ func describeItem(w *pb.StrandedWrite) string {
 	if w.IsCreation() {
 		return "create the tenant, with its home in " + w.Home.Name()
 	}
+	if len(w.Asked) > 0 {
+		return describeOps(w.Asked)
+	}
 	return describeOps(w.Ops)
 }
 
@@ -200,6 +203,12 @@ func describeStranded(w *pb.StrandedWrite) string {
 	}
 	if w.IsCreation() || w.Emptied {
 		fmt.Fprintf(&text, "\n  %s\n", describeItem(w))
+	}
+	if len(w.Asked) > 0 {
+		text.WriteString("\nA replay works out again what it asked:\n")
+	}
+	for _, op := range w.Asked {
+		fmt.Fprintf(&text, "  %s\n", oneLine(encode(op)))
 	}
 	for _, op := range w.Ops {
 		before := show(op.Before, w.BeforeOmitted)

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/rest"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func commitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "commit TENANT [COMMIT]",
+		Short: "Apply several operations, all or none, and print the write's token",
+		Long: `COMMIT is JSON, as over HTTP: its "ops" may put, delete, add, merge and check. Without COMMIT it reads standard
+input. With --json it also prints each operation's result.`,
+		Example: `  homeport commit acme '{"ops": [{"check": "buyer:9"}, {"add": "stock:mug", "path": "/n", "by": -3}]}'
+  homeport commit acme --idempotency-key order-8 < order.json`,
+		Args:              cobra.RangeArgs(1, 2),
+		ValidArgsFunction: completeTenant,
+	}
+	options := writeFlags(command)
+	return remote(command, func(s *session, args []string) error {
+		body, err := s.argumentOrInput(args[1:], limits.RequestBytes)
+		if err != nil {
+			return err
+		}
+		commit, refusal := rest.ParseCommit(body)
+		if refusal != nil {
+			return refusal
+		}
+		write, err := s.client.Commit(s.ctx, args[0], commit.Ops, options()...)
+		refusal, _ = errors.AsType[*pb.Error](err)
+		for _, failed := range refusal.GetFailed() {
+			s.note("Operation %d fails on %s.", failed.Op, failed.Key)
+		}
+		return s.saved(write, err)
+	})
+}
