@@ -93,6 +93,8 @@ const (
 	StrandedConflict_STRANDED_CONFLICT_TENANT StrandedConflict = 5
 	// It would take its tenant past its quota. Force does not override that.
 	StrandedConflict_STRANDED_CONFLICT_QUOTA StrandedConflict = 6
+	// What it asked cannot be worked out on its records as they are: a check, an `if`, a min or a max fails, say. Force does not override that.
+	StrandedConflict_STRANDED_CONFLICT_GUARD StrandedConflict = 7
 )
 
 // Enum value maps for StrandedConflict.
@@ -105,6 +107,7 @@ var (
 		4: "STRANDED_CONFLICT_KEY",
 		5: "STRANDED_CONFLICT_TENANT",
 		6: "STRANDED_CONFLICT_QUOTA",
+		7: "STRANDED_CONFLICT_GUARD",
 	}
 	StrandedConflict_value = map[string]int32{
 		"STRANDED_CONFLICT_UNSPECIFIED": 0,
@@ -114,6 +117,7 @@ var (
 		"STRANDED_CONFLICT_KEY":         4,
 		"STRANDED_CONFLICT_TENANT":      5,
 		"STRANDED_CONFLICT_QUOTA":       6,
+		"STRANDED_CONFLICT_GUARD":       7,
 	}
 )
 
@@ -346,6 +350,9 @@ type StrandedWrite struct {
 	OutcomeUnknown bool `protobuf:"varint,20,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
 	// It was made up from its records after damage, so it may lack its deletes, its idempotency key and any put that was overwritten since.
 	Incomplete bool `protobuf:"varint,21,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// The operations as its client sent them, if one is an add, a merge or a check, or has an `if`. A replay works them out again.
+	// The ops then have what they left in each record, as far as that is known.
+	Asked []*Op `protobuf:"bytes,22,rep,name=asked,proto3" json:"asked,omitempty"`
 	// Names the current documents that this answer shows, for ResolveRequest.if_current. Only an open item has it.
 	CurrentDigest string `protobuf:"bytes,30,opt,name=current_digest,json=currentDigest,proto3" json:"current_digest,omitempty"`
 	// It was rescued, and nothing tells whether the tenant has the write already. A forced replay may undo later writes.
@@ -533,6 +540,13 @@ func (x *StrandedWrite) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *StrandedWrite) GetAsked() []*Op {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
 }
 
 func (x *StrandedWrite) GetCurrentDigest() string {
@@ -4624,7 +4638,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06latest\x18\x04 \x01(\bR\x06latest\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xf6\x06\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x9d\a\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -4651,6 +4665,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x15 \x01(\bR\n" +
 	"incomplete\x12%\n" +
+	"\x05asked\x18\x16 \x03(\v2\x0f.homeport.v1.OpR\x05asked\x12%\n" +
 	"\x0ecurrent_digest\x18\x1e \x01(\tR\rcurrentDigest\x12%\n" +
 	"\x0fmay_be_in_force\x18F \x01(\bR\fmayBeInForce\x12\x18\n" +
 	"\aemptied\x18P \x01(\bR\aemptied\x12/\n" +
@@ -4990,7 +5005,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x13STRANDED_STATE_OPEN\x10\x01\x12\x1b\n" +
 	"\x17STRANDED_STATE_REPLAYED\x10\x02\x12\x1c\n" +
 	"\x18STRANDED_STATE_DISCARDED\x10\x03\x12\x1d\n" +
-	"\x19STRANDED_STATE_SUPERSEDED\x10\x04*\xe8\x01\n" +
+	"\x19STRANDED_STATE_SUPERSEDED\x10\x04*\x85\x02\n" +
 	"\x10StrandedConflict\x12!\n" +
 	"\x1dSTRANDED_CONFLICT_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19STRANDED_CONFLICT_WRITTEN\x10\x01\x12\x1d\n" +
@@ -4998,7 +5013,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x19STRANDED_CONFLICT_EARLIER\x10\x03\x12\x19\n" +
 	"\x15STRANDED_CONFLICT_KEY\x10\x04\x12\x1c\n" +
 	"\x18STRANDED_CONFLICT_TENANT\x10\x05\x12\x1b\n" +
-	"\x17STRANDED_CONFLICT_QUOTA\x10\x06B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
+	"\x17STRANDED_CONFLICT_QUOTA\x10\x06\x12\x1b\n" +
+	"\x17STRANDED_CONFLICT_GUARD\x10\aB(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
 
 var (
 	file_proto_homeportv1_admin_proto_rawDescOnce sync.Once
@@ -5077,7 +5093,8 @@ var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(*AuditRecord)(nil),               // 59: homeport.v1.AuditRecord
 	(Region)(0),                       // 60: homeport.v1.Region
 	(*Tenant)(nil),                    // 61: homeport.v1.Tenant
-	(*CommitResponse)(nil),            // 62: homeport.v1.CommitResponse
+	(*Op)(nil),                        // 62: homeport.v1.Op
+	(*CommitResponse)(nil),            // 63: homeport.v1.CommitResponse
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
 	60, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
@@ -5086,42 +5103,43 @@ var file_proto_homeportv1_admin_proto_depIdxs = []int32{
 	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
 	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
 	60, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
-	62, // 6: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
-	0,  // 7: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
-	5,  // 8: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
-	12, // 9: homeport.v1.SummarizeStrandedResponse.items:type_name -> homeport.v1.StrandedSummary
-	18, // 10: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	60, // 11: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
-	19, // 12: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	60, // 13: homeport.v1.Loss.region:type_name -> homeport.v1.Region
-	19, // 14: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
-	20, // 15: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	60, // 16: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
-	28, // 17: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	60, // 18: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
-	29, // 19: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
-	30, // 20: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
-	26, // 21: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
-	42, // 22: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
-	60, // 23: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
-	34, // 24: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	33, // 25: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
-	61, // 26: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	60, // 27: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	60, // 28: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	60, // 29: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	60, // 30: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	46, // 31: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	49, // 32: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	60, // 33: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
-	51, // 34: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	51, // 35: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	59, // 36: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	62, // 6: homeport.v1.StrandedWrite.asked:type_name -> homeport.v1.Op
+	63, // 7: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
+	0,  // 8: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
+	5,  // 9: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
+	12, // 10: homeport.v1.SummarizeStrandedResponse.items:type_name -> homeport.v1.StrandedSummary
+	18, // 11: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
+	60, // 12: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	19, // 13: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
+	60, // 14: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	19, // 15: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
+	20, // 16: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
+	60, // 17: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	28, // 18: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
+	60, // 19: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	29, // 20: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
+	30, // 21: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
+	26, // 22: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
+	42, // 23: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
+	60, // 24: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	34, // 25: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	33, // 26: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
+	61, // 27: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	60, // 28: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	60, // 29: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	60, // 30: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	60, // 31: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	46, // 32: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	49, // 33: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	60, // 34: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
+	51, // 35: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	51, // 36: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	59, // 37: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }

@@ -630,7 +630,7 @@ type isCommand_Body interface {
 }
 
 type Command_Commit struct {
-	// Its documents are compressed.
+	// Its documents are compressed, unless it is to be worked out. See asked.go.
 	Commit *homeportv1.CommitRequest `protobuf:"bytes,3,opt,name=commit,proto3,oneof"`
 }
 
@@ -2974,6 +2974,10 @@ type Entry struct {
 	// Of a write: how it changed the size of its tenant.
 	RecordsAdded int64 `protobuf:"zigzag64,19,opt,name=records_added,json=recordsAdded,proto3" json:"records_added,omitempty"`
 	BytesAdded   int64 `protobuf:"zigzag64,20,opt,name=bytes_added,json=bytesAdded,proto3" json:"bytes_added,omitempty"`
+	// Of a write that was worked out. Its ops then have one put or delete for each record that it changed.
+	Asked *Asked `protobuf:"bytes,21,opt,name=asked,proto3" json:"asked,omitempty"`
+	// Of a write to a watched tenant.
+	Marks []*MarkChange `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
 	// Of a change of the tenant's quota.
 	MaxBytes    *uint64 `protobuf:"varint,80,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	WasMaxBytes *uint64 `protobuf:"varint,81,opt,name=was_max_bytes,json=wasMaxBytes,proto3,oneof" json:"was_max_bytes,omitempty"`
@@ -3212,6 +3216,20 @@ func (x *Entry) GetBytesAdded() int64 {
 	return 0
 }
 
+func (x *Entry) GetAsked() *Asked {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
+func (x *Entry) GetMarks() []*MarkChange {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 func (x *Entry) GetMaxBytes() uint64 {
 	if x != nil && x.MaxBytes != nil {
 		return *x.MaxBytes
@@ -3317,6 +3335,228 @@ func (x *Entry) GetDeferred() []*Item {
 	return nil
 }
 
+// Asked is a commit as its client sent it. See asked.go.
+type Asked struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No document is compressed. A put that is its record's last change lacks its document, which the entry's ops have.
+	Ops []*homeportv1.Op `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	// As in the write's idempotency record.
+	Results       []byte `protobuf:"bytes,2,opt,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Asked) Reset() {
+	*x = Asked{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Asked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Asked) ProtoMessage() {}
+
+func (x *Asked) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Asked.ProtoReflect.Descriptor instead.
+func (*Asked) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Asked) GetOps() []*homeportv1.Op {
+	if x != nil {
+		return x.Ops
+	}
+	return nil
+}
+
+func (x *Asked) GetResults() []byte {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// Mark says which writes have edited a field of a record, or any part of it, by their seqs. See marks.go.
+type Mark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last two that clients made.
+	Client        uint64 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
+	EarlierClient uint64 `protobuf:"varint,2,opt,name=earlier_client,json=earlierClient,proto3" json:"earlier_client,omitempty"`
+	// The replay of the latest stranded write.
+	Replay uint64 `protobuf:"varint,3,opt,name=replay,proto3" json:"replay,omitempty"`
+	// Only a record's own mark has the rest: its last edit, and the write that the edits began from.
+	Latest uint64 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	Base   uint64 `protobuf:"varint,5,opt,name=base,proto3" json:"base,omitempty"`
+	// The last add and the last merge that left some field without a mark.
+	UnmarkedAdd   uint64 `protobuf:"varint,6,opt,name=unmarked_add,json=unmarkedAdd,proto3" json:"unmarked_add,omitempty"`
+	UnmarkedMerge uint64 `protobuf:"varint,7,opt,name=unmarked_merge,json=unmarkedMerge,proto3" json:"unmarked_merge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Mark) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *Mark) GetEarlierClient() uint64 {
+	if x != nil {
+		return x.EarlierClient
+	}
+	return 0
+}
+
+func (x *Mark) GetReplay() uint64 {
+	if x != nil {
+		return x.Replay
+	}
+	return 0
+}
+
+func (x *Mark) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *Mark) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *Mark) GetUnmarkedAdd() uint64 {
+	if x != nil {
+		return x.UnmarkedAdd
+	}
+	return 0
+}
+
+func (x *Mark) GetUnmarkedMerge() uint64 {
+	if x != nil {
+		return x.UnmarkedMerge
+	}
+	return 0
+}
+
+type MarkChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Either is absent if there is no such mark.
+	Was *Mark `protobuf:"bytes,2,opt,name=was,proto3" json:"was,omitempty"`
+	Now *Mark `protobuf:"bytes,3,opt,name=now,proto3" json:"now,omitempty"`
+	// It is a field's first.
+	Counted       bool `protobuf:"varint,4,opt,name=counted,proto3" json:"counted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkChange) Reset() {
+	*x = MarkChange{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkChange) ProtoMessage() {}
+
+func (x *MarkChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkChange.ProtoReflect.Descriptor instead.
+func (*MarkChange) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *MarkChange) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *MarkChange) GetWas() *Mark {
+	if x != nil {
+		return x.Was
+	}
+	return nil
+}
+
+func (x *MarkChange) GetNow() *Mark {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+func (x *MarkChange) GetCounted() bool {
+	if x != nil {
+		return x.Counted
+	}
+	return false
+}
+
 // KeyedRequest is what an idempotency record tells of its write's request.
 type KeyedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3329,7 +3569,7 @@ type KeyedRequest struct {
 
 func (x *KeyedRequest) Reset() {
 	*x = KeyedRequest{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3581,7 @@ func (x *KeyedRequest) String() string {
 func (*KeyedRequest) ProtoMessage() {}
 
 func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3594,7 @@ func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRequest.ProtoReflect.Descriptor instead.
 func (*KeyedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeyedRequest) GetKeyHash() []byte {
@@ -3386,7 +3626,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3638,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3651,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Setting) GetTenant() string {
@@ -3474,7 +3714,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3726,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3739,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Decision) GetOrigin() homeportv1.Region {
@@ -3631,7 +3871,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3883,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3896,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyList) GetStart() []byte {
@@ -3732,7 +3972,7 @@ type FirstStranded struct {
 
 func (x *FirstStranded) Reset() {
 	*x = FirstStranded{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +3984,7 @@ func (x *FirstStranded) String() string {
 func (*FirstStranded) ProtoMessage() {}
 
 func (x *FirstStranded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +3997,7 @@ func (x *FirstStranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
 func (*FirstStranded) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FirstStranded) GetEpoch() uint64 {
@@ -3792,7 +4032,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +4044,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +4057,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -3868,7 +4108,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +4120,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +4133,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Handover) GetTenant() string {
@@ -3979,7 +4219,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4231,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4244,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -4069,7 +4309,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4321,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4334,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -4125,6 +4365,8 @@ type Item struct {
 	ResolvedUnixMs int64                    `protobuf:"varint,7,opt,name=resolved_unix_ms,json=resolvedUnixMs,proto3" json:"resolved_unix_ms,omitempty"`
 	// If it is an operator's replay that was stranded in its turn, the name of the item that was replayed.
 	ReplayOf []byte `protobuf:"bytes,8,opt,name=replay_of,json=replayOf,proto3" json:"replay_of,omitempty"`
+	// Its write has an add or a merge. This stays when its operations are stored apart.
+	Edits bool `protobuf:"varint,15,opt,name=edits,proto3" json:"edits,omitempty"`
 	// As in the Resolution that closed it.
 	Order    uint64   `protobuf:"fixed64,9,opt,name=order,proto3" json:"order,omitempty"`
 	RemadeBy uint64   `protobuf:"varint,120,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
@@ -4154,7 +4396,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4408,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4421,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -4236,6 +4478,13 @@ func (x *Item) GetReplayOf() []byte {
 		return x.ReplayOf
 	}
 	return nil
+}
+
+func (x *Item) GetEdits() bool {
+	if x != nil {
+		return x.Edits
+	}
+	return false
 }
 
 func (x *Item) GetOrder() uint64 {
@@ -4355,7 +4604,7 @@ type ItemOutline struct {
 
 func (x *ItemOutline) Reset() {
 	*x = ItemOutline{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4616,7 @@ func (x *ItemOutline) String() string {
 func (*ItemOutline) ProtoMessage() {}
 
 func (x *ItemOutline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4629,7 @@ func (x *ItemOutline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemOutline.ProtoReflect.Descriptor instead.
 func (*ItemOutline) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ItemOutline) GetWrite() []byte {
@@ -4413,14 +4662,16 @@ type Watch struct {
 	// Counts its open items.
 	Open uint64 `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`
 	// Names its items that are creations.
-	Creations     [][]byte `protobuf:"bytes,4,rep,name=creations,proto3" json:"creations,omitempty"`
+	Creations [][]byte `protobuf:"bytes,4,rep,name=creations,proto3" json:"creations,omitempty"`
+	// Counts the marks that clients have left on fields. See marks.go.
+	Marks         int64 `protobuf:"varint,15,opt,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4683,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4445,7 +4696,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -4476,6 +4727,13 @@ func (x *Watch) GetCreations() [][]byte {
 	return nil
 }
 
+func (x *Watch) GetMarks() int64 {
+	if x != nil {
+		return x.Marks
+	}
+	return 0
+}
+
 // WatchPeriod runs from one takeover to the next.
 type WatchPeriod struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4493,7 +4751,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4505,7 +4763,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4518,7 +4776,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -4571,7 +4829,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4841,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4854,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -4637,7 +4895,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4649,7 +4907,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4662,7 +4920,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -4785,7 +5043,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4797,7 +5055,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4810,7 +5068,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -5248,7 +5506,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5260,7 +5518,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5273,7 +5531,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -5308,7 +5566,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5320,7 +5578,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5333,7 +5591,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -5365,7 +5623,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5377,7 +5635,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5390,7 +5648,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -5426,7 +5684,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5438,7 +5696,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5451,7 +5709,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -5488,7 +5746,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5500,7 +5758,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5513,7 +5771,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -5550,7 +5808,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5562,7 +5820,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5575,7 +5833,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -5611,7 +5869,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5623,7 +5881,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5636,7 +5894,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -5675,7 +5933,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5687,7 +5945,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5700,7 +5958,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -5766,7 +6024,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5778,7 +6036,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5791,7 +6049,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -5873,7 +6131,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5885,7 +6143,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5898,7 +6156,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -5958,7 +6216,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5970,7 +6228,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5983,7 +6241,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -6023,7 +6281,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6035,7 +6293,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6048,7 +6306,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -6068,7 +6326,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6080,7 +6338,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6093,7 +6351,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -6363,7 +6621,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xab\f\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\x8a\r\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -6393,7 +6651,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"epochBumps\x12#\n" +
 	"\rrecords_added\x18\x13 \x01(\x12R\frecordsAdded\x12\x1f\n" +
 	"\vbytes_added\x18\x14 \x01(\x12R\n" +
-	"bytesAdded\x12 \n" +
+	"bytesAdded\x12+\n" +
+	"\x05asked\x18\x15 \x01(\v2\x15.homeport.shard.AskedR\x05asked\x120\n" +
+	"\x05marks\x18\x16 \x03(\v2\x1a.homeport.shard.MarkChangeR\x05marks\x12 \n" +
 	"\tmax_bytes\x18P \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
 	"\rwas_max_bytes\x18Q \x01(\x04H\x01R\vwasMaxBytes\x88\x01\x01\x12$\n" +
 	"\rquota_request\x18\x86\x01 \x01(\x06R\fquotaRequest\x12.\n" +
@@ -6414,7 +6674,24 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferredB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
-	"\x0e_was_max_bytes\"K\n" +
+	"\x0e_was_max_bytes\"D\n" +
+	"\x05Asked\x12!\n" +
+	"\x03ops\x18\x01 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12\x18\n" +
+	"\aresults\x18\x02 \x01(\fR\aresults\"\xd3\x01\n" +
+	"\x04Mark\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x04R\x06client\x12%\n" +
+	"\x0eearlier_client\x18\x02 \x01(\x04R\rearlierClient\x12\x16\n" +
+	"\x06replay\x18\x03 \x01(\x04R\x06replay\x12\x16\n" +
+	"\x06latest\x18\x04 \x01(\x04R\x06latest\x12\x12\n" +
+	"\x04base\x18\x05 \x01(\x04R\x04base\x12!\n" +
+	"\funmarked_add\x18\x06 \x01(\x04R\vunmarkedAdd\x12%\n" +
+	"\x0eunmarked_merge\x18\a \x01(\x04R\runmarkedMerge\"\x8a\x01\n" +
+	"\n" +
+	"MarkChange\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12&\n" +
+	"\x03was\x18\x02 \x01(\v2\x14.homeport.shard.MarkR\x03was\x12&\n" +
+	"\x03now\x18\x03 \x01(\v2\x14.homeport.shard.MarkR\x03now\x12\x18\n" +
+	"\acounted\x18\x04 \x01(\bR\acounted\"K\n" +
 	"\fKeyedRequest\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"\xad\x01\n" +
@@ -6489,7 +6766,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05order\x18\x06 \x01(\x06R\x05order\"1\n" +
 	"\aBeneath\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x92\a\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa8\a\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -6501,6 +6778,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\x12\x1b\n" +
 	"\treplay_of\x18\b \x01(\fR\breplayOf\x12\x14\n" +
+	"\x05edits\x18\x0f \x01(\bR\x05edits\x12\x14\n" +
 	"\x05order\x18\t \x01(\x06R\x05order\x12\x1b\n" +
 	"\tremade_by\x18x \x01(\x04R\bremadeBy\x12\x1a\n" +
 	"\breplaced\x18y \x01(\x04R\breplaced\x122\n" +
@@ -6523,12 +6801,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vItemOutline\x12\x14\n" +
 	"\x05write\x18\x01 \x01(\fR\x05write\x120\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x14\n" +
-	"\x05order\x18\t \x01(\x06R\x05order\"\x9c\x01\n" +
+	"\x05order\x18\t \x01(\x06R\x05order\"\xb2\x01\n" +
 	"\x05Watch\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +
 	"\x05forks\x18\x02 \x03(\v2\x14.homeport.shard.ForkR\x05forks\x12\x12\n" +
 	"\x04open\x18\x03 \x01(\x04R\x04open\x12\x1c\n" +
-	"\tcreations\x18\x04 \x03(\fR\tcreations\"\x86\x01\n" +
+	"\tcreations\x18\x04 \x03(\fR\tcreations\x12\x14\n" +
+	"\x05marks\x18\x0f \x01(\x03R\x05marks\"\x86\x01\n" +
 	"\vWatchPeriod\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x18\n" +
@@ -6726,7 +7005,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -6757,49 +7036,52 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Lacking)(nil),                    // 26: homeport.shard.Lacking
 	(*LostValue)(nil),                  // 27: homeport.shard.LostValue
 	(*Entry)(nil),                      // 28: homeport.shard.Entry
-	(*KeyedRequest)(nil),               // 29: homeport.shard.KeyedRequest
-	(*Setting)(nil),                    // 30: homeport.shard.Setting
-	(*Decision)(nil),                   // 31: homeport.shard.Decision
-	(*KeyList)(nil),                    // 32: homeport.shard.KeyList
-	(*FirstStranded)(nil),              // 33: homeport.shard.FirstStranded
-	(*Undo)(nil),                       // 34: homeport.shard.Undo
-	(*Handover)(nil),                   // 35: homeport.shard.Handover
-	(*Resolution)(nil),                 // 36: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 37: homeport.shard.Beneath
-	(*Item)(nil),                       // 38: homeport.shard.Item
-	(*ItemOutline)(nil),                // 39: homeport.shard.ItemOutline
-	(*Watch)(nil),                      // 40: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 41: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 42: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 43: homeport.shard.Namesakes
-	(*State)(nil),                      // 44: homeport.shard.State
-	(*Replay)(nil),                     // 45: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 46: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 47: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 48: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 49: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 50: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 51: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 52: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 53: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 54: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 55: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 56: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 57: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 58: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 59: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 60: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 61: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 62: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 63: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 64: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 65: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 66: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 67: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 68: homeport.v1.Loss
+	(*Asked)(nil),                      // 29: homeport.shard.Asked
+	(*Mark)(nil),                       // 30: homeport.shard.Mark
+	(*MarkChange)(nil),                 // 31: homeport.shard.MarkChange
+	(*KeyedRequest)(nil),               // 32: homeport.shard.KeyedRequest
+	(*Setting)(nil),                    // 33: homeport.shard.Setting
+	(*Decision)(nil),                   // 34: homeport.shard.Decision
+	(*KeyList)(nil),                    // 35: homeport.shard.KeyList
+	(*FirstStranded)(nil),              // 36: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 37: homeport.shard.Undo
+	(*Handover)(nil),                   // 38: homeport.shard.Handover
+	(*Resolution)(nil),                 // 39: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 40: homeport.shard.Beneath
+	(*Item)(nil),                       // 41: homeport.shard.Item
+	(*ItemOutline)(nil),                // 42: homeport.shard.ItemOutline
+	(*Watch)(nil),                      // 43: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 44: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 45: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 46: homeport.shard.Namesakes
+	(*State)(nil),                      // 47: homeport.shard.State
+	(*Replay)(nil),                     // 48: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 49: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 50: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 51: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 52: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 53: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 54: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 55: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 56: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 57: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 58: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 59: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 60: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 61: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 62: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 63: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 64: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 65: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 66: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 67: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 68: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 69: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 70: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 71: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	58,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	61,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	10,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	5,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	7,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -6812,8 +7094,8 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	20,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	23,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
 	9,   // 12: homeport.shard.Command.replay_clean:type_name -> homeport.shard.ReplayClean
-	56,  // 13: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	57,  // 14: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	59,  // 13: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	60,  // 14: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	6,   // 15: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	19,  // 16: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	19,  // 17: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
@@ -6828,103 +7110,108 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	16,  // 26: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
 	4,   // 27: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	3,   // 28: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	59,  // 29: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	59,  // 30: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	62,  // 29: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	62,  // 30: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
 	2,   // 31: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	60,  // 32: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	61,  // 33: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	60,  // 34: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	62,  // 35: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	63,  // 36: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	60,  // 37: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	64,  // 38: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	63,  // 32: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	64,  // 33: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	63,  // 34: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	65,  // 35: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	66,  // 36: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	63,  // 37: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	67,  // 38: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	14,  // 39: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
 	15,  // 40: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
 	15,  // 41: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
 	15,  // 42: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
 	15,  // 43: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
 	28,  // 44: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	60,  // 45: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	46,  // 46: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	38,  // 47: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	38,  // 48: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	38,  // 49: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	44,  // 50: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	63,  // 45: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	49,  // 46: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	41,  // 47: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	41,  // 48: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	41,  // 49: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	47,  // 50: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	27,  // 51: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
 	27,  // 52: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	36,  // 53: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	39,  // 53: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
 	0,   // 54: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	65,  // 55: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	34,  // 56: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	35,  // 57: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	36,  // 58: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	66,  // 59: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	38,  // 60: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	29,  // 61: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	46,  // 62: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	46,  // 63: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	30,  // 64: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	38,  // 65: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	53,  // 66: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	38,  // 67: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	0,   // 68: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	31,  // 69: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	31,  // 70: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	60,  // 71: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	31,  // 72: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	60,  // 73: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	60,  // 74: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	31,  // 75: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	33,  // 76: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	46,  // 77: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	46,  // 78: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	60,  // 79: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	60,  // 80: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	60,  // 81: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	60,  // 82: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	60,  // 83: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	67,  // 84: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	37,  // 85: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	28,  // 86: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	60,  // 87: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	67,  // 88: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	37,  // 89: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	64,  // 90: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	32,  // 91: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	60,  // 92: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	67,  // 93: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	41,  // 94: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	42,  // 95: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	46,  // 96: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	64,  // 97: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	52,  // 98: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	53,  // 99: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	53,  // 100: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	55,  // 101: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	54,  // 102: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	51,  // 103: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	50,  // 104: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	46,  // 105: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	46,  // 106: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	46,  // 107: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	47,  // 108: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	47,  // 109: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	46,  // 110: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	48,  // 111: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	66,  // 112: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	45,  // 113: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	21,  // 114: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	49,  // 115: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	46,  // 116: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	46,  // 117: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	66,  // 118: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	68,  // 119: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	55,  // 120: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	121, // [121:121] is the sub-list for method output_type
-	121, // [121:121] is the sub-list for method input_type
-	121, // [121:121] is the sub-list for extension type_name
-	121, // [121:121] is the sub-list for extension extendee
-	0,   // [0:121] is the sub-list for field type_name
+	68,  // 55: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	37,  // 56: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	38,  // 57: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	39,  // 58: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	69,  // 59: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	29,  // 60: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	31,  // 61: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	41,  // 62: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	32,  // 63: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	49,  // 64: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	49,  // 65: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	33,  // 66: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	41,  // 67: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	56,  // 68: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	41,  // 69: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	68,  // 70: homeport.shard.Asked.ops:type_name -> homeport.v1.Op
+	30,  // 71: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	30,  // 72: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 73: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	34,  // 74: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	34,  // 75: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	63,  // 76: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	34,  // 77: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	63,  // 78: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	63,  // 79: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	34,  // 80: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	36,  // 81: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	49,  // 82: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	49,  // 83: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	63,  // 84: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	63,  // 85: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	63,  // 86: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	63,  // 87: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	63,  // 88: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	70,  // 89: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	40,  // 90: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	28,  // 91: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	63,  // 92: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	70,  // 93: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	40,  // 94: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	67,  // 95: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	35,  // 96: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	63,  // 97: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	70,  // 98: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	44,  // 99: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	45,  // 100: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	49,  // 101: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	67,  // 102: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	55,  // 103: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	56,  // 104: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	56,  // 105: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	58,  // 106: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	57,  // 107: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	54,  // 108: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	53,  // 109: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	49,  // 110: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	49,  // 111: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	49,  // 112: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	50,  // 113: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	50,  // 114: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	49,  // 115: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	51,  // 116: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	69,  // 117: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	48,  // 118: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	21,  // 119: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	52,  // 120: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	49,  // 121: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	49,  // 122: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	69,  // 123: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	71,  // 124: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	58,  // 125: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	126, // [126:126] is the sub-list for method output_type
+	126, // [126:126] is the sub-list for method input_type
+	126, // [126:126] is the sub-list for extension type_name
+	126, // [126:126] is the sub-list for extension extendee
+	0,   // [0:126] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -6969,17 +7256,17 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[27].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[30].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[31].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[37].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[43].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[33].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[34].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[40].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
