@@ -86,6 +86,7 @@ func New(m machine.Machine, conditions func() Conditions) *Control {
 	c.writes = writes{control: c, tenants: map[queueName]*tenant{}, waitingBy: map[quota.Account]*arrivals{}, excess: c.pacedQueue()}
 	c.writes.probations, c.writes.mayReadBy = map[quota.Account]*probation{}, map[quota.Account]int{}
 	c.writes.bulk = c.pacedQueue()
+	c.writes.window = leastWindow
 	c.outboxes.undeliveredBy = map[quota.Account]Cost{}
 	return c
 }
@@ -100,6 +101,7 @@ func (c *Control) finish(cost Cost) {
 	}
 	c.capacity = max(c.capacity*capacityDecay, float64(c.finished)/elapsed.Seconds())
 	c.window = max(leastWindow, Cost(c.capacity*windowTime.Seconds()))
+	c.writes.window = max(leastWindow, Cost(c.capacity*c.writes.roundTime.review().Seconds()))
 	conditions := c.conditions()
 	c.speed, c.applying = float64(c.finished)/max(conditions.Applying-c.applying, time.Microsecond).Seconds(), conditions.Applying
 	c.finished, c.reviewed = 0, now

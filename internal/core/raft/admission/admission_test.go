@@ -138,6 +138,21 @@ func TestAStallIsNotAnOverload(t *testing.T) {
 	}
 }
 
+// A node's rounds are slow while it or a follower is short of processor time, as when a region catches up.
+func TestSlowRoundsAreNotAnOverload(t *testing.T) {
+	n := newNode()
+	all := n.offer("t", 5000, capacity/4, 1)
+	n.settle(all)
+	n.roundTrip = 2 * windowTime
+	if n.world.Run(20 * time.Second); all.shed > 0 {
+		t.Errorf("%d writes were shed, at a quarter of the node's capacity", all.shed)
+	}
+	n.roundTrip, all.perSecond = roundTrip, 3*capacity
+	if n.settle(all); all.p99() > 2*(windowTime+shortTimeout) {
+		t.Errorf("in an overload that followed, the p99 was %v", all.p99())
+	}
+}
+
 // A takeover lets the writes of several seconds arrive within one. The busiest tenant has a tenth of them.
 func TestTheBurstAfterATakeoverIsNotShed(t *testing.T) {
 	n := newNode()

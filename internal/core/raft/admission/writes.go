@@ -45,6 +45,8 @@ type Pass struct {
 	excess  bool
 	// asked is set if the write is one by which latency is judged.
 	asked machine.Instant
+	// admitted is set if the write had few before it (round_time.go).
+	admitted machine.Instant
 }
 
 // writes is the turn queue of clients' writes. What waits in it is bounded by time, and by the memory that
@@ -54,8 +56,9 @@ type writes struct {
 	tenants map[queueName]*tenant // with anything waiting or under way
 	// line has those whose next write fits their allowance. Credentials take turns in it, or one that named
 	// 4,000 tenants would put 4,000 writes in front of each of the others'.
-	line   quota.Queue[*tenant]
-	flying Cost
+	line           quota.Queue[*tenant]
+	flying, window Cost
+	roundTime      roundTime
 	// For the other tenants: one turn queue for small writes, and one for bulk commits.
 	excess, bulk *pacedQueue
 
@@ -107,7 +110,7 @@ func (c *Control) Write(credential, name string, cost Cost, deadline machine.Ins
 		w.tenants[queue] = t
 	}
 	next := waiter{writer, cost, now, deadline}
-	if w.line.Empty() && len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance && !w.held(t, next) {
+	if w.line.Empty() && len(t.waiting) == 0 && w.hasRoom() && t.allowed+cost <= allowance && !w.held(t, next) {
 		w.admit(t, next)
 		return
 	}
@@ -129,6 +132,9 @@ func (p Pass) End(committed bool) {
 		t.allowed, w.flying = t.allowed-p.cost, w.flying-p.cost
 		if committed && p.asked != 0 {
 			c.latencyTarget.observe(c.m.Now().Sub(p.asked))
+		}
+		if committed && p.admitted != 0 {
+			w.roundTime.observe(c.m.Now().Sub(p.admitted))
 		}
 		c.finish(p.cost)
 	}
@@ -178,7 +184,7 @@ func (w *writes) serve() {
 		return
 	}
 	w.serving = true
-	for !w.line.Empty() && w.flying < w.control.window {
+	for !w.line.Empty() && w.hasRoom() {
 		t, _ := w.line.Pop(w.line.Next())
 		w.shedLate(t)
 		t.inLine = false
@@ -202,6 +208,10 @@ func (w *writes) admit(t *tenant, next waiter) {
 	// A tenant that floods or imports must not be protected from itself.
 	if !t.inExcess && t.excess == 0 && t.allowed+next.cost <= allowance/4 {
 		pass.asked = next.asked
+	}
+	if w.light() {
+		pass.admitted = w.control.m.Now()
+		w.roundTime.sampledAt = pass.admitted
 	}
 	t.allowed, w.flying = t.allowed+next.cost, w.flying+next.cost
 	next.Admit(pass)
