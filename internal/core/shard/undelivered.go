@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -17,13 +18,23 @@ import (
 // cut of 20 minutes. It grows with time instead, for as long as the disk has room for the others too. A tenant with no quota may be
 // loaded at any speed, so only the room bounds it. Its records could take that room just as well, so the end of it is kept from them.
 //
+// Many tenants together could still take all the room, and leave none for the other region's backlog when the cut heals. Nobody knows
+// how much that will add to the records, so each region keeps as much room as its own backlog has added. The one that has added more then
+// has room for all of the other's, whose outbox is freed in turn. Once that room and Space.Kept are all that is left, the tenants
+// that have a backlog may use only an even share each of a part of Space.Kept.
+//
 // The count is not replicated, and a new leader starts its own. That leader has less room, and so allows less.
+
+// backlogsShare is that part: one in so many.
+const backlogsShare = 4
 
 // undelivered is what a tenant has written from an offset of the outbox on.
 type undelivered struct {
 	first uint64
 	since machine.Instant
 	bytes int64
+	// size is the tenant's after the first of those writes, and growth what its records take of the disk beyond that.
+	size, growth int64
 }
 
 // undeliveredWrites belongs to the loop.
@@ -31,6 +42,10 @@ type undeliveredWrites struct {
 	byTenant map[string]undelivered
 	// sweepAt is how many tenants there must be before those whose writes were delivered are dropped.
 	sweepAt int
+	// growth is what all tenants have added to the records.
+	growth undelivered
+	// toArrive is the room that the node keeps for the other region's backlog.
+	toArrive int64
 }
 
 // stillUndelivered is false too if a rejoin has taken the entry out of the outbox.
@@ -46,10 +61,20 @@ func (s *Shard) NoteWritten(tenant string, result Result) {
 	}
 	w := &s.undelivered
 	u := w.byTenant[tenant]
-	if !s.stillUndelivered(u) {
-		u = undelivered{first: result.Offset, since: s.m.Now()}
+	size := u.size
+	if _, t := s.tenants.Load().cached(tenant); t != nil {
+		size = t.size.bytes
 	}
+	if !s.stillUndelivered(u) {
+		u = undelivered{first: result.Offset, since: s.m.Now(), size: size}
+	}
+	if !s.stillUndelivered(w.growth) {
+		w.growth = undelivered{first: result.Offset}
+	}
+	w.growth.bytes -= u.growth
 	u.bytes += int64(result.WrittenBytes)
+	u.growth = min(max(size-u.size, 0), u.bytes/2) // A size is counted before compression, and half of what is written is records.
+	w.growth.bytes = max(w.growth.bytes+u.growth, 0)
 	if len(w.byTenant) >= w.sweepAt {
 		maps.DeleteFunc(w.byTenant, func(_ string, u undelivered) bool { return !s.stillUndelivered(u) })
 		w.sweepAt = 2*len(w.byTenant) + 64
@@ -57,14 +82,34 @@ func (s *Shard) NoteWritten(tenant string, result Result) {
 	w.byTenant[tenant] = u
 }
 
+// UndeliveredGrowth returns about how many bytes this leader's undelivered writes have added to the records.
+func (s *Shard) UndeliveredGrowth() int64 {
+	if !s.stillUndelivered(s.undelivered.growth) {
+		return 0
+	}
+	return s.undelivered.growth.bytes
+}
+
+// KeepRoom has tenants with a backlog leave so many bytes for the other region's.
+func (s *Shard) KeepRoom(bytes int64) { s.undelivered.toArrive = bytes }
+
+// crowdsOthersOut reports whether a tenant's backlog has had its share of the room that is kept.
+func (s *Shard) crowdsOthersOut(u undelivered, space replica.Space) bool {
+	if space.Room.Writes-s.undelivered.toArrive >= space.Kept || s.m.Now().Sub(u.since) < limits.PeerShardLostAfter {
+		return false
+	}
+	sharers := int64(len(s.undelivered.byTenant)) * s.tenantMemory.shards.Load()
+	return u.bytes > space.Kept/backlogsShare/sharers
+}
+
 // OverItsShare returns the refusal of a commit whose tenant has had its share of the disks, or nil if it may write.
-func (s *Shard) OverItsShare(commit *pb.CommitRequest) *pb.Error {
+func (s *Shard) OverItsShare(commit *pb.CommitRequest, space replica.Space) *pb.Error {
 	_, t := s.tenants.Load().cached(commit.Tenant)
 	if t == nil { // One that is being written is cached.
 		return nil
 	}
-	q, space := t.quota.orDefault(s.DefaultMaxBytes), s.Space()
-	room, kept := s.group.SharedRoom()
+	q := t.quota.orDefault(s.DefaultMaxBytes)
+	room, kept := space.Room.Writes, space.Kept
 	if q == 0 && !commit.OnlyDeletes() && room < min(t.size.bytes/2, kept) {
 		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the tenant has no quota and holds %d MiB, so the last %d MiB of the disks are kept for smaller ones; "+
 			"delete records, or have an operator make room or give it a quota", t.size.bytes>>20, max(room, 0)>>20)
@@ -75,7 +120,7 @@ func (s *Shard) OverItsShare(commit *pb.CommitRequest) *pb.Error {
 		return nil
 	}
 	earned := limits.UndeliveredBytes + limits.UndeliveredBytesPerSecond*int64(s.m.Now().Sub(u.since)/time.Second)
-	if (q == 0 || u.bytes < earned) && u.bytes/2 < min(room, space.Room.Writes) {
+	if (q == 0 || u.bytes < earned) && u.bytes/2 < room && !s.crowdsOthersOut(u, space) {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant has written %d MiB that %s may not have yet; wait a second and send less",

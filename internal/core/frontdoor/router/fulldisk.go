@@ -39,7 +39,8 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 	if j.repeats || request.GetCommit() == nil {
 		return nil, false
 	}
-	return s.OverItsShare(request.GetCommit()), false
+	why = s.OverItsShare(request.GetCommit(), space)
+	return why, why.GetCode() == pb.Code_CODE_DISK_FULL && space.Measured.Writes >= space.Kept
 }
 
 // takeRoom charges a write that is being proposed for the most that it can replace, if the disk is full. The

@@ -151,7 +151,7 @@ func (h *Host) retrySaves() {
 
 func (h *Host) saveStale() {
 	longest := longestUnsaved
-	if h.pressure.Load().DiskFull {
+	if h.pressure.Load().DiskFull || h.shortOfRoom() {
 		longest = longestUnsavedIfFull
 	}
 	stale := slices.DeleteFunc(slices.Clone(h.sorted), func(g *Group) bool {

@@ -114,7 +114,6 @@ func (h *Host) spareForCompaction() int64 {
 // peerRoom is what a peer's latest heartbeat said of its disk.
 type peerRoom struct {
 	Room
-	measuredWrites int64
 	// counted is how much of Host.proposedBytes had been applied by then. The peer may not have had the rest.
 	counted int64
 }
@@ -122,12 +121,11 @@ type peerRoom struct {
 func (h *Host) tellRoom(heartbeat *replicapb.NodeHeartbeat) {
 	room := h.Room()
 	heartbeat.Room = &replicapb.Room{Writes: room.Writes, Deletes: room.Deletes, Inbox: room.Inbox}
-	heartbeat.RoomForWrites = h.pressure.Load().MeasuredRoom().Writes
 }
 
 func (p *peer) hearRoom(heartbeat *replicapb.NodeHeartbeat) {
 	told := heartbeat.Room
-	p.room = peerRoom{Room{told.GetWrites(), told.GetDeletes(), told.GetInbox()}, heartbeat.RoomForWrites, p.host.proposedBytes.Load()}
+	p.room = peerRoom{Room{told.GetWrites(), told.GetDeletes(), told.GetInbox()}, p.host.proposedBytes.Load()}
 	for _, g := range p.host.sorted {
 		if g.lead != nil {
 			p.room.counted -= int64(g.lead.unapplied)
@@ -153,6 +151,16 @@ type Space struct {
 	Full bool
 	// Measured leaves out what has been accepted since the last measurement, and Room does not.
 	Measured, Room Room
+	// Kept is the end of the room for writes. It is kept for small tenants, and for the other region's backlog to pass through.
+	Kept int64
+}
+
+// Short reports whether no more than what is kept is left for writes.
+func (s Space) Short() bool { return s.Room.Writes < s.Kept }
+
+// shortOfRoom is Space.Short for this node's own disk.
+func (h *Host) shortOfRoom() bool {
+	return h.Room().Writes < int64(leastFreeBytes(h.pressure.Load().DiskTotal))
 }
 
 // Space is that of the leader's own disk, or of its roomiest follower's if that has less. A follower whose disk is full
@@ -161,6 +169,7 @@ func (g *Group) Space() Space {
 	h := g.host
 	pressure := h.pressure.Load()
 	space := Space{Node: h.name, Full: pressure.DiskFull, Measured: pressure.MeasuredRoom(), Room: h.Room()}
+	space.Kept = int64(leastFreeBytes(pressure.DiskTotal))
 	var roomiest *peer
 	full := true
 	for _, node := range g.membership().GetVoters() {
@@ -183,22 +192,6 @@ func (g *Group) Space() Space {
 		space.Full, space.Measured = true, space.Measured.atMost(roomiest.room.Room)
 	}
 	return space
-}
-
-// SharedRoom returns how many more bytes of writes the leader and its roomiest follower were both measured to have room for.
-// Once that is gone, every tenant's puts are refused. It also returns how much of the end of that room is kept for small tenants.
-func (g *Group) SharedRoom() (room, kept int64) {
-	h := g.host
-	pressure, followers := h.pressure.Load(), int64(math.MinInt64)
-	for _, node := range g.membership().GetVoters() {
-		if p := h.peers[raftID(node)]; p != nil && p.up() {
-			followers = max(followers, p.room.measuredWrites)
-		}
-	}
-	if room = pressure.MeasuredRoom().Writes; followers != math.MinInt64 {
-		room = min(room, followers)
-	}
-	return room, int64(leastFreeBytes(pressure.DiskTotal))
 }
 
 // lacksRoomFor reports whether a follower should decline entries, and fall behind, because they would take the last of its disk.

@@ -72,8 +72,9 @@ type Mirror struct {
 	streams        []*stream             // by shard number
 	peers          []*peer
 	readers        readers
-	awaitingLarge  []*stream // see largebatches.go
-	draining       bool      // it waits for a turn of spare capacity
+	awaitingLarge  []*stream       // see largebatches.go
+	draining       bool            // it waits for a turn of spare capacity
+	drainedAt      machine.Instant // when the other region last took some of a backlog
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[pairing]machine.Instant
 	bodies      bodies
@@ -171,6 +172,7 @@ func (mr *Mirror) heartbeat() {
 	mr.tellStuck()
 	mr.tellRescuing()
 	mr.grantLarge()
+	mr.keepRoom()
 	mr.followCatchUp(mr.m.Now())
 	mr.watchOutrun(mr.m.Now())
 	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.heartbeat() })

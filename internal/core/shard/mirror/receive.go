@@ -148,8 +148,8 @@ func (s *stream) takeFresh() bool {
 	return true
 }
 
-// backlogged reports whether the stream holds batches, and is not about to propose one in the live lane.
-func (s *stream) backlogged() bool { return len(s.held) > 0 && !s.awaiting }
+// backlogged reports whether the stream holds batches that there is room for, and is not about to propose one in the live lane.
+func (s *stream) backlogged() bool { return len(s.held) > 0 && !s.awaiting && !s.awaitsRoom() }
 
 func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 	batch, size := s.held[0], s.held[0].SizeVT()

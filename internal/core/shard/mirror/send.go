@@ -76,6 +76,9 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 	}
 	if end > s.delivered {
 		s.progressed = s.m.Now()
+		if !s.counted.keepsUp {
+			s.mirror.drainedAt = s.progressed
+		}
 	}
 	if !was {
 		s.backlogWindow = fetchBytes

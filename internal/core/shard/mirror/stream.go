@@ -45,6 +45,7 @@ type stream struct {
 
 	sender
 	receiver
+	roomWait
 	upkeep
 	seeding
 	standIns

@@ -175,7 +175,7 @@ func (s *stream) routine(standing lease.Standing) {
 		s.propose(&shardpb.Command{Body: &shardpb.Command_DisksCurrentAt{DisksCurrentAt: a.Recovery.Serial}})
 	case s.leftOut() && s.settled() && s.peerLedAt.Sub(s.leftOutSince) >= lease.Longest.WaitOut():
 		s.propose(&shardpb.Command{Body: &shardpb.Command_ForgottenTerm{ForgottenTerm: standing.Term}})
-	case a.Readable() && (s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2) || s.outboxLost()):
+	case a.Readable() && (s.tickDue() || s.outboxLost()):
 		s.tick(standing)
 	case a.Writable() && s.shard.State().MatchFrom != nil && !s.shard.AwaitsItem():
 		s.step(shard.MatchStep)
@@ -335,7 +335,7 @@ func (s *stream) outboxLost() bool {
 func (s *stream) tick(standing lease.Standing) {
 	now, a := s.m.Now(), s.shard.ShardState()
 	tick := &shardpb.Tick{
-		Term: a.Term, ElapsedMs: uint64(min(now.Sub(s.ticked), longestTick).Milliseconds()), RetentionMs: uint64(s.mirror.config.Retention.Milliseconds()),
+		Term: a.Term, ElapsedMs: uint64(min(now.Sub(s.ticked), longestTick).Milliseconds()), RetentionMs: uint64(s.mirror.retention().Milliseconds()),
 		Delivered:  s.delivered,
 		OutboxLost: s.outboxLost(),
 	}

@@ -1048,10 +1048,8 @@ type NodeHeartbeat struct {
 	Disk      *Disk   `protobuf:"bytes,30,opt,name=disk,proto3" json:"disk,omitempty"`
 	PeerDisks []*Disk `protobuf:"bytes,31,rep,name=peer_disks,json=peerDisks,proto3" json:"peer_disks,omitempty"`
 	// This only answers a heartbeat from an earlier disk than the latest, and has nothing but peer_disks and that boot.
-	Refusal bool `protobuf:"varint,32,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// How many more bytes of clients' writes the sender's disk can take, as last measured.
-	RoomForWrites int64 `protobuf:"zigzag64,40,opt,name=room_for_writes,json=roomForWrites,proto3" json:"room_for_writes,omitempty"`
-	Room          *Room `protobuf:"bytes,41,opt,name=room,proto3" json:"room,omitempty"`
+	Refusal bool  `protobuf:"varint,32,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Room    *Room `protobuf:"bytes,41,opt,name=room,proto3" json:"room,omitempty"`
 	// The sender's calendar. See calendar.go.
 	UnixMs        int64 `protobuf:"varint,58,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1170,13 +1168,6 @@ func (x *NodeHeartbeat) GetRefusal() bool {
 		return x.Refusal
 	}
 	return false
-}
-
-func (x *NodeHeartbeat) GetRoomForWrites() int64 {
-	if x != nil {
-		return x.RoomForWrites
-	}
-	return 0
 }
 
 func (x *NodeHeartbeat) GetRoom() *Room {
@@ -2968,7 +2959,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fmay_be_replaced\x18\x8f\x02 \x01(\bR\rmayBeReplaced\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
 	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnouncedB\x0f\n" +
-	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\xa0\x04\n" +
+	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\xf8\x03\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
@@ -2982,8 +2973,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04disk\x18\x1e \x01(\v2\x16.homeport.replica.DiskR\x04disk\x125\n" +
 	"\n" +
 	"peer_disks\x18\x1f \x03(\v2\x16.homeport.replica.DiskR\tpeerDisks\x12\x18\n" +
-	"\arefusal\x18  \x01(\bR\arefusal\x12&\n" +
-	"\x0froom_for_writes\x18( \x01(\x12R\rroomForWrites\x12*\n" +
+	"\arefusal\x18  \x01(\bR\arefusal\x12*\n" +
 	"\x04room\x18) \x01(\v2\x16.homeport.replica.RoomR\x04room\x12\x17\n" +
 	"\aunix_ms\x18: \x01(\x03R\x06unixMs\"N\n" +
 	"\x04Room\x12\x16\n" +

@@ -327,7 +327,6 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	r.Echo = m.Echo
 	r.Disk = m.Disk.CloneVT()
 	r.Refusal = m.Refusal
-	r.RoomForWrites = m.RoomForWrites
 	r.Room = m.Room.CloneVT()
 	r.UnixMs = m.UnixMs
 	if rhs := m.Handicaps; rhs != nil {
@@ -1899,13 +1898,6 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xca
-	}
-	if m.RoomForWrites != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.RoomForWrites)<<1)^uint64((m.RoomForWrites>>63))))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.Refusal {
 		i--
@@ -3967,9 +3959,6 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 	}
 	if m.Refusal {
 		n += 3
-	}
-	if m.RoomForWrites != 0 {
-		n += 2 + protohelpers.SizeOfZigzag(uint64(m.RoomForWrites))
 	}
 	if m.Room != nil {
 		l = m.Room.SizeVT()
@@ -7189,27 +7178,6 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refusal = bool(v != 0)
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RoomForWrites", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			m.RoomForWrites = int64(v)
 		case 41:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)

@@ -1,0 +1,66 @@
+package mirror
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// A backlog takes room as it arrives, and gives most of it back later: a tick trims the inbox, and a checkpoint frees that.
+// On disks that a cut has nearly filled, it could meanwhile take all the room that clients' writes have. So it waits for
+// room to come back, and ticks come sooner. Tenants with backlogs of their own have left it some (shard/undelivered.go).
+const (
+	// shortTickPeriod is for a shard whose disks are short of room.
+	shortTickPeriod = time.Second
+	// roomAwaitedFor is several times what it takes for room to come back, once the node's own backlogs have stopped moving.
+	// If none has by then, the disks are full of records. The backlog then goes first, since until it arrives its writes are in one region only.
+	roomAwaitedFor = 20 * time.Second
+)
+
+// roomWait is a stream's wait for room on the disks.
+type roomWait struct {
+	// roomAwaitedSince is when its backlog began to wait, or zero if there has been room since.
+	roomAwaitedSince machine.Instant
+}
+
+// awaitsRoom reports whether the batches that are held must stay so, for the sake of clients' writes.
+func (s *stream) awaitsRoom() bool {
+	now := s.m.Now()
+	if !s.lagProbes.farBehind(now) || !s.heardWithin(limits.PeerShardLostAfter) {
+		return false
+	}
+	if space := s.shard.Space(); space.Room.Writes >= space.Kept/2 {
+		s.roomAwaitedSince = 0
+		return false
+	}
+	if s.roomAwaitedSince == 0 {
+		s.roomAwaitedSince = now
+	}
+	return now.Sub(max(s.roomAwaitedSince, s.mirror.drainedAt)) < roomAwaitedFor
+}
+
+// keepRoom runs at every heartbeat.
+func (mr *Mirror) keepRoom() {
+	var growth int64
+	for _, s := range mr.streams {
+		growth += s.shard.UndeliveredGrowth()
+	}
+	for _, s := range mr.streams {
+		s.shard.KeepRoom(growth)
+	}
+}
+
+// retention returns how long the logs keep what both regions have. That gives way to a backlog which waits for room.
+func (mr *Mirror) retention() time.Duration {
+	if slices.ContainsFunc(mr.streams, func(s *stream) bool { return s.holding() && s.awaitsRoom() }) {
+		return 0
+	}
+	return mr.config.Retention
+}
+
+func (s *stream) tickDue() bool {
+	since := s.m.Now().Sub(s.ticked)
+	return since >= min(tickPeriod, s.mirror.config.Retention/2) || since >= shortTickPeriod && s.shard.Space().Short()
+}
