@@ -95,6 +95,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	link := mirror.New(m, d, l, control, mirror.Config{
 		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
 		UndoStepEntries: c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes, LargeBatchBytes: c.HandoverBytes / 4,
+		WindowBytes: mirror.WindowBytesFor(c.MemoryBytes),
 	})
 	mismatches := func() (alarms []string) {
 		if c.Mismatches != nil {

@@ -12,7 +12,7 @@
 //
 // The second, the third and the last use spare capacity. The second and the third each have a pace, which follows
 // the latency of the first (latency_target.go). The last has a share of every round of Raft (share.go).
-// A credential whose writes outrun their delivery to the other region waits in whichever turn queue it is (undelivered.go).
+// A tenant whose writes outrun their delivery to the other region waits in whichever turn queue it is (undelivered.go).
 //
 // Invariants:
 //   - A node with room adds no waiting, and an idle one sets no timer.
@@ -87,7 +87,7 @@ func New(m machine.Machine, conditions func() Conditions) *Control {
 	c.writes.probations, c.writes.mayReadBy = map[quota.Account]*probation{}, map[quota.Account]int{}
 	c.writes.bulk = c.pacedQueue()
 	c.writes.window = leastWindow
-	c.outboxes.undeliveredBy = map[quota.Account]Cost{}
+	c.outboxes = outboxes{byTenant: map[quota.Account]Cost{}, byCredential: map[quota.Account]credentialsPart{}}
 	return c
 }
 

@@ -8,76 +8,134 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// The outbox is one more queue that is first come, first served, and a write that must reach the other region waits behind all of it.
-// A flood can be committed here much faster than the link carries it or the other region applies it. So the outboxes have a window too:
-// what they have lately delivered in lagTime. Beyond it, the credentials that have at least an even share of it wait.
+// A flood can be committed here much faster than the link carries it, or the other region applies it. Every second of that lag is
+// writes that a takeover would strand, and a write that must reach the other region waits behind all of them. So the outboxes
+// have a window too: what they have lately delivered in lagTime.
 //
-// To hold a local write for the other region's sake has a price, since a slow region then slows a healthy one. It is therefore
-// done only where somebody gains by it: on a node that has lately had a write wait for delivery, and more than one credential write.
+// A tenant may have as much undelivered as is left of that window. One that floods alone thus takes half, and any number take
+// no more than the whole. A tenant or a credential with less than half an even share never waits, since it is not the cause.
 const (
-	// lagTime is no shorter than it takes to notice a cut, so that a steady writer is not held when one begins.
 	lagTime = time.Second
-	// leastUndelivered is where the window starts from. It then doubles with each round trip.
-	leastUndelivered = 1024
-	// lately is long, because the first write to wait for delivery finds whatever lag there already is.
-	lately = 10 * time.Minute
+	// leastUndelivered is where the window starts from.
+	leastUndelivered = 512
+	// It is promptWidening times as wide while every write is delivered within promptLag, so that it opens quickly for a sudden load.
+	promptLag      = 250 * time.Millisecond
+	promptWidening = 6
+	// One shard can be slow while the others deliver much, and keep the window wide. So beyond overdueLag a tenant also waits
+	// if it has one part in overdueShare of all that is undelivered.
+	overdueLag   = 1250 * time.Millisecond
+	overdueShare = 4
 )
 
 // outboxes counts the writes that the node has committed and the other region does not yet have.
 type outboxes struct {
-	undelivered   Cost
-	undeliveredBy map[quota.Account]Cost
-	// delivered is a sum that forgets with a time constant of lagTime. It changes only at a delivery, so it outlasts a stall.
+	undelivered  Cost
+	byTenant     map[quota.Account]Cost
+	byCredential map[quota.Account]credentialsPart
+	Lag
+
+	// delivered is a sum, and pause the longest time between two deliveries. Both forget with a time constant of lagTime.
+	// They change only at a delivery, so they outlast a stall.
 	delivered   float64
+	pause       time.Duration
 	deliveredAt machine.Instant
-
-	lastWriter                quota.Account
-	sharedUntil, awaitedUntil machine.Instant
 }
 
-// Undelivered is a committed write that counts against its credential, until End is called.
+type credentialsPart struct{ undelivered, tenants Cost }
+
+// Undelivered is a committed write that counts against its tenant, until End is called.
 type Undelivered struct {
-	control    *Control
-	credential quota.Account
-	cost       Cost
+	control            *Control
+	tenant, credential quota.Account
+	cost               Cost
 }
 
-// AwaitsDelivery tells that a write's answer waits for the other region.
-func (c *Control) AwaitsDelivery() { c.outboxes.awaitedUntil = c.m.Now().Add(lately) }
+// Lag is how the Undelivered writes fare.
+type Lag struct {
+	// Oldest is the age of the oldest.
+	Oldest time.Duration
+	// Silent says that some wait for a peer shard that is not heard. Nobody is held then, since the link may be cut.
+	Silent bool
+}
+
+// SetLag is to be called many times a second.
+func (c *Control) SetLag(lag Lag) { c.outboxes.Lag = lag }
 
 // EnterOutbox counts the pass's write as undelivered.
 func (p Pass) EnterOutbox() Undelivered {
-	c, credential := p.writes.control, p.tenant.credential
-	o := &c.outboxes
-	if credential != o.lastWriter && o.lastWriter != (quota.Account{}) {
-		o.sharedUntil = c.m.Now().Add(lately)
-	}
-	o.lastWriter = credential
-	o.undelivered += p.cost
-	o.undeliveredBy[credential] += p.cost
-	return Undelivered{c, credential, p.cost}
+	u := Undelivered{p.writes.control, p.tenant.account, p.tenant.credential, p.cost}
+	u.count(u.cost)
+	return u
 }
 
 // End is called once the write is delivered, or is no longer to count. The next sweep admits the writes that were held for it.
-func (u Undelivered) End(delivered bool) {
-	o := &u.control.outboxes
-	o.undelivered -= u.cost
-	if o.undeliveredBy[u.credential] -= u.cost; o.undeliveredBy[u.credential] == 0 {
-		delete(o.undeliveredBy, u.credential)
-	}
+func (u Undelivered) End(delivered bool, now machine.Instant) {
+	u.count(-u.cost)
 	if delivered {
-		now := u.control.m.Now()
-		o.delivered = o.delivered*math.Exp(-float64(now.Sub(o.deliveredAt))/float64(lagTime)) + float64(u.cost)
-		o.deliveredAt = now
+		u.control.outboxes.deliver(u.cost, now)
 	}
 }
 
-// heldForLag reports whether a credential's writes must wait until more has been delivered.
-func (c *Control) heldForLag(credential quota.Account) bool {
+func (u Undelivered) count(change Cost) {
+	o := &u.control.outboxes
+	o.undelivered += change
+	was, part := o.byTenant[u.tenant], o.byCredential[u.credential]
+	part.undelivered += change
+	if was == 0 {
+		part.tenants++
+	}
+	if was+change == 0 {
+		part.tenants--
+		delete(o.byTenant, u.tenant)
+	} else {
+		o.byTenant[u.tenant] = was + change
+	}
+	if part.tenants == 0 {
+		delete(o.byCredential, u.credential)
+	} else {
+		o.byCredential[u.credential] = part
+	}
+}
+
+func (o *outboxes) deliver(cost Cost, now machine.Instant) {
+	if pause := now.Sub(o.deliveredAt); pause > 0 {
+		left := math.Exp(-float64(pause) / float64(lagTime))
+		o.delivered *= left
+		o.pause = max(time.Duration(float64(o.pause)*left), min(pause, o.Oldest)) // A link with nothing to carry has not paused.
+		o.deliveredAt = now
+	}
+	o.delivered += float64(cost)
+}
+
+// window widens while nothing is delivered, so that whoever keeps to their former pace does not wait for a stall in the other region.
+func (o *outboxes) window(now machine.Instant) Cost {
+	pause := max(o.pause, min(now.Sub(o.deliveredAt), o.Oldest))
+	window := max(leastUndelivered, Cost(o.delivered*float64(lagTime+2*pause)/float64(lagTime)))
+	if o.Oldest < promptLag {
+		return promptWidening * window
+	}
+	return window
+}
+
+// heldForLag reports whether a tenant's next write must wait until more has been delivered.
+func (c *Control) heldForLag(t *tenant, next Cost) bool {
 	o := &c.outboxes
-	if o.undelivered <= max(leastUndelivered, Cost(o.delivered)) || c.m.Now() >= min(o.sharedUntil, o.awaitedUntil) {
+	// Writes that are admitted count too, or all that were held would be let through at once.
+	all := o.undelivered + c.writes.flying + c.writes.excess.flying + c.writes.bulk.flying
+	if o.Silent || o.Oldest < overdueLag && 2*all < max(leastUndelivered, Cost(o.delivered)) {
 		return false
 	}
-	own := o.undeliveredBy[credential]
-	return own > allowance && own*Cost(len(o.undeliveredBy)) >= o.undelivered
+	own, part := o.byTenant[t.account]+t.allowed+t.excess, o.byCredential[t.credential]
+	switch {
+	case part.undelivered <= allowance:
+		return false
+	case 2*part.undelivered*Cost(len(o.byCredential)) < o.undelivered:
+		return false
+	case 2*(own+next)*part.tenants < part.undelivered:
+		return false
+	case o.Oldest > overdueLag+c.m.Now().Sub(o.deliveredAt) && own > leastUndelivered && own*overdueShare >= o.undelivered:
+		return true
+	default:
+		return own >= o.window(c.m.Now())-all
+	}
 }

@@ -42,6 +42,14 @@ func (mr *Mirror) largeInFlight() (bytes int) {
 	return bytes
 }
 
+// largeBytes returns the size of the entries that each make a large batch.
+func largeBytes(entries [][]byte) (bytes int) {
+	for _, entry := range entries {
+		bytes += ifLarge(len(entry))
+	}
+	return bytes
+}
+
 // hasTurnFor reports whether the stream may send a batch of so many bytes now. If not, it joins the line.
 func (s *stream) hasTurnFor(bytes int) bool {
 	mr := s.mirror

@@ -42,6 +42,8 @@ type Config struct {
 	Retention time.Duration
 	// BudgetBytes is the disk that this node's outboxes may take for the sake of a deposed region.
 	BudgetBytes uint64
+	// WindowBytes is what the node's streams together may have in flight, though each may always have a little.
+	WindowBytes int
 	// LargeBatchBytes, unless zero, bounds the large batches that the node has in flight.
 	LargeBatchBytes int
 	// UndoStepEntries is set by the simulator, whose runs strand too little to fill the usual step.
@@ -72,9 +74,9 @@ type Mirror struct {
 	streams        []*stream             // by shard number
 	peers          []*peer
 	readers        readers
-	awaitingLarge  []*stream       // see largebatches.go
-	draining       bool            // it waits for a turn of spare capacity
-	drainedAt      machine.Instant // when the other region last took some of a backlog
+	awaitingLarge  []*stream // see largebatches.go
+	draining       bool      // it waits for a turn of spare capacity
+	backlogs       backlogs
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[pairing]machine.Instant
 	bodies      bodies
@@ -173,6 +175,7 @@ func (mr *Mirror) heartbeat() {
 	mr.tellRescuing()
 	mr.grantLarge()
 	mr.keepRoom()
+	mr.tellLag()
 	mr.followCatchUp(mr.m.Now())
 	mr.watchOutrun(mr.m.Now())
 	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.heartbeat() })

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// heldBytes is more than a sender that keeps to its window can have waiting here.
-	heldBytes = 2 * windowBytes
 	mostFresh = 1 << 14
 	// recordBytes is about what a compressed record takes. It tells a bulk commit without decoding it.
 	recordBytes = 320
@@ -83,7 +81,7 @@ func (s *stream) accept(b *mirrorpb.Beat, sent dating) {
 		if batch.First+uint64(len(batch.Entries)) <= expected {
 			continue // it has nothing new, and a gap would have the sender repeat what is on its way
 		}
-		if batch.First != expected || s.heldSize > heldBytes {
+		if batch.First != expected || s.holdsTooMuch() {
 			s.gap = &mirrorpb.Gap{Attempt: b.Attempt, Expected: expected}
 			s.peer.data.Kick()
 			return

@@ -38,7 +38,7 @@ func (s *stream) awaitsRoom() bool {
 	if s.roomAwaitedSince == 0 {
 		s.roomAwaitedSince = now
 	}
-	return now.Sub(max(s.roomAwaitedSince, s.mirror.drainedAt)) < roomAwaitedFor
+	return now.Sub(max(s.roomAwaitedSince, s.mirror.backlogs.movedAt)) < roomAwaitedFor
 }
 
 // keepRoom runs at every heartbeat.

@@ -12,12 +12,12 @@ import (
 const (
 	// batchBytes bounds one commit of the peer shard's, and so how long its clients wait behind one.
 	batchBytes = 16 << 10
-	// windowBytes bounds what one stream has in flight, and tailBytes what it keeps in memory to send.
-	windowBytes = 2 << 20
-	tailBytes   = 2 << 20
-	// fetchBytes of a backlog are read at a time. Its window starts there, or a heal would have every
-	// stream read a whole one at once.
-	fetchBytes = 4 * batchBytes
+	// tailBytes bounds what a stream keeps in memory to send.
+	tailBytes = 2 << 20
+	// At least fetchBytes of a backlog are read at a time. Its window starts there, or a heal would have every
+	// stream read a whole one at once. More is read as more is delivered, since each read waits for a turn of the loop.
+	fetchBytes, mostFetchBytes = 4 * batchBytes, 32 * batchBytes
+	fetchesPerWindow           = 8
 	// shortBacklog is the entries that a change of leader may leave. They are sent and taken like new ones.
 	shortBacklog = 1024
 	// askAfter is how long a stream waits for an acknowledgement before it asks whether anything was lost.
@@ -33,6 +33,7 @@ type sender struct {
 	flights         []flight
 	flying          int
 	backlogWindow   int // bytes
+	link            linkWindow
 	progressed      machine.Instant
 
 	// tail is the outbox's newest entries, so that a stream that keeps up never reads the store.
@@ -55,7 +56,7 @@ type flight struct {
 
 func (s *stream) resetSender() {
 	waiters := s.waiters
-	s.counted.forget()
+	s.counted.forget(s.m.Now())
 	s.sender = sender{delivered: s.shard.KnownDelivered(), attempt: s.attempt + 1, fetching: s.fetching}
 	for _, w := range waiters {
 		w.done(false)
@@ -76,14 +77,11 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 	}
 	if end > s.delivered {
 		s.progressed = s.m.Now()
-		if !s.counted.keepsUp {
-			s.mirror.drainedAt = s.progressed
-		}
 	}
 	if !was {
 		s.backlogWindow = fetchBytes
 		if a.Outbox.End-end <= shortBacklog {
-			s.backlogWindow = windowBytes
+			s.backlogWindow = leastWindowBytes
 		}
 		s.mirror.Reconciled(s.shard.ID)
 	}
@@ -93,15 +91,29 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 	} else if !was {
 		s.askForGap()
 	}
-	for len(s.flights) > 0 && s.flights[0].last <= end {
-		s.flying -= s.flights[0].size
-		s.flights = s.flights[1:]
-	}
+	s.land(end)
 	s.shard.Delivered(end)
 	s.mirror.grantLarge()
 	s.release()
 	if s.next <= a.Outbox.End {
 		s.peer.data.Kick()
+	}
+}
+
+// land ends the flights that the peer shard has applied.
+func (s *stream) land(end uint64) {
+	bytes := 0
+	for len(s.flights) > 0 && s.flights[0].last <= end {
+		bytes += s.flights[0].size
+		s.flights = s.flights[1:]
+	}
+	if bytes == 0 {
+		return
+	}
+	s.flying -= bytes
+	s.link.deliver(bytes, s.m.Now())
+	if !s.counted.keepsUp {
+		s.mirror.backlogs.deliver(uint64(bytes), s.m.Now())
 	}
 }
 
@@ -111,7 +123,7 @@ func (s *stream) hearAppetite(b *mirrorpb.Beat) {
 	if b.Holding {
 		s.progressed = s.m.Now()
 	} else if b.InboxEnd > s.delivered && s.flying >= s.backlogWindow {
-		s.backlogWindow = min(2*s.backlogWindow, windowBytes)
+		s.backlogWindow = min(2*s.backlogWindow, s.window())
 	}
 }
 
@@ -152,10 +164,15 @@ func (s *stream) askForGap() {
 
 // keep adds newly applied entries to the tail.
 func (s *stream) keep(appended [][]byte) {
+	bytes := 0
 	for _, entry := range appended {
-		s.tail = append(s.tail, entry)
-		s.tailSize += len(entry)
-		s.grown += uint64(len(entry))
+		bytes += len(entry)
+	}
+	s.tail = append(s.tail, appended...)
+	s.tailSize += bytes
+	s.grown += uint64(bytes)
+	if !s.counted.keepsUp && s.flowing() {
+		s.mirror.backlogs.written += uint64(bytes)
 	}
 	for s.tailSize > tailBytes {
 		s.dropTail(1)
@@ -176,8 +193,8 @@ func (s *stream) ship() (batches []*shardpb.Batch) {
 		return nil
 	}
 	batches, s.fetched = s.fetched, nil
-	a := s.shard.ShardState()
-	for s.next <= a.Outbox.End && s.flying < windowBytes {
+	a, window := s.shard.ShardState(), s.window()
+	for s.next <= a.Outbox.End && s.flying < window {
 		if s.behindTail() {
 			s.fetch()
 			break
@@ -209,15 +226,16 @@ func (s *stream) launch(entries [][]byte, strandedBy uint64) *shardpb.Batch {
 
 // fetch reads more of a backlog from the store.
 func (s *stream) fetch() {
-	if s.fetching || s.wanted > 0 || s.flying >= s.backlogWindow {
+	if s.fetching || s.wanted > 0 || s.flying >= min(s.backlogWindow, s.window()) {
 		return
 	}
 	s.fetching = true
 	var batch *shardpb.Batch
 	attempt, first := s.attempt, s.next
-	s.mirror.readers.read(func() { batch = s.shard.ReadBatch(first, fetchBytes) }, func() {
+	bytes := min(max(s.link.bytes(s.m.Now())/fetchesPerWindow, fetchBytes), mostFetchBytes)
+	s.mirror.readers.read(func() { batch = s.shard.ReadBatch(first, bytes) }, func() {
 		usable := batch != nil && s.flowing()
-		send := usable && attempt == s.attempt && first == s.next && s.hasTurnFor(batch.SizeVT())
+		send := usable && attempt == s.attempt && first == s.next && s.hasTurnFor(largeBytes(batch.Entries))
 		if s.fetching, s.allotted = false, 0; !usable {
 			return
 		}
