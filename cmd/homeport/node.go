@@ -67,7 +67,8 @@ empty folders. A later node takes the same settings, and joins on "homeport node
 		"your word that this node's disk is never replaced by an older copy; after a reboot its shards then wait only so long for a missing node")
 	flags.DurationVar(&c.LogRetention, "log-retention", core.DefaultLogRetention, "how long log entries that both regions have stay readable")
 	flags.Var(&c.LogBudget, "log-budget",
-		"the disk that this node's logs may take for a region that was taken over with the witness's vote; past it, that region is re-seeded")
+		"the disk that this node's logs may take for a region that was taken over with the witness's vote, "+
+			"up to a third of the free room; past it, that region is re-seeded")
 	// A quota keeps one tenant from filling the disks for all. Off, since no one size suits every platform. Set it unless you trust every tenant.
 	// Gain not measured; sizes are counted either way, for 2 to 4% of the store's CPU. See journal/decisions/counting-a-tenants-size.md.
 	flags.Var(&c.DefaultQuota, "default-quota", "the most that a tenant without a quota of its own may hold, such as 1GiB; the same on every node. By default there is no limit")

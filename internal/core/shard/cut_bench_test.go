@@ -217,7 +217,7 @@ func (n *node) tick(delivered func(int, *Shard) uint64) {
 		if s.ShardState().Halted {
 			n.b.Fatal(s.State().Alarm)
 		}
-		n.propose(i, s.Tick(&shardpb.Tick{Term: s.ShardState().Term, ElapsedMs: 10_000, RetentionMs: 300_000, Delivered: delivered(i, s)}, nodeShards))
+		n.propose(i, s.Tick(&shardpb.Tick{Term: s.ShardState().Term, ElapsedMs: 10_000, RetentionMs: 300_000, Delivered: delivered(i, s)}))
 	}
 	n.step()
 	for more := true; more; { // in real time, compaction would have had ten seconds

@@ -13,7 +13,7 @@ import (
 
 // waitAndEmpty lets some hours pass, with the outbox delivered so far, and then does as the mirror would.
 func (l *lone) waitAndEmpty(hours int, delivered uint64) {
-	l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(hours) * uint64(time.Hour.Milliseconds()), RetentionMs: 1 << 40, Delivered: delivered}, 1))
+	l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(hours) * uint64(time.Hour.Milliseconds()), RetentionMs: 1 << 40, Delivered: delivered}))
 	for l.EmptyingDue() {
 		l.do(EmptyStep(1))
 	}

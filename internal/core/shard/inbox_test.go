@@ -139,7 +139,7 @@ func TestIdempotencyKeysAreKeptWhileARegionIsDeposed(t *testing.T) {
 	west.takeOver()
 	first := west.write("key")
 	for range 24 {
-		west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: uint64(time.Hour.Milliseconds())}, 1))
+		west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: uint64(time.Hour.Milliseconds())}))
 	}
 	if again := west.write("key"); first != 1 || again != 1 {
 		t.Fatalf("a write got seq %d, and its repeat a day later %d", first, again)

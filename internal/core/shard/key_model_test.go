@@ -36,7 +36,7 @@ func (s *ledgerStory) pass(total time.Duration, linked bool, down *lone) {
 				tick.Delivered = to.ShardState().Inbox.End
 			}
 			from.clock.told = from.clock.told.Add(-step)
-			from.do(from.Tick(tick, 1))
+			from.do(from.Tick(tick))
 		}
 	}
 	if down != nil {
@@ -212,7 +212,7 @@ func TestARegionDoubtsTheKeysThatItsSurvivorDoubted(t *testing.T) {
 	west.takeOverIn(3) // It leaves a term out, for a rival.
 	takeover := west.ShardState().Outbox.End
 	s.pass(52*time.Minute, false, nil)
-	west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: 240_000, RetentionMs: 1 << 40}, 1))
+	west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: 240_000, RetentionMs: 1 << 40}))
 	s.require(west.write("job") == 3, "West has not let the key expire")
 
 	east.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: west.ShardState().CloneVT(), Echo: east.ShardState().Incarnation}}})

@@ -55,7 +55,7 @@ func TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileItsItemWasSetAside(t *testin
 	seq := west.write("k")
 	for range 2 * liveGenerations {
 		west.deliver(east, west.ShardState().Outbox.End)
-		west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), Delivered: west.ShardState().Outbox.End}, 1))
+		west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), Delivered: west.ShardState().Outbox.End}))
 	}
 	west.restore(found)
 	if got := west.do(replay).GetResolved().GetState(); got != superseded || west.write("next") != seq+1 {

@@ -68,7 +68,7 @@ func strandNewco(east, west *lone) *pb.StrandedWrite {
 func (l *lone) forgetKeys(peer *lone) {
 	for range 2 * liveGenerations {
 		l.deliver(peer, l.ShardState().Outbox.End)
-		l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), RetentionMs: 1 << 40, Delivered: l.ShardState().Outbox.End}, 1))
+		l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), RetentionMs: 1 << 40, Delivered: l.ShardState().Outbox.End}))
 	}
 }
 
@@ -198,7 +198,7 @@ func TestAWriteIsNotTakenForMadeWhileTheOtherUseOfItsKeyIsMissing(t *testing.T) 
 	eitherWay(t, func(t *testing.T, east, west *lone, loseItem func() missing) {
 		east.write("k")
 		for range 2 * liveGenerations {
-			east.do(east.Tick(&shardpb.Tick{Term: east.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), RetentionMs: 1 << 40}, 1))
+			east.do(east.Tick(&shardpb.Tick{Term: east.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), RetentionMs: 1 << 40}))
 		}
 		east.write("k")
 		west.takeOver()

@@ -11,7 +11,7 @@ import (
 // outliveKeys lets the keys of the undelivered writes expire.
 func (l *lone) outliveKeys() {
 	for range 2 * liveGenerations {
-		l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), RetentionMs: 1 << 40}, 1))
+		l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), RetentionMs: 1 << 40}))
 	}
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -92,16 +93,42 @@ func (l *logStore) trim(c *change, origin pb.Region, through uint64) {
 	}
 }
 
-// Tick makes a command of a tick, adding the replay window's bound. A node's replicas share a sixteenth
+// Tick makes a command of a tick. Its WindowBytes is the shard's share of ReplayWindowBytes, or zero for no bound.
+func (s *Shard) Tick(t *shardpb.Tick) *shardpb.Command {
+	t.LoggedBytes, s.logged = s.logged, 0
+	t.WindowBytes = cmp.Or(t.WindowBytes, math.MaxUint64)
+	return &shardpb.Command{Body: &shardpb.Command_Tick{Tick: t}}
+}
+
+// ReplayWindowBytes bounds the replay windows of all the node's replicas. They share a sixteenth
 // of its disk, so that a bulk load cannot fill it with entries that both regions already have. They
 // get less when it is nearly full, as after a long cut, which is just when the inbox grows fastest.
-func (s *Shard) Tick(t *shardpb.Tick, replicas int) *shardpb.Command {
-	t.LoggedBytes, s.logged = s.logged, 0
-	t.WindowBytes = math.MaxUint64
-	if p := s.group.Pressure(); p.DiskTotal > 0 {
-		t.WindowBytes = min(p.DiskTotal/16, p.DiskFree/8) / uint64(max(replicas, 1))
+func (s *Shard) ReplayWindowBytes() uint64 {
+	p := s.group.Pressure()
+	if p.DiskTotal == 0 {
+		return math.MaxUint64
 	}
-	return &shardpb.Command{Body: &shardpb.Command_Tick{Tick: t}}
+	return min(p.DiskTotal/16, p.DiskFree/8)
+}
+
+// RetainedBytes returns what the replay window held at the last tick.
+func (s *Shard) RetainedBytes() uint64 {
+	milestones := s.state.Milestones
+	if len(milestones) == 0 {
+		return 0
+	}
+	return milestones[len(milestones)-1].LoggedBytes - milestones[0].LoggedBytes
+}
+
+// Abandoned reports whether the outbox has been dropped for a deposed region's re-seed, which is yet to end.
+func (s *Shard) Abandoned() bool { return s.state.DeliveredBeforeAbandoning != nil }
+
+// OwedBytes returns how much of the outbox was kept for a deposed region at the last tick.
+func (s *Shard) OwedBytes() uint64 {
+	if s.Abandoned() {
+		return 0
+	}
+	return s.state.OwedBytes
 }
 
 // Retains reports whether either log has entries, which ticks will in time trim. It also does while a region is deposed,

@@ -53,7 +53,7 @@ func (l *lone) deliver(to *lone, through uint64) {
 // age trims all that may be.
 func (l *lone) age(delivered uint64) {
 	for range 4 {
-		l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: 1000, Delivered: delivered}, 1))
+		l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: 1000, Delivered: delivered}))
 	}
 }
 

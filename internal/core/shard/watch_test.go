@@ -244,7 +244,7 @@ func TestEarlierTermsAreMatchedWithTheirRetriesInBoundedSteps(t *testing.T) {
 		if got := east.State().StrandedOpen; got != open {
 			t.Fatalf("%d items are open, want %d", got, open)
 		}
-		east.do(east.Tick(&shardpb.Tick{Term: east.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds())}, 1))
+		east.do(east.Tick(&shardpb.Tick{Term: east.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds())}))
 		east.do(MatchStep(perStep))
 	}
 	if state := east.State(); state.StrandedOpen > 0 || state.MatchFrom != nil || state.IdempotencyGeneration != generation {

@@ -3,7 +3,6 @@ package budgets
 import (
 	"fmt"
 	"log/slog"
-	"path"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,19 +17,6 @@ import (
 	. "tidewell.dev/homeport/test/stories"
 )
 
-// bytesUnder returns what the files in a folder of the node's disk take.
-func bytesUnder(n *Node, dir string) (bytes int64) {
-	names, _ := n.Disk.List(dir)
-	for _, name := range names {
-		if info, err := n.Disk.Stat(path.Join(dir, name)); err == nil && info.IsDir() {
-			bytes += bytesUnder(n, path.Join(dir, name))
-		} else if err == nil {
-			bytes += info.Size()
-		}
-	}
-	return bytes
-}
-
 // diskBound says how many bytes a node's files may take, of a disk's total. leastFree follows what they leave.
 type diskBound struct {
 	bytes, total, leastFree int64
@@ -44,7 +30,7 @@ func (b *diskBound) checkpointWaited() bool {
 // boundDisk restarts a node on a disk whose room follows what it writes.
 func boundDisk(c *Cluster, n *Node, bound *diskBound) {
 	n.Fault = func(op errorfs.Op) error {
-		free := bound.bytes - bytesUnder(n, c.Config.Dir)
+		free := bound.bytes - BytesUnder(n, c.Config.Dir)
 		bound.leastFree = min(bound.leastFree, free)
 		n.Disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(max(free, 0)), TotalBytes: uint64(bound.total)})
 		if free < 0 && op.Kind == errorfs.OpFileWrite {
@@ -89,7 +75,7 @@ func TestACompactionLeavesTheRoomThatACheckpointNeeds(t *testing.T) {
 	c.Run(2 * time.Second)
 
 	// The disk fills, so the garbage is no longer tolerated.
-	used := bytesUnder(follower, c.Config.Dir)
+	used := BytesUnder(follower, c.Config.Dir)
 	capacity.total, capacity.bytes, capacity.leastFree = 48<<20, used+freeBytes, freeBytes
 	c.Run(5 * time.Second)
 	if unsaved := int64(2 * unsavedWrites * len(document)); capacity.leastFree < unsaved {
@@ -98,7 +84,7 @@ func TestACompactionLeavesTheRoomThatACheckpointNeeds(t *testing.T) {
 	c.Run(2 * time.Minute)
 	Equal(c, "the follower's failure", follower.Machine.Failure, nil)
 	Equal(c, "that a checkpoint waited for room", capacity.checkpointWaited(), false)
-	Equal(c, "that the garbage was reclaimed in the end", bytesUnder(follower, c.Config.Dir) < used+freeBytes-1<<20, true)
+	Equal(c, "that the garbage was reclaimed in the end", BytesUnder(follower, c.Config.Dir) < used+freeBytes-1<<20, true)
 }
 
 // The snapshot of one shard fits on the disk, but not beside what the other has yet to save.
@@ -115,7 +101,7 @@ func TestASnapshotLeavesTheRoomThatACheckpointNeeds(t *testing.T) {
 		c.Must(East, Put(other, fmt.Sprint(i), c.Noise(documentBytes), ""))
 	}
 	c.Run(2 * time.Second)
-	capacity.bytes = bytesUnder(follower, c.Config.Dir) + freeBytes
+	capacity.bytes = BytesUnder(follower, c.Config.Dir) + freeBytes
 	c.Run(2 * time.Second)
 	c.Heal()
 	c.Run(2 * time.Minute)
@@ -151,7 +137,7 @@ func TestASnapshotOnItsWayLeavesTheRoomOfWritesThatCameSince(t *testing.T) {
 	const documentBytes, freeBytes = 100_000, 4_000_000
 	c, follower, other := followerThatNeedsASnapshot(t, documentBytes)
 	usual, isChunk, slow := c.Delay, false, true
-	capacity := &diskBound{bytes: bytesUnder(follower, c.Config.Dir) + freeBytes, total: 8 << 20}
+	capacity := &diskBound{bytes: BytesUnder(follower, c.Config.Dir) + freeBytes, total: 8 << 20}
 	chunks := 0
 	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
 		if isChunk = topic == machine.TopicSnapshot && len(body) > documentBytes/2; isChunk {
@@ -188,7 +174,7 @@ func TestAFollowerWithLittleRoomOutlivesDeletesOfLargeRecords(t *testing.T) {
 	}
 	c.Run(130 * time.Second)
 	c.Cut()
-	capacity.bytes = bytesUnder(follower, c.Config.Dir) + 3<<20
+	capacity.bytes = BytesUnder(follower, c.Config.Dir) + 3<<20
 	c.Run(3 * time.Second)
 	for i := 0; i < records; i += 4 {
 		deletes := Put("acme", fmt.Sprint(i), "", "")

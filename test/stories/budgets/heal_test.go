@@ -7,21 +7,9 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/vfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
-
-// followFiles has every node's disk report the room that its files leave of so many bytes.
-func followFiles(c *Cluster, total int64) {
-	for _, region := range []pb.Region{East, West} {
-		for _, n := range c.Nodes[region] {
-			free := max(total-bytesUnder(n, c.Config.Dir), 0)
-			n.Disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(free), TotalBytes: uint64(total)})
-		}
-	}
-	c.After(100*time.Millisecond, func() { followFiles(c, total) })
-}
 
 // Busy tenants write through a cut until they are all refused. Neither they nor the drain may take a quiet one's room.
 func TestAHealStopsNoWritesThoughTheCutFilledTheDisks(t *testing.T) {
@@ -40,7 +28,7 @@ func fillAndHeal(t *testing.T, key func(write int) string) {
 		c.Create("quiet-"+region.Name(), region)
 	}
 	c.Converge()
-	followFiles(c, total)
+	c.FollowFiles(total)
 	quietWrites := func() {
 		for _, region := range regions {
 			c.Must(region, Put("quiet-"+region.Name(), "k", "1", ""))
@@ -77,7 +65,7 @@ func TestATenantThatWritesFasterThanCheckpointsLeavesRoomForItsNeighbours(t *tes
 	c := NewCluster(t, func(config *core.Config) { config.Shards, config.MemoryBytes = 1, 32<<20 })
 	c.Create("mallory", East)
 	c.Create("shop", East)
-	followFiles(c, 20<<20)
+	c.FollowFiles(20 << 20)
 	document := c.Noise(100_000)
 	for i := 0; c.Do(East, Put("mallory", fmt.Sprint(i), document, "")).GetError() == nil; i++ {
 		if i == 200 {

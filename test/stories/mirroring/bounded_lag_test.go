@@ -91,7 +91,7 @@ func TestAFloodDoesNotKeepABacklogFromDraining(t *testing.T) {
 	c.Run(3 * time.Second)
 	c.Heal()
 	c.NarrowLink(256 << 10)
-	c.Run(15 * time.Second)
+	c.Run(20 * time.Second)
 	early := c.Status(East).Link.BacklogEvents
 	c.Run(15 * time.Second)
 	if late := c.Status(East).Link.BacklogEvents; late >= early {

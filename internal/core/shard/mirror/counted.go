@@ -15,12 +15,14 @@ import (
 // They count while their stream keeps up. The backlog of a cut, a stall or a change of leader is no client's doing, and clients must
 // not wait while it drains. So the stream then follows one write at a time, until one is delivered promptly.
 //
-// But if clients write more than the link delivers, that day never comes. So a node whose backlogs have grown, over a trial in which
+// But if clients write more than the link delivers, that day never comes. So a node whose backlogs have grown, over some trials in which
 // they kept moving, counts writes again. Each then counts until a little more than its own size has been delivered, of any backlog.
 const (
 	// stalledAfter is how long a stream may deliver nothing before clients stop waiting for it. They are first held well
 	// into a stall, so this ends before their requests time out.
 	stalledAfter = 3 * time.Second
+	// trialsToFail lets the other region stop its reads first, if it is they that take the link (outrun.go).
+	trialsToFail = 3
 	// One part in drainShare of what is delivered then goes to shrinking the backlogs.
 	drainShare = 8
 )
@@ -50,13 +52,15 @@ type backlogs struct {
 	// excused is how much of that the deliveries have made up for, or was there when the trial began.
 	excused             uint64
 	trialBegan, movedAt machine.Instant
-	// outgrown says that the trial has failed.
-	outgrown bool
+	// failed counts the trials in a row in which the backlogs grew.
+	failed int
 }
+
+func (b *backlogs) outgrown() bool { return b.failed == trialsToFail }
 
 func (b *backlogs) deliver(bytes uint64, now machine.Instant) {
 	b.movedAt = now
-	if b.outgrown {
+	if b.outgrown() {
 		b.excused = min(b.excused+bytes-bytes/drainShare, b.written)
 	} else {
 		b.excused += bytes
@@ -65,12 +69,14 @@ func (b *backlogs) deliver(bytes uint64, now machine.Instant) {
 
 func (b *backlogs) review(now machine.Instant) {
 	switch still := now.Sub(b.movedAt); {
-	case still >= stalledAfter, still >= limits.PeerShardLostAfter && !b.outgrown:
-		b.outgrown = false
-	case b.outgrown || now.Sub(b.trialBegan) < trialLasts:
+	case still >= stalledAfter, still >= limits.PeerShardLostAfter && !b.outgrown():
+		b.failed = 0
+	case b.outgrown() || now.Sub(b.trialBegan) < trialLasts:
 		return
+	case b.written > b.excused:
+		b.failed++
 	default:
-		b.outgrown = b.written > b.excused
+		b.failed = 0
 	}
 	b.excused, b.trialBegan = b.written, now
 }
@@ -91,7 +97,7 @@ func (mr *Mirror) Committed(id uint32, offset uint64, pass admission.Pass) {
 	}
 	if c.keepsUp {
 		c.writes.PushBack(countedWrite{offset, now, 0, pass.EnterOutbox()})
-	} else if mr.backlogs.outgrown {
+	} else if mr.backlogs.outgrown() {
 		c.writes.PushBack(countedWrite{offset, now, mr.backlogs.written, pass.EnterOutbox()})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
@@ -23,18 +22,17 @@ const (
 	shortestSeedWait, longestSeedWait = 5 * time.Second, 5 * time.Minute
 	// seekBytes of lost values are asked for at a time, so that a replica's answer fits in a message.
 	seekBytes = 1 << 20
-	// keysPerWrite of a snapshot cost about as much as one write.
-	keysPerWrite = 4
 	// A shard takes room on the disk twice while its snapshot arrives. So a node stages snapshots for one
 	// in stagedShare of its replicas at a time, or for leastStaged if that is more.
 	stagedShare, leastStaged = 8, 2
 )
 
-// seeding is both ends of a re-seed. The shard that needs one drives it, a question at a time. It repeats
+// seeding is both ends of a re-seed. The shard that needs one drives it (seed_pull.go). It repeats
 // a question that is not answered, and starts over if anything else goes wrong.
 type seeding struct {
-	// reseeding says that a question or a proposal is out, and pulling that it is for a piece of the snapshot.
-	reseeding, pulling bool
+	// reseeding says that a question or a proposal is out. pull is set if those are for pieces of the snapshot.
+	reseeding bool
+	pull      *pull
 	// salvagedIn is the term in which the salvage was handed over, while the shard waits for its turn to pull.
 	salvagedIn uint64
 	// soughtInVain has the values that either shard has lost, and that no replica has. A search may outlast the
@@ -51,10 +49,8 @@ type seeding struct {
 	answerTook time.Duration
 
 	// At the survivor.
-	snapshot *shard.Snapshot
-	served   *shardpb.Seed // the last piece, in case it does not arrive
-	reading  bool
-	asked    machine.Instant
+	offer *offer
+	asked machine.Instant
 }
 
 type lostValue struct {
@@ -98,7 +94,7 @@ func (s *stream) reseed() {
 	if s.reseeding {
 		return
 	}
-	s.pulling = false
+	s.pull = nil
 	switch a, state := s.shard.ShardState(), s.shard.State(); {
 	case a.Phase == ownership.Phase_PHASE_SEEDING:
 		// The transfer broke off, here or at an earlier leader. None is ever resumed, so its pieces
@@ -119,8 +115,8 @@ func (s *stream) reseed() {
 	case state.OldBankKept && !s.oldBankSpent: // The first piece would delete it.
 	case !s.shard.DiskFull() && (a.Hollow || s.mirror.mayStageAnother()):
 		// If this attempt fails, the next begins with the salvage, and meanwhile a waiting shard gets the turn.
-		s.pulling, s.salvagedIn = true, 0
-		s.pull(a.Term, 0, 0)
+		s.salvagedIn = 0
+		s.startPull(a.Term)
 	}
 }
 
@@ -131,7 +127,7 @@ func (mr *Mirror) mayStageAnother() bool {
 	staging := 0
 	for id, replica := range mr.replicas {
 		a, s := replica.shard.ShardState(), mr.stream(id)
-		begun := a.Phase == ownership.Phase_PHASE_SEEDING && replica.shard.Status().Leader != "" || s != nil && s.pulling
+		begun := a.Phase == ownership.Phase_PHASE_SEEDING && replica.shard.Status().Leader != "" || s != nil && s.pull != nil
 		if begun && !a.Hollow {
 			staging++
 		}
@@ -198,28 +194,6 @@ func (s *stream) salvageWithout(lost shard.LostValues, term uint64, origin pb.Re
 		s.shard.Propose(lostEntries, func(r shard.Result) {
 			if s.reseeding = r.Response == nil; s.reseeding {
 				send()
-			}
-		})
-	})
-}
-
-func (s *stream) pull(term, snapshot, next uint64) {
-	s.ask(&mirrorpb.SeedQuestion{Term: term, Snapshot: snapshot, Piece: next}, func(piece *shardpb.Seed) {
-		propose := func() {
-			cost := admission.CostOf(len(piece.GetKeys())/keysPerWrite, piece.SizeVT())
-			s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: piece}}, func(r shard.Result) {
-				if r.Response != nil || piece.GetState() != nil || s.shard.DiskFull() {
-					s.reseeding = false
-					return
-				}
-				s.pull(term, piece.GetSnapshot(), next+1)
-			})
-		}
-		s.fillIn(piece, func() {
-			if piece.GetState() == nil {
-				propose()
-			} else {
-				s.m.Go(func() { piece.Dictionary = s.shard.Dictionary() }, func() { s.setAsideTrimmed(piece, propose) })
 			}
 		})
 	})
@@ -304,6 +278,11 @@ func (s *stream) await(lost []*shardpb.LostValue) {
 // Nobody knows how long an answer should take: all shards share the link, and one piece may have a megabyte or thirty. So only
 // silence counts, from when that node last answered any shard. The wait is twice what the last answer took, and so doubles with each repeat.
 func (s *stream) ask(q *mirrorpb.SeedQuestion, next func(*shardpb.Seed)) {
+	s.askWhile(func() bool { return true }, q, next)
+}
+
+// askWhile is ask for one of many questions, which is forgotten once it is no longer current.
+func (s *stream) askWhile(current func() bool, q *mirrorpb.SeedQuestion, next func(*shardpb.Seed)) {
 	wanted := func() bool { return s.needsSeed() && s.shard.ShardState().Term == q.Term }
 	if s.reseeding = wanted(); !s.reseeding {
 		return
@@ -311,7 +290,7 @@ func (s *stream) ask(q *mirrorpb.SeedQuestion, next func(*shardpb.Seed)) {
 	q.Shard = s.shard.ID
 	to, raftTerm, asked := s.peer, s.peerShardRaftTerm, s.m.Now()
 	wait := max(2*s.answerTook, shortestSeedWait) + limits.TimeForSize(q.SizeVT())
-	reachable := func() bool { return wanted() && s.peer == to && s.peerShardRaftTerm == raftTerm }
+	reachable := func() bool { return current() && wanted() && s.peer == to && s.peerShardRaftTerm == raftTerm }
 	until := func() machine.Instant {
 		if !reachable() {
 			return 0
@@ -319,74 +298,17 @@ func (s *stream) ask(q *mirrorpb.SeedQuestion, next func(*shardpb.Seed)) {
 		return min(max(asked, to.seeded).Add(wait), asked.Add(longestSeedWait), s.m.Now().Add(time.Second))
 	}
 	s.mirror.seeds.AskUntil(to.address, q, until, func(a *mirrorpb.SeedAnswer) {
+		if !current() {
+			return
+		}
 		if s.answerTook = s.m.Now().Sub(asked); a != nil {
 			to.seeded = s.m.Now()
 		} else if reachable() {
-			s.ask(q, next)
+			s.askWhile(current, q, next)
 			return
 		}
 		if s.reseeding = a != nil && !a.Refused && (q.Salvage != nil || a.Piece != nil) && wanted(); s.reseeding {
 			next(a.Piece)
 		}
 	})
-}
-
-func (mr *Mirror) serveSeed(_ machine.Sender, q *mirrorpb.SeedQuestion, answer func(*mirrorpb.SeedAnswer)) {
-	s := mr.stream(q.Shard)
-	switch {
-	case s == nil || !s.granted():
-		answer(&mirrorpb.SeedAnswer{Refused: true})
-	case s.shard.ShardState().Term != q.Term || !s.shard.ShardState().ForkOpen() || !s.shard.ShardState().Writable():
-		answer(&mirrorpb.SeedAnswer{Refused: true})
-	case q.Salvage != nil:
-		cost := admission.CostOf(len(q.Salvage.Entries), q.Salvage.SizeVT())
-		s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: q.Salvage}}, func(r shard.Result) {
-			answer(&mirrorpb.SeedAnswer{Refused: r.Response != nil})
-		})
-	case s.served != nil && s.served.Snapshot == q.Snapshot && s.served.Piece == q.Piece:
-		s.asked = s.m.Now()
-		answer(&mirrorpb.SeedAnswer{Piece: s.served})
-	case s.reading || q.Snapshot != 0 && (s.snapshot == nil || s.snapshot.ID != q.Snapshot):
-		answer(&mirrorpb.SeedAnswer{Refused: true})
-	default:
-		if q.Snapshot == 0 {
-			s.closeSnapshot()
-			s.snapshot = s.shard.Snapshot(s.mirror.config.SnapshotPieceBytes)
-		}
-		s.servePiece(answer)
-	}
-}
-
-func (s *stream) servePiece(answer func(*mirrorpb.SeedAnswer)) {
-	snapshot := s.snapshot
-	s.reading, s.asked = true, s.m.Now()
-	var piece *shardpb.Seed
-	var ok bool
-	s.mirror.readers.read(func() { piece, ok = snapshot.Next() }, func() {
-		s.reading = false
-		answer(&mirrorpb.SeedAnswer{Refused: !ok, Piece: piece})
-		if s.snapshot != snapshot {
-			return
-		}
-		if !ok || piece.State != nil {
-			s.closeSnapshot()
-		}
-		if ok {
-			s.served = piece
-		}
-	})
-}
-
-// Close releases the snapshots that are being sent, since the store cannot close while one is open.
-func (mr *Mirror) Close() {
-	for _, s := range mr.streams {
-		s.closeSnapshot()
-	}
-}
-
-func (s *stream) closeSnapshot() {
-	if s.served = nil; s.snapshot != nil {
-		s.snapshot.Close()
-		s.snapshot = nil
-	}
 }

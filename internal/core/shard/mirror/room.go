@@ -45,7 +45,9 @@ func (s *stream) awaitsRoom() bool {
 func (mr *Mirror) keepRoom() {
 	var growth int64
 	for _, s := range mr.streams {
-		growth += s.shard.UndeliveredGrowth()
+		if !s.shard.ShardState().ForkOpen() { // A deposed region's backlog adds no records.
+			growth += s.shard.UndeliveredGrowth()
+		}
 	}
 	for _, s := range mr.streams {
 		s.shard.KeepRoom(growth)

@@ -342,11 +342,11 @@ func (s *stream) tick(standing lease.Standing) {
 	s.ticked = now
 	// If rivals both abandoned their logs, a re-seed would wipe the only copy of one side's writes.
 	if !s.heardWithin(limits.PeerShardLostAfter) && standing.Elected && standing.Deposed == a.Region.Other() {
-		tick.OwedBytes, tick.BudgetBytes = s.grown, s.mirror.config.BudgetBytes/uint64(max(len(s.mirror.replicas), 1))
+		tick.OwedBytes, tick.BudgetBytes = s.grown, s.logBudget()
 	}
 	s.grown = 0
 	if s.shard.Retains() {
-		s.propose(s.shard.Tick(tick, len(s.mirror.replicas)))
-
+		tick.WindowBytes = max(s.shareOf(s.shard.ReplayWindowBytes(), (*shard.Shard).RetainedBytes), 1)
+		s.propose(s.shard.Tick(tick))
 	}
 }

@@ -1156,8 +1156,10 @@ type SeedQuestion struct {
 	Salvage *shardpb.Salvage       `protobuf:"bytes,3,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	// Zero asks for the first piece of a new snapshot.
 	Snapshot uint64 `protobuf:"fixed64,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// The piece that is wanted: the next, or the last once more.
-	Piece         uint64 `protobuf:"varint,5,opt,name=piece,proto3" json:"piece,omitempty"`
+	// The piece that is wanted.
+	Piece uint64 `protobuf:"varint,5,opt,name=piece,proto3" json:"piece,omitempty"`
+	// The pieces before this one have all arrived, and will not be asked for again.
+	Arrived       uint64 `protobuf:"varint,6,opt,name=arrived,proto3" json:"arrived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1223,6 +1225,13 @@ func (x *SeedQuestion) GetSnapshot() uint64 {
 func (x *SeedQuestion) GetPiece() uint64 {
 	if x != nil {
 		return x.Piece
+	}
+	return 0
+}
+
+func (x *SeedQuestion) GetArrived() uint64 {
+	if x != nil {
+		return x.Arrived
 	}
 	return 0
 }
@@ -1380,13 +1389,14 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06stored\x18\x01 \x01(\bR\x06stored\"Y\n" +
 	"\fRemoteAnswer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x16\n" +
-	"\x06queued\x18\x02 \x01(\bR\x06queued\"\x9d\x01\n" +
+	"\x06queued\x18\x02 \x01(\bR\x06queued\"\xb7\x01\n" +
 	"\fSeedQuestion\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x121\n" +
 	"\asalvage\x18\x03 \x01(\v2\x17.homeport.shard.SalvageR\asalvage\x12\x1a\n" +
 	"\bsnapshot\x18\x04 \x01(\x06R\bsnapshot\x12\x14\n" +
-	"\x05piece\x18\x05 \x01(\x04R\x05piece\"R\n" +
+	"\x05piece\x18\x05 \x01(\x04R\x05piece\x12\x18\n" +
+	"\aarrived\x18\x06 \x01(\x04R\aarrived\"R\n" +
 	"\n" +
 	"SeedAnswer\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12*\n" +

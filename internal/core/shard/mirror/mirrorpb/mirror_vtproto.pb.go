@@ -421,6 +421,7 @@ func (m *SeedQuestion) CloneVT() *SeedQuestion {
 	r.Term = m.Term
 	r.Snapshot = m.Snapshot
 	r.Piece = m.Piece
+	r.Arrived = m.Arrived
 	if rhs := m.Salvage; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shardpb.Salvage }); ok {
 			r.Salvage = vtpb.CloneVT()
@@ -1647,6 +1648,11 @@ func (m *SeedQuestion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Arrived != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Arrived))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Piece != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Piece))
 		i--
@@ -2230,6 +2236,9 @@ func (m *SeedQuestion) SizeVT() (n int) {
 	}
 	if m.Piece != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Piece))
+	}
+	if m.Arrived != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Arrived))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4890,6 +4899,25 @@ func (m *SeedQuestion) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Piece |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arrived", wireType)
+			}
+			m.Arrived = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Arrived |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7672,6 +7700,25 @@ func (m *SeedQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Piece |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arrived", wireType)
+			}
+			m.Arrived = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Arrived |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
