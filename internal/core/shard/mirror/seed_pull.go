@@ -41,7 +41,7 @@ func (s *stream) startPull(term uint64) {
 	s.pull.advance()
 }
 
-func (p *pull) current() bool { return p.reseeding && p.stream.pull == p }
+func (p *pull) current() bool { return p.reseeding && p.pull == p }
 
 func (p *pull) advance() {
 	for p.current() && p.askedFor <= p.last && p.askedFor < p.staged+p.piecesAhead() {
