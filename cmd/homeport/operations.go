@@ -14,13 +14,13 @@ import (
 func operationsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "operations",
-		Short:   "List recent moves, failovers and failbacks, oldest first",
+		Short:   "List recent moves, failovers, failbacks and replays, oldest first",
 		Example: "  homeport operations",
 		Args:    cobra.NoArgs,
 	}
 	return remote(command, func(s *session, _ []string) error {
 		answers := askEach(s, (*client.Client).Operations)
-		table := s.table("STARTED", "REGION", "ID", "KIND", "STATE", "TENANTS", "DETAIL")
+		table := s.table("STARTED", "REGION", "ID", "KIND", "STATE", "PROGRESS", "DETAIL")
 		for _, item := range inTimeOrder(answers, (*pb.Operation).GetStartedUnixMs) {
 			o := item.value
 			table.row(ofRegion(item.region, o), moment(o.StartedUnixMs), item.region,
@@ -40,7 +40,7 @@ func follow(s *session, region pb.Region, o *pb.Operation, err error) (*pb.Opera
 		if o.AwaitsRejoin() {
 			return nil, fmt.Errorf("the %s was cut short, and operation %s is %s\n`homeport operations` shows it", o.Kind, id, o.Detail)
 		}
-		progress("%s of %s  %s", number(o.Done), count(o.Total, "tenant"), o.Detail)
+		progress("%s of %s  %s", number(o.Done), count(o.Total, unitOf(o)), o.Detail)
 		clock.Sleep(s.ctx, 100*time.Millisecond)
 		if o, err = s.client.In(region).Operation(s.ctx, id); err != nil {
 			return nil, fmt.Errorf("stopped following operation %s: %w\nIt goes on, and `homeport operations` shows it", id, err)
@@ -50,7 +50,15 @@ func follow(s *session, region pb.Region, o *pb.Operation, err error) (*pb.Opera
 		return nil, fmt.Errorf("the outcome of the %s is unknown: %s", o.Kind, o.Detail)
 	}
 	if o.State != "done" {
-		return nil, fmt.Errorf("the %s failed after %s of %s: %s", o.Kind, number(o.Done), count(o.Total, "tenant"), o.Detail)
+		return nil, fmt.Errorf("the %s failed after %s of %s: %s", o.Kind, number(o.Done), count(o.Total, unitOf(o)), o.Detail)
 	}
 	return o, nil
+}
+
+// unitOf returns what an operation counts.
+func unitOf(o *pb.Operation) string {
+	if o.Kind == "replay" {
+		return "write"
+	}
+	return "tenant"
 }

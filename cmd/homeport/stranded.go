@@ -20,7 +20,8 @@ func strandedCommand() *cobra.Command {
 link. It has been undone, and waits in the ledger, which both regions hold, until someone decides.
 It is open, replayed, discarded, or superseded (its client made it again). The creation of a tenant
 can be stranded too. It comes before that tenant's writes, and is replayed or discarded like them.`,
-	}, strandedListCommand(), strandedShowCommand(), strandedReplayCommand(), strandedDiscardCommand(), strandedExportCommand())
+	}, strandedSummaryCommand(), strandedListCommand(), strandedShowCommand(),
+		strandedReplayCommand(), strandedDiscardCommand(), strandedExportCommand())
 }
 
 func filterFlags(command *cobra.Command) *reconcile.Filter {

@@ -17,7 +17,9 @@ func strandedReplayCommand() *cobra.Command {
 		Long: `Replays the named writes, or the open ones that the flags choose, each tenant's in order. One whose
 records have been written since is left open, unless --force lets it overwrite them. It is safe to
 interrupt and to repeat: a write that a run leaves behind is forced over a later one only if it is named alone.
-So is a creation on another tenant of its name.`,
+So is a creation on another tenant of its name.
+
+With an admin's token, --all or --tenant alone has the servers do the work, and they go on if you interrupt.`,
 		Example: "  homeport stranded replay --tenant acme\n  homeport stranded replay --all --yes\n  homeport stranded replay ID --force",
 	}
 	// This replays a write that has a conflict. Off, since it can undo a client's later write. Give it for an item whose records you have
@@ -56,6 +58,10 @@ func resolveCommand(command *cobra.Command, decide func() (action reconcile.Acti
 		return nil
 	}
 	return remote(command, func(s *session, ids []string) error {
+		action, plan := decide()
+		if action == reconcile.Replay && len(ids) == 0 && s.serversCanReplay(filter) {
+			return s.replayOnTheServers(filter, *yes)
+		}
 		progress, caveat := s.progress(), s.ledgerCaveat(filter)
 		chosen, err := reconcile.Named(ids)
 		if len(ids) == 0 {
@@ -72,8 +78,6 @@ func resolveCommand(command *cobra.Command, decide func() (action reconcile.Acti
 			s.note("%s", caveat)
 		}
 		total := chosen.Len()
-		// A plain replay of named writes overwrites nothing that they did not find there.
-		action, plan := decide()
 		if action == reconcile.ForceReplay && len(ids) != 1 {
 			action = reconcile.ForceInOrder
 		} else if action == reconcile.ForceReplay {
@@ -81,6 +85,7 @@ func resolveCommand(command *cobra.Command, decide func() (action reconcile.Acti
 				plan += ".\nIf it is a tenant's creation, and another has that name now, the two become one: the stranded writes can then enter it"
 			}
 		}
+		// A plain replay of named writes overwrites nothing that they did not find there.
 		if action != reconcile.Replay || len(ids) == 0 {
 			s.note("This will "+plan+".", count(total, "stranded write")+" of "+count(len(chosen), "tenant"))
 			if err := s.confirm(*yes, command.Name()); err != nil {

@@ -9,3 +9,10 @@ const UntilTheRejoin = "once it has rejoined, this operation will say what it ha
 func (o *Operation) AwaitsRejoin() bool {
 	return o.GetState() == "running" && strings.HasSuffix(o.GetDetail(), UntilTheRejoin)
 }
+
+// Region returns the region that accepted an operation, and alone knows it. It is zero for nil.
+func (o *Operation) Region() Region {
+	name, _, _ := strings.Cut(o.GetId(), "-")
+	region, _ := ParseRegion(name)
+	return region
+}

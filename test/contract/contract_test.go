@@ -32,6 +32,9 @@ func testContract(t *testing.T, options local.Options) {
 	run("commits", testCommits)
 	run("quotas", testQuotas)
 	run("lists", testLists)
+	run("ranges", testRanges)
+	run("reads", testReads)
+	run("reconciling", testReconciling)
 	run("idempotency", testIdempotency)
 	run("tokens", testTokens)
 	run("logs", testLogs)
@@ -148,7 +151,7 @@ func (r reply) is(status int) reply {
 func (r reply) refused(status int, code string) reply {
 	r.t.Helper()
 	outcome := `"not_applied"`
-	if strings.HasPrefix(r.request, "GET") {
+	if strings.HasPrefix(r.request, "GET") || strings.Contains(r.request, "/reads ") {
 		outcome = ""
 	}
 	if r.Status != status || r.Code() != code || r.Header.Get("Content-Type") != "application/problem+json" ||

@@ -43,6 +43,8 @@ func TestAttacks(t *testing.T) {
 		{"large lists", func(a *assault) { a.flood(4, a.tokens[hog], pause, batch(256, list(hog, ""))) }},
 		{"large lists under the neighbour's token", func(a *assault) { a.flood(4, a.tokens["shop"], pause, batch(256, list(hog, ""))) }},
 		{"large gets", func(a *assault) { a.flood(4, a.tokens[hog], pause, batch(1024, get(hog, ""))) }},
+		{"reads of many keys, and lists in reverse", wideReads},
+		{"summaries of the ledger", summaries},
 		{"streams left unread", func(a *assault) {
 			a.floodUnread(32, a.tokens[hog], pb.Homeport_Exchange_FullMethodName, batch(64, list(hog, "")))
 		}},
@@ -318,4 +320,23 @@ func creations(a *assault) {
 		}
 	}
 	a.flood(1, a.tokens["importer"], pause, batch(1, requests...))
+}
+
+// wideReads asks for the largest answers that are given, for some of a gigabyte, and for the most lookups.
+func wideReads(a *assault) {
+	many := func(key string, times int) *pb.Request {
+		read := &pb.GetManyRequest{Tenant: hog, Keys: slices.Repeat([]string{key}, times)}
+		return &pb.Request{Body: &pb.Request_GetMany{GetMany: read}}
+	}
+	reversed := list(hog, "")
+	reversed.GetList().Reverse = true
+	a.flood(4, a.tokens[hog], pause,
+		batch(64, many("large-0", 3), many("large-0", limits.PageItems), many("k", limits.PageItems), reversed))
+}
+
+func summaries(a *assault) {
+	for token, tenant := range map[string]string{a.tokens[hog]: hog, a.tokens["shop"]: ""} {
+		ask := &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{Tenant: tenant}}
+		a.flood(1, token, pause, batch(1024, &pb.Request{Body: ask}))
+	}
 }

@@ -36,6 +36,14 @@ type Filter struct {
 // Narrows reports whether the filter leaves out any open write.
 func (f Filter) Narrows() bool { return len(f.Tenants) > 0 || f.KeyPrefix != "" || f.Term != 0 }
 
+// EachTenant returns the filter's tenants in order or, if it has none, the empty name, which the ledger takes for any.
+func (f Filter) EachTenant() []string {
+	if len(f.Tenants) == 0 {
+		return []string{""}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(f.Tenants)))
+}
+
 func (f Filter) admits(w *pb.StrandedWrite) bool {
 	prefixed := func(op *pb.StrandedOp) bool { return strings.HasPrefix(op.Key, f.KeyPrefix) }
 	return (f.Term == 0 || w.Term == f.Term) && (f.KeyPrefix == "" || slices.ContainsFunc(w.Ops, prefixed))
@@ -44,11 +52,7 @@ func (f Filter) admits(w *pb.StrandedWrite) bool {
 // Writes yields what the filter chooses, each tenant's writes in the order they were made.
 func Writes(ctx context.Context, c *client.Client, f Filter) iter.Seq2[*pb.StrandedWrite, error] {
 	return func(yield func(*pb.StrandedWrite, error) bool) {
-		tenants := slices.Compact(slices.Sorted(slices.Values(f.Tenants)))
-		if len(tenants) == 0 {
-			tenants = []string{""} // which the ledger takes for any
-		}
-		for _, tenant := range tenants {
+		for _, tenant := range f.EachTenant() {
 			for w, err := range c.Ledger(ctx, tenant, f.State) {
 				if err != nil {
 					yield(nil, err)

@@ -142,3 +142,23 @@ func (t *Tally) add(id string, w *pb.StrandedWrite, refusal error) {
 		}
 	}
 }
+
+// ExplainConflicts gives the first few reasons why the servers have left some of a filter's items open.
+func (t *Tally) ExplainConflicts(ctx context.Context, cluster *client.Client, f Filter) error {
+	f.State = Open
+	for w, err := range Writes(ctx, cluster, f) {
+		if err != nil || len(t.Refusals) == refusalsKept {
+			return err
+		}
+		if w.Conflict == 0 { // It has reached the ledger since.
+			continue
+		}
+		code := pb.Code_CODE_PRECONDITION_FAILED
+		if w.Conflict == pb.StrandedConflict_STRANDED_CONFLICT_QUOTA {
+			code = pb.Code_CODE_QUOTA_EXCEEDED
+		}
+		t.Refusals = append(t.Refusals, Refusal{w.Id, pb.Errorf(code, "%s", w.Conflict.Explain(w.ConflictKey)).Error()})
+		t.Refused = max(t.Refused, len(t.Refusals)) // An operation does not count creations.
+	}
+	return nil
+}

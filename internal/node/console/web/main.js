@@ -10,10 +10,12 @@ import { ledger } from './pages/ledger.js';
 import { overview } from './pages/overview.js';
 import { ownership } from './pages/ownership.js';
 import { signInForm } from './pages/signin.js';
+import { summary } from './pages/summary.js';
 import { tenant } from './pages/tenant.js';
 import { tenants } from './pages/tenants.js';
 
 const sections = { overview, tenants, ownership, ledger };
+const subpages = { tenants: tenant, ledger: summary };
 
 let cluster, signedIn, page;
 
@@ -23,7 +25,7 @@ function route() {
   document.querySelector('dialog')?.close();
   const [, first, name, search] = location.hash.match(/^#\/(\w*)\/?([^?]*)\??(.*)/) ?? [];
   const section = Object.hasOwn(sections, first) ? first : 'overview';
-  const open = section === 'tenants' && name ? tenant : sections[section];
+  const open = (name && subpages[section]) || sections[section];
   const visit = new AbortController();
   const parameters = Object.fromEntries(new URLSearchParams(search));
   page = { section, visit, view: session.token && open({ cluster, name, parameters, signal: visit.signal }) };

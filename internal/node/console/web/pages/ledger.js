@@ -8,11 +8,9 @@ import { h, redraw } from '../lib/dom.js';
 import { count, moment, plural, title } from '../lib/format.js';
 import { badge, empty, filter, heading, pager, search, shown, tenantLink, trouble } from '../lib/parts.js';
 import { comparison } from './comparison.js';
+import { replayAll } from './summary.js';
 
 const states = { open: 'Open', replayed: 'Replayed', discarded: 'Discarded', superseded: 'Superseded', any: 'All' };
-
-// Refusals that leave one write open, and say nothing of the next.
-const aboutOneWrite = new Set(['precondition_failed', 'conflict', 'tenant_not_found', 'too_large', 'quota_exceeded']);
 
 const list = (tenant, state, cursor, limit) => getPage('stranded', { tenant, kind: 'any', state: state !== 'any' && state, cursor, limit }, parseLedger);
 const resolve = (item, how, body) => post(`stranded/${item.id}/${how}`, body, parseLedger);
@@ -43,8 +41,8 @@ export function ledger({ cluster, parameters: { tenant = '', state = 'open', cur
   const learnOne = resolved => judgeAgain(resolved.tenant).then(() => learn(resolved));
   const group = ([name, items]) => h('section.stranded-group', { key: name },
     h('header', h('h2', tenantLink(name)), items.some(item => item.state === 'open') && h('.actions',
-      h('button.quiet', { onclick: () => resolveAll(name, items, 'replay', learn, judgeAgain) }, 'Replay all…'),
-      h('button.quiet', { onclick: () => resolveAll(name, items, 'discard', learn, judgeAgain) }, 'Discard all…'))),
+      h('button.quiet', { onclick: () => replayAll(name, page.refresh) }, 'Replay all…'),
+      h('button.quiet', { onclick: () => discardAll(name, items, learn, judgeAgain) }, 'Discard all…'))),
     items.map((item, i) => stranded(item, items.slice(0, i), learnOne)));
   const groups = ({ items, next, complete }) => [
     !complete && h('p.notice.warn', { role: 'status' }, incomplete(cluster.status)),
@@ -53,6 +51,7 @@ export function ledger({ cluster, parameters: { tenant = '', state = 'open', cur
   ];
   return () => [
     heading('Ledger', `Writes that a takeover undid before they had left their region. ${awaiting(cluster.status)}`,
+      h('a.button', { href: '#/ledger/summary' }, 'By tenant'),
       h('button', { onclick: page.refresh }, 'Refresh')),
     h('.toolbar',
       search('Only one tenant, by its whole name', tenant, name => { location.hash = `#/ledger${query({ tenant: name, state })}`; }),
@@ -95,7 +94,7 @@ function stranded(item, earlier, learn) {
   const open = item.state === 'open';
   const contested = item.conflict !== null || item.problem?.code === 'precondition_failed';
   let advice = prospect(item, earlier);
-  if (!open) advice = item.state === 'superseded' ? 'Its client retried it.' : `By ${item.resolved_by}, ${moment(item.resolved_unix_ms)}.`;
+  if (!open) advice = item.state === 'superseded' ? 'Its client retried it, or a commit took its place.' : `By ${item.resolved_by}, ${moment(item.resolved_unix_ms)}.`;
 
   const replay = () => resolve(item, 'replay', {}).then(learn, problem => showRefusal(item, learn, problem));
   return h('article.panel.stranded', { key: item.id },
@@ -157,22 +156,21 @@ async function openIds(tenant) {
 }
 
 /**
- * Decides a tenant's open writes, in the order they were written. It never forces one. The writes are chosen and counted
- * before it asks, so one that reaches the ledger while the dialog is open is left alone.
+ * Discards a tenant's open writes. They are chosen and counted before it asks,
+ * so one that reaches the ledger while the dialog is open is left alone.
  */
-function resolveAll(tenant, onPage, how, learn, judgeAgain) {
-  const replays = how === 'replay';
+function discardAll(tenant, onPage, learn, judgeAgain) {
   const chosen = watch(() => openIds(tenant));
   const run = { done: 0, left: 0, ended: false };
   async function work(open) {
     for (const id of chosen.value) {
       if (open.aborted) return;
       try {
-        const resolved = await resolve({ id }, how, replays ? {} : undefined);
+        const resolved = await resolve({ id }, 'discard');
         run.done++;
         learn(resolved);
       } catch (problem) {
-        if (!aboutOneWrite.has(problem.code)) throw problem;
+        if (problem.code !== 'conflict') throw problem;
         run.left++;
       }
     }
@@ -182,19 +180,18 @@ function resolveAll(tenant, onPage, how, learn, judgeAgain) {
     return `This is ${plural(ids.length, 'write')}${unseen ? `, including ${count(unseen)} that this page does not show` : ''}. `;
   };
   const outcome = () => h('.outcome', { role: 'status' },
-    h('p', badge(run.problem ? 'failed' : run.ended ? 'done' : 'running'), ` ${plural(run.done, 'write')} ${how}ed.`),
-    run.left > 0 && h('p', `${plural(run.left, 'write')} left as they were, since they conflict or have been decided.`),
+    h('p', badge(run.problem ? 'failed' : run.ended ? 'done' : 'running'), ` ${plural(run.done, 'write')} discarded.`),
+    run.left > 0 && h('p', `${plural(run.left, 'write')} left as they were, since they have been replayed.`),
     !run.ended && h('p.aside', 'It stops if you close this.'),
     trouble(run.problem));
   confirm(open => ({
-    name: `${replays ? 'Replay' : 'Discard'} all open writes of ${tenant}`,
-    verb: replays ? 'Replay all' : 'Discard all',
-    phrase: !replays && 'discard all',
+    name: `Discard all open writes of ${tenant}`,
+    verb: 'Discard all',
+    phrase: 'discard all',
     ready: () => chosen.value !== undefined,
     body: () => [
-      h('p', chosen.value ? scope(chosen.value) : 'Counting them… ', replays
-        ? 'They are made again in their order. One whose records have changed since is left open.'
-        : 'Their clients were told that they were saved. They stay in the ledger, but can no longer be replayed.'),
+      h('p', chosen.value ? scope(chosen.value) : 'Counting them… ',
+        'Their clients were told that they were saved. They stay in the ledger, but can no longer be replayed.'),
       trouble(chosen.problem),
     ],
     act() {

@@ -7,14 +7,15 @@ import { h, redraw } from '../lib/dom.js';
 import { bounded, count, duration, plural, title } from '../lib/format.js';
 import { badge, fact, prose, shown, trouble } from '../lib/parts.js';
 
-export function progress({ state, done, total }) {
+export function progress({ kind, state, done, total }) {
+  const replays = kind === 'replay';
   return h('.progress', { class: state },
-    h('progress', { max: total || 1, value: total ? done : +(state === 'done'), 'aria-label': 'Tenants moved' }),
-    h('span', `${count(done)} of ${plural(total, 'tenant')}`));
+    h('progress', { max: total || 1, value: total ? done : +(state === 'done'), 'aria-label': replays ? 'Writes replayed' : 'Tenants moved' }),
+    h('span', `${count(done)} of ${replays ? `${plural(total, 'write')} replayed` : plural(total, 'tenant')}`));
 }
 
 /** Gives an order, and returns a view of its operation. */
-async function follow(path, order, open) {
+export async function follow(path, order, open) {
   const started = await post(path, order);
   const ended = new AbortController();
   const operation = watch(async () => {
