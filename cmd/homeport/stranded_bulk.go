@@ -26,13 +26,13 @@ The others conflict, and need a decision.`,
 	return remote(command, func(s *session, _ []string) error {
 		caveat := s.ledgerCaveat(filter)
 		s.warnOfCut()
-		table := s.table("TENANT", "OPEN", "CLEAN", "CONFLICTING", "UNJUDGED", "CREATIONS")
+		table := s.table("TENANT", "OPEN", "CLEAN", "CONFLICTING", "UNJUDGED")
 		for _, tenant := range filter.EachTenant() {
 			for t, err := range s.client.StrandedSummary(s.ctx, tenant) {
 				if err != nil {
 					return table.end("", err)
 				}
-				table.row(t, t.Tenant, number(t.Open), number(t.Clean), number(t.Conflicting), number(t.Unjudged), t.Creations)
+				table.row(t, t.Tenant, number(t.Open), number(t.Clean), number(t.Conflicting), number(t.Unjudged))
 			}
 		}
 		if caveat != "" && table.rows > 0 {

@@ -1024,7 +1024,8 @@ func (x *SummarizeStrandedResponse) GetComplete() bool {
 	return false
 }
 
-// StrandedSummary counts a tenant's open writes, by what a replay of them all, in order, would do now.
+// StrandedSummary counts a tenant's open items, by what a replay of them all, in order, would do now.
+// Here and in an Operation, a stranded creation counts as a write.
 type StrandedSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1035,9 +1036,7 @@ type StrandedSummary struct {
 	// They would stay open.
 	Conflicting uint64 `protobuf:"varint,4,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
 	// They come after as many as a node has the memory to try, or after a value that it cannot read.
-	Unjudged uint64 `protobuf:"varint,5,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
-	// The tenant's open creations, which are in no other count.
-	Creations     uint64 `protobuf:"varint,6,opt,name=creations,proto3" json:"creations,omitempty"`
+	Unjudged      uint64 `protobuf:"varint,5,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,13 +1102,6 @@ func (x *StrandedSummary) GetConflicting() uint64 {
 func (x *StrandedSummary) GetUnjudged() uint64 {
 	if x != nil {
 		return x.Unjudged
-	}
-	return 0
-}
-
-func (x *StrandedSummary) GetCreations() uint64 {
-	if x != nil {
-		return x.Creations
 	}
 	return 0
 }
@@ -4704,14 +4696,13 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x19SummarizeStrandedResponse\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.homeport.v1.StrandedSummaryR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xaf\x01\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\x91\x01\n" +
 	"\x0fStrandedSummary\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\x04R\x04open\x12\x14\n" +
 	"\x05clean\x18\x03 \x01(\x04R\x05clean\x12 \n" +
 	"\vconflicting\x18\x04 \x01(\x04R\vconflicting\x12\x1a\n" +
-	"\bunjudged\x18\x05 \x01(\x04R\bunjudged\x12\x1c\n" +
-	"\tcreations\x18\x06 \x01(\x04R\tcreations\"/\n" +
+	"\bunjudged\x18\x05 \x01(\x04R\bunjudged\"/\n" +
 	"\x15ReplayStrandedRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xa6\x01\n" +
 	"\n" +

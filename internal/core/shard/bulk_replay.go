@@ -32,7 +32,7 @@ func (rs *resolver) replayStep(c *change, r *shardpb.ReplayClean) Result {
 		return refused(e)
 	}
 	made := rs.replayClean(c, r)
-	made.Open, _ = c.openItems(r.Step.GetTenant())
+	made.Open = c.openItems(r.Step.GetTenant())
 	made.ExactTerm, made.StrandedComplete = c.shardState.Term, c.shardState.LedgerComplete()
 	answer := Result{Response: &pb.Response{Body: &pb.Response_ReplayedStep{ReplayedStep: made}}}
 	if r.MayAwaitDelivery && (r.Step.GetAwaitDelivery() || made.Next == nil) {
@@ -82,10 +82,9 @@ func (rs *resolver) replayIfClean(c *change, item *shardpb.Item, replay *shardpb
 	c.metHidden = false
 	refusal := rs.replay(c, item, replay)
 	switch {
-	case isCreation(item):
 	case refusal != nil:
 		made.Conflicting++
-	case c.current(tenant).seq > seq: // or else its client had made it again
+	case isCreation(item) || c.current(tenant).seq > seq: // or else its client had made it again
 		made.Replayed++
 	}
 }
@@ -116,15 +115,9 @@ func tenantOfItem(name []byte) string {
 }
 
 // openItems counts those of a tenant, or of the shard if the name is empty.
-func (c *change) openItems(tenant string) (writes, creations uint64) {
+func (c *change) openItems(tenant string) uint64 {
 	if tenant == "" {
-		return c.state.StrandedOpen - c.state.CreationsOpen, c.state.CreationsOpen
+		return c.state.StrandedOpen
 	}
-	watch := c.watchOf(tenant)
-	for _, creation := range c.itemsNamed(watch.Creations) {
-		if creation.State == open {
-			creations++
-		}
-	}
-	return watch.Open - min(creations, watch.Open), creations
+	return c.watchOf(tenant).Open
 }

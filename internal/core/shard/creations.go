@@ -147,9 +147,9 @@ func (s *source) strandedEpoch(tenant string) (epoch uint64) {
 
 // replayCreation creates the tenant again. This region owns it, whatever its home, as it does the
 // tenants of a takeover: so its writes can follow at once, even while the other region is away.
-func (rs *resolver) replayCreation(c *change, name []byte, item *shardpb.Item, actor string) {
+func (rs *resolver) replayCreation(c *change, item *shardpb.Item, r *shardpb.Resolve) {
 	tenant := item.Write.Tenant
-	done := &shardpb.Resolution{Item: name, State: replayed, Actor: actor}
+	done := &shardpb.Resolution{Item: nameOf(item), State: replayed, Actor: r.Actor, Order: r.Order}
 	if c.current(tenant).exists() {
 		rs.close(c, done) // it was forced, which says that the two tenants are one
 		return

@@ -73,7 +73,7 @@ func (creationKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdic
 		return errCreatedAgain(item.Write.Tenant,
 			"if the two are one, force its creation alone, and otherwise discard it and its writes")
 	default:
-		rs.replayCreation(c, nameOf(item), item, r.Actor)
+		rs.replayCreation(c, item, r)
 		return nil
 	}
 }

@@ -79,11 +79,11 @@ func (r *reading) summarize(tenant string) *pb.StrandedSummary {
 	}
 	c.edit(tenant).owner = c.here
 	c.edit(uncreated).owner = c.here
-	summary.Open, summary.Creations = c.openItems(tenant)
+	summary.Open = c.openItems(tenant)
 	replay := &shardpb.ReplayClean{Step: &pb.ReplayStep{Tenant: tenant}, Items: itemsScannedPerStep}
 	for more := true; more && c.trial.bytes < r.shard.TrialBytes; {
 		made := ap.resolver.replayClean(c, replay)
-		left, _ := c.openItems(tenant)
+		left := c.openItems(tenant)
 		if c.err != nil {
 			break
 		}

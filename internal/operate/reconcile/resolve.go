@@ -145,6 +145,9 @@ func (t *Tally) add(id string, w *pb.StrandedWrite, refusal error) {
 
 // ExplainConflicts gives the first few reasons why the servers have left some of a filter's items open.
 func (t *Tally) ExplainConflicts(ctx context.Context, cluster *client.Client, f Filter) error {
+	if t.Refused == 0 {
+		return nil
+	}
 	f.State = Open
 	for w, err := range Writes(ctx, cluster, f) {
 		if err != nil || len(t.Refusals) == refusalsKept {
@@ -158,7 +161,6 @@ func (t *Tally) ExplainConflicts(ctx context.Context, cluster *client.Client, f 
 			code = pb.Code_CODE_QUOTA_EXCEEDED
 		}
 		t.Refusals = append(t.Refusals, Refusal{w.Id, pb.Errorf(code, "%s", w.Conflict.Explain(w.ConflictKey)).Error()})
-		t.Refused = max(t.Refused, len(t.Refusals)) // An operation does not count creations.
 	}
 	return nil
 }

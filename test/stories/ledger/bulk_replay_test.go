@@ -84,7 +84,7 @@ func TestABulkReplayBringsBackAStrandedTenantAndWaitsForTheRejoin(t *testing.T) 
 	c.Heal()
 	c.StartRegion(East)
 	c.RunUntil(time.Minute, func() bool { return c.Nodes[West][0].Core.Vitals().Standing.LinkUp })
-	c.Done(West, c.Begin(West, ReplayClean("")), 3)
+	c.Done(West, c.Begin(West, ReplayClean("")), 4)
 	c.Converge()
 	c.ReadsTenant(name, "a", "2")
 }

@@ -77,7 +77,8 @@ func (l *leadership) beginReplay(actor, tenant string, shards []*pb.ShardStatus)
 		record.Runs = []*failoverpb.ReplayRun{{Shard: pb.ShardOf(tenant, len(shards))}}
 	} else {
 		for shard, report := range shards {
-			record.Runs = append(record.Runs, &failoverpb.ReplayRun{Shard: uint32(shard), OpenBefore: report.GetStrandedOpen()})
+			open := report.GetStrandedOpen() + report.GetCreationsOpen()
+			record.Runs = append(record.Runs, &failoverpb.ReplayRun{Shard: uint32(shard), OpenBefore: open})
 		}
 	}
 	j := l.begin(record, nil)
