@@ -175,7 +175,7 @@ func (c *cluster) newKey() string { return c.keyPrefix + strconv.FormatUint(c.ke
 func (c *cluster) keyed(request *pb.Request) *pb.Request {
 	commit := request.GetCommit()
 	return &pb.Request{Far: request.Far, Bearer: request.Bearer, Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
-		Tenant: commit.Tenant, Ops: commit.Ops, Epoch: commit.Epoch, Both: commit.Both,
+		Tenant: commit.Tenant, Ops: commit.Ops, Epoch: commit.Epoch, Both: commit.Both, Resolves: commit.Resolves,
 		IdempotencyKey: c.newKey(),
 	}}}
 }

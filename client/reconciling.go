@@ -24,3 +24,9 @@ func (c *Client) ReplayClean(ctx context.Context, tenant string) (*pb.Operation,
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: request}})
 	return response.GetOperation(), err
 }
+
+// Resolves has a write take the place of some of its tenant's stranded writes, and close them as superseded.
+// Unless all are open, it fails with [ErrPreconditionFailed].
+func Resolves(ids ...string) WriteOption {
+	return func(r *pb.CommitRequest) { r.Resolves = append(r.Resolves, ids...) }
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/rest"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -31,7 +32,7 @@ input. With --json it also prints each operation's result.`,
 		if refusal != nil {
 			return refusal
 		}
-		write, err := s.client.Commit(s.ctx, args[0], commit.Ops, options()...)
+		write, err := s.client.Commit(s.ctx, args[0], commit.Ops, append(options(), client.Resolves(commit.Resolves...))...)
 		refusal, _ = errors.AsType[*pb.Error](err)
 		for _, failed := range refusal.GetFailed() {
 			s.note("Operation %d fails on %s.", failed.Op, failed.Key)

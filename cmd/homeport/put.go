@@ -62,8 +62,9 @@ func writeFlags(command *cobra.Command) func() []client.WriteOption {
 	// a cut. Use it for writes that must not wait in the ledger. The gain was not measured, and no journal entry is about it;
 	// journal/decisions/stranded-entries-stay-in-place.md has what happens without it.
 	both := flags.Bool("both", false, "answer only once both regions have it, so that no failover can strand it")
+	resolves := flags.StringArray("resolves", nil, "take the place of the stranded write with this `id`, and close it")
 	return func() []client.WriteOption {
-		var options []client.WriteOption
+		options := []client.WriteOption{client.Resolves(*resolves...)}
 		if flags.Changed("if-match") {
 			etag := cmp.Or(strings.Trim(*ifMatch, `"`), *ifMatch) // it may have quotes, as JSON and HTTP give it
 			options = append(options, client.IfMatch(etag))

@@ -12,6 +12,7 @@ const (
 	IdempotencyKeyBytes = 256
 	RecordBytes         = 1 << 20
 	CommitOps           = 1000
+	CommitResolves      = 1000
 	CommitBytes         = 4 << 20  // of all a commit's documents
 	OverwrittenBytes    = 24 << 20 // of the records that one commit replaces, which its undo must hold
 	NamedTenants        = 20       // of those in transit, in a status

@@ -353,6 +353,8 @@ type StrandedWrite struct {
 	// The operations as its client sent them, if one is an add, a merge or a check, or has an `if`. A replay works them out again.
 	// The ops then have what they left in each record, as far as that is known.
 	Asked []*Op `protobuf:"bytes,22,rep,name=asked,proto3" json:"asked,omitempty"`
+	// As in its commit. It can be replayed only while those are open.
+	Resolves []string `protobuf:"bytes,23,rep,name=resolves,proto3" json:"resolves,omitempty"`
 	// Names the current documents that this answer shows, for ResolveRequest.if_current. Only an open item has it.
 	CurrentDigest string `protobuf:"bytes,30,opt,name=current_digest,json=currentDigest,proto3" json:"current_digest,omitempty"`
 	// It was rescued, and nothing tells whether the tenant has the write already. A forced replay may undo later writes.
@@ -545,6 +547,13 @@ func (x *StrandedWrite) GetIncomplete() bool {
 func (x *StrandedWrite) GetAsked() []*Op {
 	if x != nil {
 		return x.Asked
+	}
+	return nil
+}
+
+func (x *StrandedWrite) GetResolves() []string {
+	if x != nil {
+		return x.Resolves
 	}
 	return nil
 }
@@ -4630,7 +4639,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06latest\x18\x04 \x01(\bR\x06latest\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x9d\a\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xb9\a\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -4657,7 +4666,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x15 \x01(\bR\n" +
 	"incomplete\x12%\n" +
-	"\x05asked\x18\x16 \x03(\v2\x0f.homeport.v1.OpR\x05asked\x12%\n" +
+	"\x05asked\x18\x16 \x03(\v2\x0f.homeport.v1.OpR\x05asked\x12\x1a\n" +
+	"\bresolves\x18\x17 \x03(\tR\bresolves\x12%\n" +
 	"\x0ecurrent_digest\x18\x1e \x01(\tR\rcurrentDigest\x12%\n" +
 	"\x0fmay_be_in_force\x18F \x01(\bR\fmayBeInForce\x12\x18\n" +
 	"\aemptied\x18P \x01(\bR\aemptied\x12/\n" +

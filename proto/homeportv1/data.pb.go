@@ -1077,7 +1077,9 @@ type CommitRequest struct {
 	// Write only under this epoch. Zero means any.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Answer only once both regions have the write.
-	Both          bool `protobuf:"varint,5,opt,name=both,proto3" json:"both,omitempty"`
+	Both bool `protobuf:"varint,5,opt,name=both,proto3" json:"both,omitempty"`
+	// The ids of open writes in the tenant's ledger. The commit takes their place, and closes them as superseded.
+	Resolves      []string `protobuf:"bytes,6,rep,name=resolves,proto3" json:"resolves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1147,13 @@ func (x *CommitRequest) GetBoth() bool {
 		return x.Both
 	}
 	return false
+}
+
+func (x *CommitRequest) GetResolves() []string {
+	if x != nil {
+		return x.Resolves
+	}
+	return nil
 }
 
 type CommitResponse struct {
@@ -2372,13 +2381,14 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x04_max\"/\n" +
 	"\bOpResult\x12\x19\n" +
 	"\x05value\x18\x01 \x01(\x12H\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"\x9d\x01\n" +
+	"\x06_value\"\xb9\x01\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04both\x18\x05 \x01(\bR\x04both\"\xa7\x01\n" +
+	"\x04both\x18\x05 \x01(\bR\x04both\x12\x1a\n" +
+	"\bresolves\x18\x06 \x03(\tR\bresolves\"\xa7\x01\n" +
 	"\x0eCommitResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +

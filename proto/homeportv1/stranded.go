@@ -52,6 +52,9 @@ func (c StrandedConflict) Explain(record string) string {
 		return "its idempotency key has since been used for a different write" + choice
 	case c == StrandedConflict_STRANDED_CONFLICT_QUOTA:
 		return "it would take its tenant past its quota, even by force; delete some records, or ask an admin to raise the quota"
+	case c == StrandedConflict_STRANDED_CONFLICT_GUARD && record == "":
+		return "it resolves a write that is no longer open, or a commit has resolved it; even force cannot make both, " +
+			"so discard it"
 	case c == StrandedConflict_STRANDED_CONFLICT_GUARD:
 		return fmt.Sprintf("record %q no longer allows what it asked, even by force; replay the earlier items first, "+
 			"or else change the record or discard this", record)

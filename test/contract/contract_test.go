@@ -151,7 +151,7 @@ func (r reply) is(status int) reply {
 func (r reply) refused(status int, code string) reply {
 	r.t.Helper()
 	outcome := `"not_applied"`
-	if strings.HasPrefix(r.request, "GET") || strings.Contains(r.request, "/reads ") {
+	if strings.HasPrefix(r.request, "GET") {
 		outcome = ""
 	}
 	if r.Status != status || r.Code() != code || r.Header.Get("Content-Type") != "application/problem+json" ||

@@ -19,5 +19,14 @@ func testReconciling(t trial) {
 	for _, body := range []string{`{"tenant": ""}`, `{"tenant": null}`, `{"tenant": "a b"}`, `{"force": true}`} {
 		t.do("west-1", "POST /v1/stranded/replays", body).refused(400, "invalid")
 	}
+	resolving := func(ids string) reply {
+		return t.do("west-1", "POST ~/commits", `{"ops": [{"put": "a", "value": 1}], "resolves": `+ids+`}`)
+	}
+	resolving(`["unheard-of"]`).refused(412, "precondition_failed")
+	resolving(`[`+strings.Repeat(`"a", `, 1000)+`"a"]`).refused(413, "too_large")
+	for _, ids := range []string{`null`, `"a"`, `[""]`, `[null]`, `[1]`} {
+		resolving(ids).refused(400, "invalid")
+	}
+	resolving(`[]`).is(200).has("seq", "1")
 	t.until("west-1", "GET /v1/audit", func(r reply) bool { return strings.Contains(r.Body, "writes of reconciling") })
 }

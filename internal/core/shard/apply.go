@@ -29,6 +29,7 @@ type change struct {
 
 	// Of the command being applied.
 	afterFirstRelease bool
+	scope             *pb.TenantScope
 
 	defaultMaxBytes uint64
 	unixMs          int64
@@ -176,6 +177,7 @@ func (ap *applier) command(c *change, data []byte) {
 	c.unixMs, c.defaultMaxBytes = command.UnixMs, command.DefaultMaxBytes
 	c.mayRecount, c.calendarAgreed = command.MayRecount, command.CalendarAgreed
 	c.afterFirstRelease = command.AfterFirstRelease
+	c.scope = command.Scope
 	c.awaited = command.Id>>proposalBits == c.shard.proposer
 	if len(c.state.TokenKey) == 0 {
 		c.state.TokenKey, c.restated = bytes.Clone(command.TokenKey), true

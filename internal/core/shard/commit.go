@@ -68,6 +68,9 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if cm.ledger.repeatsForcedPiece(c, r, fingerprint) {
 		return refused(errRetryOfPiece())
 	}
+	if e := cm.ledger.judgeResolves(c, r, fingerprint); e != nil {
+		return refused(e)
+	}
 	if _, missing := c.unsent(r.Ops); missing {
 		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
 	}
@@ -81,7 +84,7 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	}
 	entry := &cm.entry
 	entry.Tenant, entry.Ops = r.Tenant, made.ops
-	entry.Asked = made.asked
+	entry.Asked, entry.Resolves = made.asked, r.Resolves
 	entry.IdempotencyKey, entry.Fingerprint = r.IdempotencyKey, fingerprint
 	entry.Replaced = c.replacedByCommit(entry, made.before)
 	offset := cm.write(c, entry, made.before, added)
@@ -137,6 +140,7 @@ func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, ad
 	}
 	undo := waitingUndo{floor: max(c.shardState.UndoFloor, c.shardState.Outbox.Trimmed), lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
 	cm.ledger.supersedeRepeats(c, e)
+	cm.ledger.displace(c, e)
 	c.workOutMarks(e, overwritten)
 	c.attachDictionaries(e)
 	undo.offset = cm.outbox.append(c, e)
@@ -168,7 +172,10 @@ func (c *change) describeCommit(tenant string, r *idempotencyRecord) *pb.CommitR
 
 // fingerprint tells a repeat of a write from another write under the same key. Conditions are left
 // out: a retry after a failover may rightly carry new ones.
-func fingerprint(ops []*pb.Op) (sum uint64) {
+func fingerprint(ops []*pb.Op, resolves ...string) (sum uint64) {
+	for _, id := range resolves {
+		sum = xxh3.HashStringSeed(id, sum)
+	}
 	for _, op := range ops {
 		sum = xxh3.HashSeed(op.Value, xxh3.HashStringSeed(op.Key, sum))
 		if !op.Replaces() {

@@ -21,16 +21,17 @@ type CompressedCommit struct {
 func (*Shard) Compress(r *pb.CommitRequest) *CompressedCommit {
 	p := &CompressedCommit{request: r}
 	if r.WorkedOut() { // Its documents are compressed once they are known.
-		p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: r}, Fingerprint: fingerprint(r.Ops)})
+		p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: r}, Fingerprint: fingerprint(r.Ops, r.Resolves...)})
 		return p
 	}
 	compressed := pb.CommitRequest{Tenant: r.Tenant, IdempotencyKey: r.IdempotencyKey, Epoch: r.Epoch, Ops: make([]*pb.Op, len(r.Ops))}
+	compressed.Resolves = r.Resolves
 	ops := make([]pb.Op, len(r.Ops))
 	for i, op := range r.Ops {
 		ops[i] = pb.Op{Key: op.Key, Value: compression.Compress(nil, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
 		compressed.Ops[i] = &ops[i]
 	}
-	p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &compressed}, Fingerprint: fingerprint(r.Ops), MayCondense: mayCondense(r.Ops)})
+	p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &compressed}, Fingerprint: fingerprint(r.Ops, r.Resolves...), MayCondense: mayCondense(r.Ops)})
 	return p
 }
 

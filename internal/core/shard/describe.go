@@ -19,6 +19,7 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 		Id: idSpelling.EncodeToString(name), Kind: kindName(w.Kind), Tenant: w.Tenant, Epoch: w.Epoch, Seq: w.Seq, Token: itemPosition(item).Token(w.Tenant),
 		IdempotencyKey: w.IdempotencyKey, State: item.State, Term: ownership.Term(item.StrandedBy).Number(),
 		WrittenUnixMs: w.UnixMs, ResolvedBy: item.ResolvedBy, ResolvedUnixMs: item.ResolvedUnixMs, Emptied: item.Emptied,
+		Resolves: w.Resolves,
 	}
 	if described.OutcomeUnknown = isRescued(item); described.OutcomeUnknown {
 		described.Token, described.MayBeInForce = "", item.MayBeInForce

@@ -71,6 +71,6 @@ func reopened(stored []byte) []byte {
 	}
 	item.State, item.ResolvedBy, item.ResolvedUnixMs = open, "", 0
 	item.RemadeBy, item.Replaced, item.Beneath, item.StrandedDiscardBy = 0, 0, nil, nil
-	item.Order = 0
+	item.Order, item.Displaced = 0, false
 	return codec.Encode(item)
 }

@@ -95,6 +95,9 @@ func (writeKind) judgeRetry(s *source, item *shardpb.Item, now present) verdict 
 // and then a=2 are stranded, the replay of a=1 is stranded too, and a=2 is replayed. That replay of a=1 has the later
 // epoch, and is the older write.
 func (writeKind) judge(s *source, item *shardpb.Item, now present) verdict {
+	if s.excludedByResolves(item, now) {
+		return verdict{conflict: conflictGuard}
+	}
 	v := s.judgeWrite(item, now)
 	if original := s.original(item); v.conflict == noConflict && original != item {
 		return s.judgeWrite(original, now)
@@ -109,6 +112,9 @@ func (writeKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdict, 
 	anothers := c.mayBeAnothersTenant(item, tenant)
 	stray := c.isStray(c.original(item), c.watchOf(name), tenant)
 	conflict := v.refusal(r.Request)
+	if (r.Request.Force || v.conflict == conflictGuard) && c.excludedByResolves(item, c) {
+		conflict = pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", conflictGuard.Explain(""))
+	}
 	switch {
 	case c.metHidden:
 		return errRestsOnHidden()

@@ -297,7 +297,7 @@ func (l *ledger) restate(c *change, r *shardpb.Resolution, unixMs int64) *shardp
 	c.state.StrandedStates |= 1 << state
 	c.emptyLater()
 	item.State, item.ResolvedBy, item.ResolvedUnixMs, item.Beneath = state, r.Actor, unixMs, r.Beneath
-	item.Order = r.Order
+	item.Order, item.Displaced = r.Order, r.Displaced
 	if item.RemadeBy, item.Replaced = r.RemadeBy, r.Replaced; state == superseded {
 		item.Replaced = c.replacedByRetry(item, r.Replaced)
 	}

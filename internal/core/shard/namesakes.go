@@ -304,7 +304,7 @@ func (l *ledger) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, fi
 // keepRetry is for a write that has just been given its idempotency record. One that closes an item is kept too, since a
 // stranded retry of that item may reach the ledger long afterwards.
 func (l *ledger) keepRetry(c *change, e *shardpb.Entry) {
-	if len(e.Resolutions) > 0 || c.state.StrandedOpen > 0 && len(l.openRepeats(c, e, e.IdempotencyKey, nil)) > 0 || l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey) {
+	if remakes(e) || c.state.StrandedOpen > 0 && len(l.openRepeats(c, e, e.IdempotencyKey, nil)) > 0 || l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey) {
 		if r := c.findIdempotencyRecord(e.Tenant, idempotencyRecordKey(e)); r != nil {
 			c.setKeptRetry(e.Tenant, e.IdempotencyKey, r)
 		}

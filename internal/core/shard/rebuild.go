@@ -462,7 +462,7 @@ func (w writeSites) matchesFingerprint() bool {
 		}
 		ops = append(ops, &pb.Op{Key: op.Key, Value: document})
 	}
-	return fingerprint(ops) == w.entry.Fingerprint
+	return fingerprint(ops, w.entry.Resolves...) == w.entry.Fingerprint
 }
 
 // nearer orders candidates by their share of differing bits. Two versions of a tiny document may differ in a single bit.

@@ -200,7 +200,7 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 			Item: nameOf(item), State: replayed, Actor: r.Actor, Order: r.Order,
 			RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under,
 		}},
-		Asked: w.Asked,
+		Asked: w.Asked, Resolves: w.Resolves,
 	}, before, added)
 	if c.afterFirstRelease {
 		rs.closeWholeOf(c, item)

@@ -168,7 +168,7 @@ func (s *source) mayHaveAdded(item *shardpb.Item, key string, stored []byte) boo
 // left in a record is then not known, and an empty merge stands for it.
 func takeCommand(e *shardpb.Entry, r *pb.CommitRequest) error {
 	e.Tenant = r.Tenant
-	e.IdempotencyKey = r.IdempotencyKey
+	e.IdempotencyKey, e.Resolves = r.IdempotencyKey, r.Resolves
 	if !r.WorkedOut() {
 		e.Ops = r.Ops
 		return nil

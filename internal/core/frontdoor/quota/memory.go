@@ -136,7 +136,8 @@ func DecodedWeight(response *pb.Response) int {
 // a write is also encoded, and then put in a packet or a log.
 func Weight(request *pb.Request, encoded int) int {
 	texts := len(request.GetMove().GetTenants()) + len(request.GetClearLosses().GetIds()) +
-		len(request.GetVouch().GetHistories()) + len(request.GetGetMany().GetKeys())
+		len(request.GetVouch().GetHistories()) + len(request.GetGetMany().GetKeys()) +
+		len(request.GetCommit().GetResolves())
 	weight := requestBytes + 3*encoded + ListWeight(len(request.GetCommit().GetOps()), texts)
 	if request.Token() != "" || request.GetReadLog() != nil {
 		weight += waitingBytes

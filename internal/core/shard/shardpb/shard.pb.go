@@ -2959,6 +2959,8 @@ type Entry struct {
 	Undo        *Undo         `protobuf:"bytes,8,opt,name=undo,proto3" json:"undo,omitempty"`
 	Handovers   []*Handover   `protobuf:"bytes,9,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	Resolutions []*Resolution `protobuf:"bytes,10,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	// Of a write: as in its commit. See resolves.go.
+	Resolves []string `protobuf:"bytes,23,rep,name=resolves,proto3" json:"resolves,omitempty"`
 	// Set where an entry begins a span.
 	Incarnation uint64 `protobuf:"fixed64,11,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Term        uint64 `protobuf:"varint,12,opt,name=term,proto3" json:"term,omitempty"`
@@ -3142,6 +3144,13 @@ func (x *Entry) GetHandovers() []*Handover {
 func (x *Entry) GetResolutions() []*Resolution {
 	if x != nil {
 		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *Entry) GetResolves() []string {
+	if x != nil {
+		return x.Resolves
 	}
 	return nil
 }
@@ -4212,7 +4221,9 @@ type Resolution struct {
 	// Of a replay.
 	Beneath *Beneath `protobuf:"bytes,180,opt,name=beneath,proto3" json:"beneath,omitempty"`
 	// As in its Resolve.
-	Order         uint64 `protobuf:"fixed64,6,opt,name=order,proto3" json:"order,omitempty"`
+	Order uint64 `protobuf:"fixed64,6,opt,name=order,proto3" json:"order,omitempty"`
+	// A commit has taken the item's place, and has not made it again. See resolves.go.
+	Displaced     bool `protobuf:"varint,7,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4296,6 +4307,13 @@ func (x *Resolution) GetOrder() uint64 {
 	return 0
 }
 
+func (x *Resolution) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
+}
+
 // Beneath is what a replay replaced, if other replays are looked behind whatever their order. See order.go.
 type Beneath struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4368,10 +4386,11 @@ type Item struct {
 	// Its write has an add or a merge. This stays when its operations are stored apart.
 	Edits bool `protobuf:"varint,15,opt,name=edits,proto3" json:"edits,omitempty"`
 	// As in the Resolution that closed it.
-	Order    uint64   `protobuf:"fixed64,9,opt,name=order,proto3" json:"order,omitempty"`
-	RemadeBy uint64   `protobuf:"varint,120,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
-	Replaced uint64   `protobuf:"varint,121,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	Beneath  *Beneath `protobuf:"bytes,180,opt,name=beneath,proto3" json:"beneath,omitempty"`
+	Order     uint64   `protobuf:"fixed64,9,opt,name=order,proto3" json:"order,omitempty"`
+	Displaced bool     `protobuf:"varint,10,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	RemadeBy  uint64   `protobuf:"varint,120,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
+	Replaced  uint64   `protobuf:"varint,121,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Beneath   *Beneath `protobuf:"bytes,180,opt,name=beneath,proto3" json:"beneath,omitempty"`
 	// Who made a discard of it that a takeover stranded, if one did. See decisions.go.
 	StrandedDiscardBy *string `protobuf:"bytes,122,opt,name=stranded_discard_by,json=strandedDiscardBy,proto3,oneof" json:"stranded_discard_by,omitempty"`
 	// Of a rescued item whose place in its region's log is known. Its name then ends in other numbers.
@@ -4492,6 +4511,13 @@ func (x *Item) GetOrder() uint64 {
 		return x.Order
 	}
 	return 0
+}
+
+func (x *Item) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
 }
 
 func (x *Item) GetRemadeBy() uint64 {
@@ -6621,7 +6647,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\x8a\r\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xa6\r\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -6638,7 +6664,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04undo\x18\b \x01(\v2\x14.homeport.shard.UndoR\x04undo\x126\n" +
 	"\thandovers\x18\t \x03(\v2\x18.homeport.shard.HandoverR\thandovers\x12<\n" +
 	"\vresolutions\x18\n" +
-	" \x03(\v2\x1a.homeport.shard.ResolutionR\vresolutions\x12 \n" +
+	" \x03(\v2\x1a.homeport.shard.ResolutionR\vresolutions\x12\x1a\n" +
+	"\bresolves\x18\x17 \x03(\tR\bresolves\x12 \n" +
 	"\vincarnation\x18\v \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\f \x01(\x04R\x04term\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12\x16\n" +
@@ -6754,7 +6781,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\twas_owner\x18\x06 \x01(\x0e2\x13.homeport.v1.RegionR\bwasOwner\x12\x1b\n" +
 	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\x12\x1b\n" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12(\n" +
-	"\x0fimported_epochs\x18\xc4\x01 \x01(\x04R\x0eimportedEpochs\"\xeb\x01\n" +
+	"\x0fimported_epochs\x18\xc4\x01 \x01(\x04R\x0eimportedEpochs\"\x89\x02\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x120\n" +
@@ -6763,10 +6790,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tremade_by\x18\x04 \x01(\x04R\bremadeBy\x12\x1a\n" +
 	"\breplaced\x18\x05 \x01(\x04R\breplaced\x122\n" +
 	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\x12\x14\n" +
-	"\x05order\x18\x06 \x01(\x06R\x05order\"1\n" +
+	"\x05order\x18\x06 \x01(\x06R\x05order\x12\x1c\n" +
+	"\tdisplaced\x18\a \x01(\bR\tdisplaced\"1\n" +
 	"\aBeneath\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa8\a\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc6\a\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -6779,7 +6807,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\x12\x1b\n" +
 	"\treplay_of\x18\b \x01(\fR\breplayOf\x12\x14\n" +
 	"\x05edits\x18\x0f \x01(\bR\x05edits\x12\x14\n" +
-	"\x05order\x18\t \x01(\x06R\x05order\x12\x1b\n" +
+	"\x05order\x18\t \x01(\x06R\x05order\x12\x1c\n" +
+	"\tdisplaced\x18\n" +
+	" \x01(\bR\tdisplaced\x12\x1b\n" +
 	"\tremade_by\x18x \x01(\x04R\bremadeBy\x12\x1a\n" +
 	"\breplaced\x18y \x01(\x04R\breplaced\x122\n" +
 	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\x123\n" +

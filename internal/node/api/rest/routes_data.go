@@ -155,7 +155,8 @@ func writeRecord(in *input, document []byte) *pb.Request {
 }
 
 type commit struct {
-	Ops ops `json:"ops" nullable:"false" minItems:"1" maxItems:"1000"`
+	Ops      ops     `json:"ops" nullable:"false" minItems:"1" maxItems:"1000"`
+	Resolves itemIDs `json:"resolves,omitempty" nullable:"false" maxItems:"1000" doc:"Stranded writes that it closes."`
 }
 
 // ParseCommit reads the body of a commit, for the command line.
@@ -166,7 +167,7 @@ func ParseCommit(text []byte) (*pb.CommitRequest, *pb.Error) {
 	var in input
 	var body commit
 	in.decodeObject(text, &body)
-	request := &pb.CommitRequest{Ops: in.operations(body.Ops)}
+	request := &pb.CommitRequest{Ops: in.operations(body.Ops), Resolves: body.Resolves}
 	return request, in.refusal
 }
 
@@ -174,7 +175,9 @@ func postCommit(in *input) *pb.Request {
 	var body commit
 	in.decode(limits.RequestBytes, &body)
 	translated := in.operations(body.Ops)
-	return commitOf(in, translated...)
+	request := commitOf(in, translated...)
+	request.GetCommit().Resolves = body.Resolves
+	return request
 }
 
 func commitOf(in *input, ops ...*pb.Op) *pb.Request {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -57,4 +58,16 @@ func postReplays(in *input) *pb.Request {
 	in.decode(smallBody, &body)
 	request := &pb.ReplayStrandedRequest{Tenant: string(body.Tenant)}
 	return &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: request}}
+}
+
+type itemIDs []string
+
+func (itemIDs) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
+	s.Items = idSchema()
+	return s
+}
+
+func (i *itemIDs) decode(decoder *json.Decoder) (err error) {
+	*i, err = decodeArray[string](decoder, limits.CommitResolves, validate.TooManyResolves)
+	return err
 }

@@ -51,3 +51,8 @@ func notProtobuf() *pb.Error { return Invalid("the request is not protobuf") }
 const mostHistories = 2 * (limits.Shards + 1)
 
 func tooManyHistories() *pb.Error { return TooLarge("a word may name %d histories", mostHistories) }
+
+// TooManyResolves refuses a commit that would close more of the ledger than one may.
+func TooManyResolves() *pb.Error {
+	return TooLarge("a commit may resolve %d stranded writes; split it", limits.CommitResolves)
+}

@@ -123,7 +123,7 @@ func validCommit(r *pb.CommitRequest) *pb.Error {
 		return TooManyOps()
 	}
 	refusal := cmp.Or(validName("tenant", r.Tenant), validText("the idempotency key", r.IdempotencyKey, limits.IdempotencyKeyBytes),
-		That(len(r.Ops) > 0, "a commit needs at least one operation"))
+		That(len(r.Ops) > 0, "a commit needs at least one operation"), validResolves(r.Resolves))
 	bytes := 0
 	for _, op := range r.Ops {
 		if refusal != nil {
@@ -138,6 +138,16 @@ func validCommit(r *pb.CommitRequest) *pb.Error {
 	}
 	if refusal == nil && r.WorkedOut() {
 		_, refusal = edit.Parse(r.Ops)
+	}
+	return refusal
+}
+
+func validResolves(ids []string) (refusal *pb.Error) {
+	if len(ids) > limits.CommitResolves {
+		return TooManyResolves()
+	}
+	for _, id := range ids {
+		refusal = cmp.Or(refusal, validID(id))
 	}
 	return refusal
 }

@@ -1,0 +1,106 @@
+package shard
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A commit may resolve items of the ledger: it takes their place, as when someone has merged a stranded order into the
+// current one by hand. Only one of the two may ever be in force, whichever is stranded, retried or replayed:
+//
+//   - The commit, and any retry or replay of it, is made only while those items are open, and closes them.
+//   - An item that it has closed is displaced. No retry of that is made, whether it comes from a client or the ledger.
+//
+// The commit does not count as the item made again. To the stranded writes that follow, it is a later write.
+
+// judgeResolves refuses a commit that resolves what it may not, or that retries a displaced write.
+func (l *ledger) judgeResolves(c *change, r *pb.CommitRequest, fingerprint uint64) *pb.Error {
+	if c.state.StrandedStates&(1<<superseded) != 0 && r.IdempotencyKey != "" {
+		namesakes := c.itemsNamed(l.findNamesakes(c, hashKey(r.Tenant, r.IdempotencyKey)))
+		retried := func(item *shardpb.Item) bool { return isDisplaced(item, fingerprint) && !item.Emptied }
+		if slices.ContainsFunc(namesakes, retried) {
+			return pb.Errorf(pb.Code_CODE_CONFLICT, "this repeats a stranded write, and a commit has taken its place; "+
+				"read the records, and use a new idempotency key if you still want the write")
+		}
+	}
+	if len(r.Resolves) == 0 {
+		return nil
+	}
+	if c.holes != nil { // The items may lie in holes.
+		c.stopReplay(c.shardState.Outbox.End)
+	}
+	c.metHidden = false
+	id, found := c.unresolvable(r.Tenant, r.Resolves, c.scope, c)
+	switch {
+	case c.metHidden:
+		return errRestsOnHidden()
+	case found:
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED,
+			"%q is not the id of an open write in the tenant's ledger; GET /v1/stranded lists them", id)
+	default:
+		return nil
+	}
+}
+
+func isDisplaced(item *shardpb.Item, fingerprint uint64) bool {
+	return item.Displaced && item.Write.Fingerprint == fingerprint
+}
+
+// unresolvable finds an id that is not that of an open write of the tenant's. One that has been made again counts as
+// closed, even if the owner has yet to notice.
+func (s *source) unresolvable(tenant string, ids []string, scope *pb.TenantScope, now present) (id string, found bool) {
+	if len(ids) == 0 {
+		return "", false
+	}
+	foreign := s.foreignItems(scope, tenant, now.storedRow(tenant))
+	for _, id := range ids {
+		item := &shardpb.Item{}
+		name, of, ok := parseItemID(id)
+		known := ok && of == tenant && s.load(s.item(name), item) && s.err == nil
+		if !known || item.State != open || isCreation(item) || foreign(item) || s.judgeRetry(item, now).made {
+			return id, true
+		}
+	}
+	return "", false
+}
+
+// excludedByResolves reports whether a stranded write resolves one that is closed, or repeats one that is displaced.
+func (s *source) excludedByResolves(item *shardpb.Item, now present) bool {
+	w := item.Write
+	_, found := s.unresolvable(w.Tenant, w.Resolves, nil, now)
+	return found || slices.ContainsFunc(s.namesakesOf(w.Tenant, replayKey(item)), func(other *shardpb.Item) bool {
+		return isDisplaced(other, w.Fingerprint) && !s.different(other, item)
+	})
+}
+
+// displace makes a write close the items that it resolves, every other that would make the same writes, and those that
+// they resolve in their turn.
+func (l *ledger) displace(c *change, e *shardpb.Entry) {
+	var closed []*shardpb.Resolution
+	for ids := slices.Clone(e.Resolves); len(ids) > 0; ids = ids[1:] {
+		item := &shardpb.Item{}
+		name, _, _ := parseItemID(ids[0])
+		if tenantOfItem(name) != e.Tenant || resolves(closed, name) || !c.load(c.item(name), item) || item.State != open {
+			continue
+		}
+		for _, repeat := range l.openRepeats(c, item.Write, replayKey(item), item) {
+			if !resolves(closed, repeat) {
+				closed = append(closed, &shardpb.Resolution{Item: repeat, State: superseded})
+			}
+		}
+		ids = append(ids, item.Write.Resolves...)
+	}
+	for _, r := range l.withOtherListings(c, closed) {
+		if !resolves(e.Resolutions, r.Item) {
+			r.Displaced = true
+			e.Resolutions = append(e.Resolutions, r)
+		}
+	}
+}
+
+// remakes reports whether a write closes an item by making it again.
+func remakes(e *shardpb.Entry) bool {
+	return slices.ContainsFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return !r.Displaced })
+}
