@@ -47,6 +47,7 @@ type present interface {
 	logs() *ownership.ShardState
 	// defaultQuota is the most bytes that a tenant with no quota of its own may hold, or zero for no limit.
 	defaultQuota() uint64
+	hasDisplaced() bool
 }
 
 // storedRow returns a tenant's row as this batch will store it.

@@ -295,6 +295,9 @@ func (l *ledger) restate(c *change, r *shardpb.Resolution, unixMs int64) *shardp
 		}
 	})
 	c.state.StrandedStates |= 1 << state
+	if r.Displaced {
+		c.state.StrandedStates |= displacedBit
+	}
 	c.emptyLater()
 	item.State, item.ResolvedBy, item.ResolvedUnixMs, item.Beneath = state, r.Actor, unixMs, r.Beneath
 	item.Order, item.Displaced = r.Order, r.Displaced

@@ -15,9 +15,15 @@ import (
 //
 // The commit does not count as the item made again. To the stranded writes that follow, it is a later write.
 
+// displacedBit is set in State.StrandedStates once any item has been displaced.
+const displacedBit = 1 << 31
+
+func (c *change) hasDisplaced() bool  { return c.state.StrandedStates&displacedBit != 0 }
+func (r *reading) hasDisplaced() bool { return r.shard.ahead.Load().strandedStates&displacedBit != 0 }
+
 // judgeResolves refuses a commit that resolves what it may not, or that retries a displaced write.
 func (l *ledger) judgeResolves(c *change, r *pb.CommitRequest, fingerprint uint64) *pb.Error {
-	if c.state.StrandedStates&(1<<superseded) != 0 && r.IdempotencyKey != "" {
+	if c.hasDisplaced() && r.IdempotencyKey != "" {
 		namesakes := c.itemsNamed(l.findNamesakes(c, hashKey(r.Tenant, r.IdempotencyKey)))
 		retried := func(item *shardpb.Item) bool { return isDisplaced(item, fingerprint) && !item.Emptied }
 		if slices.ContainsFunc(namesakes, retried) {
@@ -70,7 +76,10 @@ func (s *source) unresolvable(tenant string, ids []string, scope *pb.TenantScope
 func (s *source) excludedByResolves(item *shardpb.Item, now present) bool {
 	w := item.Write
 	_, found := s.unresolvable(w.Tenant, w.Resolves, nil, now)
-	return found || slices.ContainsFunc(s.namesakesOf(w.Tenant, replayKey(item)), func(other *shardpb.Item) bool {
+	if found || !now.hasDisplaced() {
+		return found
+	}
+	return slices.ContainsFunc(s.namesakesOf(w.Tenant, replayKey(item)), func(other *shardpb.Item) bool {
 		return isDisplaced(other, w.Fingerprint) && !s.different(other, item)
 	})
 }

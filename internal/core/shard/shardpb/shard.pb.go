@@ -4964,7 +4964,7 @@ type State struct {
 	// Counts the ledger's open items, and those of them that are creations.
 	StrandedOpen  uint64 `protobuf:"varint,2,opt,name=stranded_open,json=strandedOpen,proto3" json:"stranded_open,omitempty"`
 	CreationsOpen uint64 `protobuf:"varint,45,opt,name=creations_open,json=creationsOpen,proto3" json:"creations_open,omitempty"`
-	// A bit for each state that an item of the ledger has been put in.
+	// A bit for each state that an item of the ledger has been put in, and the highest for being displaced.
 	StrandedStates uint32 `protobuf:"varint,40,opt,name=stranded_states,json=strandedStates,proto3" json:"stranded_states,omitempty"`
 	// Some tenant may have a Watch.
 	Watching bool `protobuf:"varint,73,opt,name=watching,proto3" json:"watching,omitempty"`
