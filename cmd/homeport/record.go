@@ -48,6 +48,7 @@ Only this machine's clock is used. Nothing else may write to the cluster while i
 	flags.DurationVar(&r.recovery, "recovery", 3*time.Minute, "how long the cluster then has to recover")
 	flags.IntVar(&r.load.Rate, "rate", 500, "requests a second")
 	flags.IntVar(&r.load.Tenants, "tenants", 64, "tenants to start with")
+	flags.BoolVar(&r.load.Stock, "stock", true, "also add to, merge into and check records; release 0.1.0 cannot")
 	flags.StringSliceVar(&r.lostDisks, "lost-disks", nil,
 		"regions in which you will destroy most copies of a shard; reported losses there are then allowed")
 	// This lets a run with two writers be judged on the other promises. Off, since it would hide a real second writer. Give it only if you will

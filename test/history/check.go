@@ -51,6 +51,7 @@ func Check(h *History) *Report {
 		t := c.tenants[name]
 		t.checkWrites()
 		t.checkLedger()
+		t.checkStock()
 		t.checkCreation()
 		t.checkFencing()
 		t.checkReads()

@@ -14,6 +14,9 @@ func (t *tenant) checkReplay(w, replay *write) {
 		return
 	}
 	for _, op := range w.item.Ops {
+		if isStock(op.Key) { // See stock.go.
+			continue
+		}
 		if later := t.writeUnderReplays(w, op.Key, replay.seq-1); later != nil {
 			t.violate(ruleResolution, "a replay without force followed one that had replaced a later write to "+op.Key, w, replay, later)
 		}
@@ -130,6 +133,11 @@ func (t *tenant) isReplayOf(w, of *write) bool {
 	return t.mayBeReplayOf(w, of) && w.intent != nil && w.intent == of.intent && !slices.ContainsFunc(w.intent.attempts, unaccounted)
 }
 
+// hidesWrites reports whether an open item says that none of its records has been written since.
+func hidesWrites(item *pb.StrandedWrite) bool {
+	return item.Conflict == 0 || item.Conflict == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && item.ConflictKey != ""
+}
+
 // checkConflict judges what the final ledger says a replay of an item would meet.
 func (t *tenant) checkConflict(w *write) {
 	says := w.item.Conflict
@@ -139,16 +147,18 @@ func (t *tenant) checkConflict(w *write) {
 		}
 		return
 	}
-	hidesWrites := says == 0 || says == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && w.item.ConflictKey != ""
 	for _, op := range w.item.Ops {
-		if later := t.writeUnderReplays(w, op.Key, t.trunk.end()); later != nil && hidesWrites {
+		if isStock(op.Key) { // See stock.go.
+			continue
+		}
+		if later := t.writeUnderReplays(w, op.Key, t.trunk.end()); later != nil && hidesWrites(w.item) {
 			t.violate(ruleConflict, "an item does not say that a replay has replaced a later write to "+op.Key, w.item, later)
 		}
 		if t.mayFollowEarlierBranch(w, op.Key, t.trunk.end()) {
 			continue
 		}
 		later := t.laterWrite(w, op.Key, t.trunk.end())
-		if later != nil && hidesWrites {
+		if later != nil && hidesWrites(w.item) {
 			t.violate(ruleConflict, "an item does not say that "+op.Key+" has been written since", w.item, later)
 		} else if says == 0 && !bytes.Equal(op.Before, op.Current) {
 			t.violate(ruleConflict, "an item has no conflict, though "+op.Key+" is not as it found it", w.item)

@@ -104,7 +104,12 @@ func describeResponse(r *pb.Response) string {
 func describeOps(ops []*pb.Op) string {
 	var parts []string
 	for _, op := range ops {
-		parts = append(parts, op.Key+"="+describeDocument(op.Value)+optional("if_match", op.IfMatch)+optional("if_absent", op.IfAbsent))
+		part := op.Key + "=" + describeDocument(op.Value)
+		if !op.Replaces() {
+			part = op.Verb() + " " + op.Key + optional("value", string(op.Value)) + optional("add", op.Add)
+		}
+		conditions := optional("if", string(op.If)) + optional("if_match", op.IfMatch) + optional("if_absent", op.IfAbsent)
+		parts = append(parts, part+conditions)
 	}
 	return "[" + clip(strings.Join(parts, ", "), describedMessageBytes) + "]"
 }

@@ -206,7 +206,9 @@ func (t *tenant) isFiledAsFarAsLeft(call *Call) bool {
 func (t *tenant) callsWith(ops []*pb.Op) []*Call {
 	return slices.DeleteFunc(slices.Clone(t.calls), func(call *Call) bool {
 		return len(ops) == 0 || slices.ContainsFunc(ops, func(op *pb.Op) bool {
-			same := func(sent *pb.Op) bool { return sent.Key == op.Key && bytes.Equal(sent.Value, op.Value) }
+			same := func(sent *pb.Op) bool {
+				return sent.Key == op.Key && !sent.Check && (sent.Edits() || bytes.Equal(sent.Value, op.Value))
+			}
 			return !slices.ContainsFunc(call.Request.GetCommit().GetOps(), same)
 		})
 	})

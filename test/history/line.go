@@ -16,10 +16,14 @@ type slot struct {
 	epoch, seq uint64
 }
 
-// contentOf identifies what a write does, whatever its conditions.
+// contentOf identifies what a write does, whatever its conditions. Its stock counts only if that is all that is left of it.
 func contentOf(ops []*pb.Op) string {
 	var b strings.Builder
+	hasMore := slices.ContainsFunc(ops, func(op *pb.Op) bool { return !onStock(op) })
 	for _, op := range ops {
+		if hasMore && onStock(op) {
+			continue
+		}
 		b.WriteString(op.Key)
 		b.WriteByte(0)
 		b.Write(op.Value)
@@ -89,6 +93,8 @@ type line struct {
 type version struct {
 	write *write // nil if the record was never written
 	value []byte
+	// unknown says that an add or a merge left it, and only the request tells of that.
+	unknown bool
 }
 
 func (v version) seq() uint64 {
@@ -123,12 +129,15 @@ func (l *line) extend(w *write) {
 	if l.versions == nil {
 		l.versions = map[string][]version{}
 	}
-	for _, op := range w.ops {
+	for _, op := range slices.Concat(w.item.GetAsked(), w.ops) { // An item may lack what its adds and merges left.
+		if op.Check {
+			continue
+		}
 		versions := l.versions[op.Key]
 		if n := len(versions); n > 0 && versions[n-1].write == w {
 			versions = versions[:n-1]
 		}
-		l.versions[op.Key] = append(versions, version{w, op.Value})
+		l.versions[op.Key] = append(versions, version{w, op.Value, op.Edits()})
 	}
 }
 
@@ -155,7 +164,7 @@ func (l *line) leadsTo(w *write) bool {
 func (l *line) at(key string, seq uint64) (v version, sure bool) {
 	if i := l.versionsUpTo(key, seq); i > 0 {
 		v = l.versions[key][i-1]
-		return v, !l.holeIn(v.seq(), seq)
+		return v, !v.unknown && !l.holeIn(v.seq(), seq)
 	}
 	if l.trunk != nil {
 		return l.trunk.at(key, min(seq, l.fork))

@@ -90,11 +90,12 @@ func (t *tenant) mayHaveEnded(branch *line) time.Duration {
 // failsIn reports whether a commit's conditions may fail at some position in a range.
 func (t *tenant) failsIn(commit *pb.CommitRequest, l *line, from, to uint64) bool {
 	for _, op := range commit.Ops {
-		if op.IfMatch == "" && !op.IfAbsent {
+		if op.IfMatch == "" && !op.IfAbsent && !op.WorkedOut() {
 			continue
 		}
 		for seq, more := from, true; more && seq <= to; seq, more = l.nextChange(op.Key, seq) {
-			if v, sure := l.at(op.Key, seq); !sure || t.mayFail(op, v) {
+			v, sure := l.at(op.Key, seq)
+			if !sure || t.mayFail(op, v) || op.WorkedOut() && len(workOut(commit.Ops, op.Key, v.value).failed) > 0 {
 				return true
 			}
 		}

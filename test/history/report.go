@@ -26,6 +26,7 @@ const (
 	ruleAsked       Rule = "P3 only what a client asked for is applied"
 	ruleOnce        Rule = "P3 a repeat returns the first answer and writes nothing"
 	ruleCondition   Rule = "P3 a write's conditions held"
+	ruleWorkedOut   Rule = "P3 an add or a merge is worked out on the record just before it"
 	ruleLinear      Rule = "P3 writes are linearizable"
 	rulePrefix      Rule = "P3 a read shows a prefix of the order"
 	ruleToken       Rule = "P3 a token gives read-your-writes, or says truly why not"
@@ -57,6 +58,8 @@ type Report struct {
 	Broken     map[Rule]int
 
 	Calls, Faults, Tenants int
+	// WorkedOut counts the writes with stock, and WorkedOutAgain the stock records in their replays without force.
+	WorkedOut, WorkedOutAgain int
 	// Acknowledged and Unknown count attempts at writes; Reads counts those that were served.
 	Acknowledged, Unknown, Reads int
 	// Survived, Stranded and Lost count writes by their fate. Lost are acknowledged ones only.

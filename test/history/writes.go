@@ -144,7 +144,7 @@ func (t *tenant) learnETagsFromReads() {
 			continue // it may show a write that was lost, and then retried
 		}
 		for _, r := range recordsRead(call) {
-			if ws := writers[[2]string{r.Key, string(r.Value)}]; len(ws) == 1 && ws[0].etag == "" {
+			if ws := writers[[2]string{r.Key, string(r.Value)}]; len(ws) == 1 && ws[0].etag == "" && !isStock(r.Key) {
 				t.learnETag(ws[0], r.Etag, call)
 			}
 		}

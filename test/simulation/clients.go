@@ -30,7 +30,8 @@ func newClients(r *run, seed uint64) *clients {
 	c := &clients{r: r}
 	c.market, c.creations = market.New(seed, "shop", r.tenants)
 	c.market.Reconcile, c.market.Pad = true, r.damaging
-	c.market.Alike = r.seed >= firstAlikeSeed
+	c.market.Alike = r.seed%firstStockSeed >= firstAlikeSeed
+	c.market.Stock = r.seed >= firstStockSeed
 	return c
 }
 

@@ -39,6 +39,9 @@ const firstCopiesSeed, firstLoneRiftSeed = endOfStorySeeds, 4_000_000_000
 // The seeds from firstAlikeSeed on repeat all those kinds, with documents that a tenant's dictionary compresses.
 const firstAlikeSeed = 10_000_000_000
 
+// The seeds from firstStockSeed on repeat all of that, with orders that add to, merge into and check records of stock.
+const firstStockSeed = 2 * firstAlikeSeed
+
 // kindOf returns a seed of the same kind that is below firstAlikeSeed.
 func kindOf(seed uint64) uint64 { return seed % firstAlikeSeed }
 

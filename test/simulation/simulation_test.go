@@ -69,6 +69,16 @@ func TestSeedsWithDictionaries(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithStock(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/10, 1) {
+		for _, kind := range []uint64{0, firstDamagingSeed, firstStorySeed, firstCopiesSeed, firstAlikeSeed} {
+			list = append(list, firstStockSeed+kind+*from+i)
+		}
+	}
+	runAll(t, list)
+}
+
 func TestSeedsWithCopies(t *testing.T) {
 	var list []uint64
 	for i := range *seeds {
@@ -232,11 +242,15 @@ func (s *totals) add(result Result) {
 		s.Acknowledged += r.Acknowledged
 		s.Stranded += r.Stranded
 		s.Lost += r.Lost
+		s.WorkedOut += r.WorkedOut
+		s.WorkedOutAgain += r.WorkedOutAgain
 	}
 }
 
 func (s *totals) String() string {
 	return fmt.Sprintf("%d runs, %d failed, %d with several leaders in a region: %d faults, %d takeovers, "+
-		"%d steps of recovery, %d calls; %d writes acknowledged, %d stranded, %d lost with a region's disks",
-		s.runs, s.failed, s.mixed, s.Faults, s.Takeovers, s.steps, s.Calls, s.Acknowledged, s.Stranded, s.Lost)
+		"%d steps of recovery, %d calls; %d writes acknowledged, %d stranded, %d lost with a region's disks; "+
+		"%d with stock, and %d records of stock replayed without force",
+		s.runs, s.failed, s.mixed, s.Faults, s.Takeovers, s.steps, s.Calls, s.Acknowledged, s.Stranded, s.Lost,
+		s.WorkedOut, s.WorkedOutAgain)
 }

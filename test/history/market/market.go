@@ -29,6 +29,8 @@ type Market struct {
 	Pad bool
 	// Alike makes most documents such that a tenant's dictionary compresses them. Their shape changes now and then.
 	Alike bool
+	// Stock makes half the writes orders, which add to, merge into and check a few records of stock.
+	Stock bool
 
 	rand    *rand.Rand
 	prefix  string
@@ -122,6 +124,9 @@ func (m *Market) learnCommit(call *history.Call, commit *pb.CommitRequest, t *te
 	if ack == nil {
 		if refusal := call.Response.GetError(); refusal.GetCode() == pb.Code_CODE_STALE_EPOCH {
 			m.sides[call.Region].epochs[t.name] = refusal.Epoch
+		}
+		if m.Stock {
+			t.learnStock(call.Response.GetError())
 		}
 		// Some are left unknown for ever, as when a client dies.
 		if !call.NotApplied() && commit.IdempotencyKey != "" && m.chance(0.7) {

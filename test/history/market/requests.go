@@ -57,6 +57,9 @@ func (m *Market) write(region pb.Region) *pb.Request {
 	for i, first := 0, m.skewed(keysPerTenant); i < count; i++ {
 		commit.Ops = append(commit.Ops, m.op(t, keyName((first+i)%keysPerTenant)))
 	}
+	if m.Stock && m.chance(0.5) {
+		commit.Ops = m.order(t)
+	}
 	if m.chance(0.85) {
 		commit.IdempotencyKey = fmt.Sprintf("%s-k%d", m.prefix, m.serial)
 	}
@@ -137,6 +140,9 @@ func (m *Market) read() *pb.Request {
 		at.token = t.token
 	case n < 40 && len(m.tokens) > 0:
 		at = pick(m.rand, m.tokens)
+	}
+	if m.Stock && m.chance(0.2) {
+		return get(at.tenant, m.stockKey(), at.token)
 	}
 	if m.chance(0.6) {
 		return get(at.tenant, keyName(m.skewed(keysPerTenant)), at.token)

@@ -58,6 +58,7 @@ func refusalOf(r *route, status int, body []byte) (*pb.Error, error) {
 		Code, Detail, Outcome, Owner string
 		Epoch                        uint64
 		Provisional                  bool
+		Failed                       []*pb.FailedOp
 	}
 	err := json.Unmarshal(body, &problem)
 	writes := r.answer == "commit" || r.answer == "resolved" || r.answer == "create_tenant"
@@ -65,6 +66,10 @@ func refusalOf(r *route, status int, body []byte) (*pb.Error, error) {
 		Code:   pb.Code(pb.Code_value["CODE_"+strings.ToUpper(problem.Code)]),
 		Detail: problem.Detail, Epoch: problem.Epoch, Provisional: problem.Provisional,
 		OutcomeUnknown: writes && problem.Outcome != "not_applied",
+	}
+	for _, failed := range problem.Failed {
+		failed.Etag = unquote(failed.Etag)
+		refusal.Failed = append(refusal.Failed, failed)
 	}
 	refusal.Owner, _ = pb.ParseRegion(problem.Owner) // the checker notices if it is needed and missing
 	switch {
@@ -79,12 +84,14 @@ func refusalOf(r *route, status int, body []byte) (*pb.Error, error) {
 // aliases gives the names that a field has over HTTP, where they are not its own.
 var aliases = map[protoreflect.FullName][]string{
 	"homeport.v1.Tenant.name": {"tenant"},
-	"homeport.v1.Op.key":      {"put", "delete"},
 }
 
 // fill sets a message from the JSON object that HTTP has for it: the same fields, but with
 // documents in place of bytes, short names for enums, and quotes around ETags.
 func fill(m protoreflect.Message, data []byte) error {
+	if op, is := m.Interface().(*pb.Op); is {
+		return fillOp(op, data)
+	}
 	var members map[string]json.RawMessage
 	if err := json.Unmarshal(data, &members); err != nil {
 		return fmt.Errorf("%s: %w", m.Descriptor().Name(), err)

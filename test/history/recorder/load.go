@@ -25,6 +25,8 @@ type Load struct {
 	Rate int
 	// Reconcile has the load replay and discard stranded writes.
 	Reconcile bool
+	// Stock is as in the Market.
+	Stock bool
 }
 
 // burst is how many requests a region is sent at once, on average, so that they share batches.
@@ -35,6 +37,7 @@ const burst = 3
 func (r *Recorder) Run(ctx context.Context, load Load) (stop func(), err error) {
 	m, creations := market.New(load.Seed, load.Prefix, load.Tenants)
 	m.Reconcile = load.Reconcile
+	m.Stock = load.Stock
 	b := &buyers{Recorder: r, market: m}
 	if err := b.create(ctx, creations); err != nil {
 		return nil, err

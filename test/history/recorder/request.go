@@ -139,7 +139,7 @@ func operatorRoute(request *pb.Request) *route {
 
 // commitRoute sends a single operation as a PUT or DELETE of its record.
 func commitRoute(c *pb.CommitRequest) (r *route) {
-	if op := c.Ops[0]; len(c.Ops) == 1 {
+	if op := c.Ops[0]; len(c.Ops) == 1 && !op.WorkedOut() {
 		r = newRoute(http.MethodPut, "/tenants/"+c.Tenant+"/records/"+op.Key, "commit")
 		r.body = op.Value
 		if len(op.Value) == 0 {
@@ -162,20 +162,6 @@ func commitRoute(c *pb.CommitRequest) (r *route) {
 		r.set("homeport-durability", "both")
 	}
 	return r.set("idempotency-key", c.IdempotencyKey).set("homeport-epoch", number(c.Epoch))
-}
-
-func opObject(op *pb.Op) object {
-	o := object{"delete": op.Key}
-	if len(op.Value) > 0 {
-		o = object{"put": op.Key, "value": json.RawMessage(op.Value)}
-	}
-	if op.IfMatch != "" {
-		o["if_match"] = `"` + op.IfMatch + `"`
-	}
-	if op.IfAbsent {
-		o["if_none_match"] = "*"
-	}
-	return o
 }
 
 func (r *route) request(ctx context.Context, base, token string) (*http.Request, error) {
