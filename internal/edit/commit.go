@@ -14,6 +14,8 @@ type Commit struct {
 	Ops []Op
 	// Records come in the order of their first operations.
 	Records []*Record
+	// Fields counts those that it names.
+	Fields int
 }
 
 // Op is an operation, and what has come of it.
@@ -61,6 +63,7 @@ func Parse(ops []*pb.Op) (*Commit, *pb.Error) {
 		}
 		record.Ops = append(record.Ops, op)
 	}
+	c.Fields = limits.CommitFields - p.room
 	return c, nil
 }
 

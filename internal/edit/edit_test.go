@@ -176,3 +176,20 @@ func BenchmarkAdd(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkWorst times the commits that ask the most work for their size.
+func BenchmarkWorst(b *testing.B) {
+	for name, c := range map[string]struct {
+		document string
+		op       *pb.Op
+	}{
+		"tokens": {"[" + strings.Repeat("0,", limits.RecordBytes/2-2) + "0]", add("/500000", 1)},
+		"fields": {"0", check(`{"":[` + strings.Repeat("0,", limits.CommitFields-2) + "0]}")},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, _ = apply(c.document, c.op)
+			}
+		})
+	}
+}

@@ -49,10 +49,10 @@ func mergePatch(target, patch any) any {
 }
 
 func checkMerge(t *testing.T, document, patch string) {
+	after, err := apply(document, merge(patch))
 	if !json.Valid([]byte(document)) {
 		return
 	}
-	after, err := apply(document, merge(patch))
 	if !plain(document) || !plain(patch) {
 		if err == nil {
 			decoded(t, after)
@@ -96,9 +96,6 @@ func patched(document string, operation map[string]any) (string, error) {
 }
 
 func checkAdd(t *testing.T, document, pointer string, by int64) {
-	if !json.Valid([]byte(document)) {
-		return
-	}
 	after, err := apply(document, add(pointer, by))
 	_, invalid := Parse(ops{add(pointer, by)})
 	// The library takes "+1", "-0" and "01" for indexes, and an empty name for no step at all.
@@ -137,6 +134,23 @@ func FuzzAdd(f *testing.F) {
 	f.Add(`{"a": [1, {"b/": -7}], "c": 1.50}`, "/a/1/b~1", int64(3))
 	f.Add(`9223372036854775807`, "", int64(1))
 	f.Fuzz(checkAdd)
+}
+
+func FuzzIf(f *testing.F) {
+	f.Add(`{"a": [1, {"b": "\u0041"}], "c": 1.50}`, `{"c":15e-1,"a":[1,{"b":"A"}]}`)
+	f.Fuzz(func(t *testing.T, document, value string) {
+		_, err := apply(document, check(`{"":`+value+`}`))
+		var held, asked any
+		if !plain(document) || !plain(value) ||
+			json.Unmarshal([]byte(document), &held) != nil || json.Unmarshal([]byte(value), &asked) != nil {
+			return
+		}
+		// Rounded numbers make too much equal, and their spellings too little.
+		if err == nil && !reflect.DeepEqual(held, asked) ||
+			err != nil && reflect.DeepEqual(decoded(t, document), decoded(t, value)) {
+			t.Fatalf("asking %s of %s: %v", value, document, err)
+		}
+	})
 }
 
 // writer makes up documents and paths from so few names that they often meet.

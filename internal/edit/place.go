@@ -60,15 +60,7 @@ func (p *place) kind() byte { return p.text[0] }
 
 func (p *place) takenApart() bool { return p.within != nil && objectsAndArrays.has(p.kind()) }
 
-// set replaces the value with one that has no white space around it.
-func (p *place) set(text []byte) error {
-	p.forget()
-	p.text = text
-	if !p.takenApart() {
-		return nil
-	}
-	return scan(text, p.read)
-}
+func (p *place) set(text []byte) error { return p.read(&scanner{text: text}) }
 
 func (p *place) forget() {
 	for _, old := range p.parts {
@@ -84,7 +76,7 @@ func (p *place) forget() {
 // read takes the scanner's next value.
 func (p *place) read(s *scanner) (err error) {
 	p.forget()
-	if p.within == nil || !objectsAndArrays.has(byte(s.PeekKind())) {
+	if p.within == nil || !objectsAndArrays.has(s.peek()) {
 		p.text, err = s.next()
 		return err
 	}
@@ -105,16 +97,16 @@ func (p *place) read(s *scanner) (err error) {
 type containerReader struct {
 	*scanner
 	place     *place
-	members   int
-	name      []byte
+	index     int
+	unquoted  []byte
 	last      *part
 	lastStart int
 }
 
 func (r *containerReader) readMember(start int, quoted []byte) (err error) {
-	r.name = appendName(r.name[:0], quoted, r.members)
-	r.members++
-	named := r.place.within[string(r.name)]
+	r.unquoted = appendName(r.unquoted[:0], quoted, r.index)
+	r.index++
+	named := r.place.within[string(r.unquoted)]
 	if named != nil && named.in != nil {
 		named.repeated = true
 		named = nil
@@ -135,9 +127,9 @@ func (r *containerReader) readMember(start int, quoted []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	end := r.offset()
+	end := r.offset
 	r.last.lead = r.text[r.lastStart : end-valueBytes]
-	r.last.trail = r.text[end:r.skipSpace(end)]
+	r.last.trail = r.text[end:r.afterSpace()]
 	return nil
 }
 

@@ -13,6 +13,8 @@ type Record struct {
 	Ops []*Op
 	// ReplacedArrays are those that Apply has overwritten, because a patch had an object in their place.
 	ReplacedArrays []Field
+	// Visited counts the members that Apply has gone through, in the containers that the operations pass.
+	Visited int
 }
 
 // ErrAbsent is the failure of an operation that needs its record.
@@ -60,6 +62,7 @@ func (r *Record) Apply(before []byte) (after []byte) {
 	for _, op := range r.Ops {
 		op.Failure = cmp.Or(op.Failure, r.change(d, op))
 	}
+	r.Visited = d.visited
 	return d.bytes()
 }
 
@@ -84,9 +87,10 @@ func (r *Record) change(d *document, op *Op) error {
 
 // document is read only once an operation needs to look into it.
 type document struct {
-	text  []byte
-	stage stage
-	root  place
+	text    []byte
+	stage   stage
+	root    place
+	visited int
 	// margins are the white space around the root.
 	margins part
 }
@@ -121,9 +125,11 @@ func (d *document) read() error {
 	}
 	d.margins = part{lead: d.text[:len(d.text)-len(rest)], trail: rest[len(value):]}
 	d.root.in = &d.margins
-	err := d.root.set(value)
+	s := scanner{text: value}
+	err := d.root.read(&s)
+	d.visited += s.members
 	if err != nil {
-		return errors.New("is not JSON")
+		return err
 	}
 	d.stage = unchanged
 	return nil

@@ -53,7 +53,7 @@ func appendUnquoted(to, quoted []byte) []byte {
 	rest := quoted[1 : len(quoted)-1]
 	for {
 		escape := bytes.IndexByte(rest, '\\')
-		if escape < 0 {
+		if escape < 0 || escape == len(rest)-1 {
 			return append(to, rest...)
 		}
 		to = append(to, rest[:escape]...)
@@ -62,11 +62,11 @@ func appendUnquoted(to, quoted []byte) []byte {
 }
 
 func appendEscaped(to, text []byte) (longer, rest []byte) {
-	if text[1] != 'u' {
-		return append(to, escapedBytes[strings.IndexByte(escapeLetters, text[1])]), text[2:]
+	if i := strings.IndexByte(escapeLetters, text[1]); i >= 0 {
+		return append(to, escapedBytes[i]), text[2:]
 	}
 	unit := codeUnit(text)
-	rest = text[unitBytes:]
+	rest = text[min(unitBytes, len(text)):]
 	if !utf16.IsSurrogate(unit) {
 		return utf8.AppendRune(to, unit), rest
 	}
@@ -78,7 +78,7 @@ func appendEscaped(to, text []byte) (longer, rest []byte) {
 
 // codeUnit returns zero unless the text begins with an escape of one.
 func codeUnit(text []byte) rune {
-	if !bytes.HasPrefix(text, []byte(`\u`)) {
+	if len(text) < unitBytes || !bytes.HasPrefix(text, []byte(`\u`)) {
 		return 0
 	}
 	unit, _ := strconv.ParseUint(string(text[2:unitBytes]), 16, 16) // The string is valid.

@@ -1,7 +1,6 @@
 package edit
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -35,20 +34,18 @@ const (
 
 func (b brackets) has(kind byte) bool { return strings.IndexByte(string(b), kind) >= 0 }
 
-var errNotJSON = errors.New("the value is not JSON in UTF-8")
-
 func (p *parser) parseValue(text []byte, opened brackets) (*value, error) {
-	v := &value{}
-	err := scan(text, func(s *scanner) error { return p.readValue(s, v, opened) })
-	_, malformed := errors.AsType[*jsontext.SyntacticError](err)
-	if malformed || !utf8.Valid(text) {
-		return nil, errNotJSON
+	// Like a put, it may have the escape of half a surrogate pair.
+	valid := jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	if !valid || !utf8.Valid(text) {
+		return nil, fmt.Errorf("the value %w", errNotJSON)
 	}
-	return v, err
+	v := &value{}
+	return v, p.readValue(&scanner{text: text}, v, opened)
 }
 
 func (p *parser) readValue(s *scanner, v *value, opened brackets) (err error) {
-	if !opened.has(byte(s.PeekKind())) {
+	if !opened.has(s.peek()) {
 		v.text, err = s.next()
 		return err
 	}

@@ -24,8 +24,8 @@ const (
 // What a commit may ask its tenant's owner to work out. The documents that result are bounded as those of puts are.
 const (
 	PathBytes      = 1024
-	CommitFields   = 1 << 16 // the names in its paths, and the members of its patches and conditions
-	InspectedBytes = 8 << 20 // of the documents that it looks into, each counted once
+	CommitFields   = 10_000      // the names in its paths, and the members of its patches and conditions
+	InspectedBytes = CommitBytes // of the documents that it looks into, each counted once
 )
 
 // What one page may hold. A page takes at least one item, however large.

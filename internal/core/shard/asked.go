@@ -20,6 +20,14 @@ import (
 // other region, an undo and the readers of a log treat it as any other write. The entry also carries what was asked,
 // which is read only if the write is stranded (rework.go).
 
+// Admission has a tenant pay for the bytes that its writes read, and a page of the ledger ends by them. But a megabyte
+// may be stored in a hundred bytes. So a document counts at its full size, and the other work as so many bytes more.
+const (
+	chargePerByteLeft = 2
+	chargePerMember   = 64
+	chargePerField    = 1024
+)
+
 // outcome is what a commit that its records allow would write.
 type outcome struct {
 	ops    []*pb.Op
@@ -45,6 +53,7 @@ type working struct {
 
 // workOut returns an outcome whose documents are not yet compressed.
 func (w *working) workOut() (made outcome, _ *pb.Error) {
+	w.fetched += w.Fields * chargePerField
 	w.stored = make(map[string][]byte, len(w.Records))
 	for _, r := range w.Records {
 		stored := w.read(r)
@@ -86,12 +95,13 @@ func (w *working) apply(r *edit.Record, stored []byte) (document []byte, _ *pb.E
 			return nil, tooMuch("look into", limits.InspectedBytes)
 		}
 		document = w.decompress(w.tenant, compressed)
-		w.fetched += size // A megabyte may be stored in a hundred bytes, and its tenant must pay for the megabyte.
+		w.fetched += size
 	}
 	for _, op := range r.Ops {
 		op.Failure = w.unmet(op.Op, stored)
 	}
 	document = r.Apply(document)
+	w.fetched += r.Visited * chargePerMember
 	if r.LastChange() != nil {
 		w.left += len(document)
 	}
@@ -132,6 +142,7 @@ func (cm *committer) workOut(c *change, r *pb.CommitRequest, lost []*shardpb.Los
 
 // forEntry compresses an outcome's documents, and adds what was asked.
 func (c *change) forEntry(w *working, made outcome) outcome {
+	c.fetched += w.left * chargePerByteLeft
 	for _, op := range made.ops {
 		op.Value = c.compress(w.tenant, op.Value)
 	}
