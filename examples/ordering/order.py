@@ -1,19 +1,28 @@
 #!/usr/bin/env python3
-"""A buyer fills an order, a line at a time, and loses nothing when a region dies.
+"""A shop takes orders on both coasts. No order is lost or placed twice, and the stock adds up when a region dies.
 
-Run `make demo`, then this, and type an item on each line. Meanwhile, in another terminal:
+Run `make demo`, then this, and type:
 
-    bin/homeport local cut          # now add some items: West does not get them
-    bin/homeport local kill east    # and add another
+    stock oysters 100               a delivery
+    order oysters=3 lemons=2        all the lines or none
+    cancel ID                       puts an open order's goods back
+    show
 
-Three headers do the work:
+Meanwhile, in another terminal:
 
-    Idempotency-Key   a write can be sent again, anywhere, until it is answered
-    If-Match          a write never overwrites a change that the buyer has not seen
-    Homeport-After    a read shows the buyer's own writes, or says that a failover cut them off
+    bin/homeport local cut          # now order: West does not hear of it
+    bin/homeport local kill east    # order again: West takes over, without those orders
+    bin/homeport local heal
+    bin/homeport local start east   # they reach the ledger
+    bin/homeport stranded replay --all
+
+An order is one commit, which says what to take from the stock and not what the stock becomes. So buyers never race,
+and the replay of a stranded order takes its goods from the stock as it is by then. If they have been sold meanwhile,
+the order stays in the ledger, for the merchant to decide on.
 """
 
 import argparse
+import collections
 import http.client
 import itertools
 import json
@@ -33,13 +42,15 @@ class Refused(Exception):
 
     def __init__(self, problem, headers):
         super().__init__(f"{problem['code']}: {problem['detail']}")
-        self.code, self.token = problem["code"], headers.get("Homeport-Token")
+        self.code = problem["code"]
+        self.failed = problem.get("failed", [])
+        self.token = headers.get("Homeport-Token")
 
 
 class Homeport:
     """Sends each request until some node of some region answers it."""
 
-    def __init__(self, cluster_file):
+    def __init__(self, cluster_file, nearest):
         with open(cluster_file) as file:
             cluster = json.load(file)
         ca = cluster.get("ca") and os.path.join(os.path.dirname(cluster_file), cluster["ca"])
@@ -47,18 +58,20 @@ class Homeport:
             urllib.request.ProxyHandler({}),
             urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca)))
         self.authorization = {"Authorization": "Bearer " + cluster["token"]}
-        self.nodes = itertools.cycle(node["http"] for region in ("east", "west") for node in cluster["regions"][region])
+        regions = sorted(cluster["regions"], key=lambda region: region != nearest)
+        self.nodes = itertools.cycle(node["http"] for region in regions for node in cluster["regions"][region])
         self.node = next(self.nodes)
 
     def send(self, method, path, body=None, headers=None):
-        """Returns the answer's body and headers. The request must be safe to repeat."""
+        """Returns the answer's body. The request must be safe to repeat."""
+        headers = {**self.authorization, **(headers or {})}
         data = None if body is None else json.dumps(body).encode()
         deadline = time.monotonic() + PATIENCE
         while True:
-            request = urllib.request.Request(self.node + path, data, {**self.authorization, **(headers or {})}, method=method)
+            request = urllib.request.Request(self.node + path, data, headers, method=method)
             try:
                 with self.opener.open(request, timeout=5) as answer:
-                    return json.load(answer), answer.headers
+                    return json.load(answer)
             except urllib.error.HTTPError as answer:
                 if answer.code not in (429, 503):
                     raise Refused(json.load(answer), answer.headers) from None
@@ -71,102 +84,111 @@ class Homeport:
             time.sleep(pause)
 
 
-class Order:
-    """One buyer's view of an order, which others may be changing too."""
+def change_stock(item, by):
+    return {"add": f"stock:{item}", "path": "/n", "by": by, "min": 0}
 
-    def __init__(self, homeport, tenant, key):
+
+class Shop:
+    """One merchant's records: `stock:ITEM` is {"n": 97}, and `order:ID` is {"status": "open", "lines": {ITEM: 3}}."""
+
+    def __init__(self, homeport, tenant):
         self.homeport = homeport
-        self.tenant_path = f"/v1/tenants/{tenant}"
-        self.path = f"{self.tenant_path}/records/{key}"
-        self.creation_key = str(uuid.uuid4())
-        self.token = None  # of this buyer's latest write
-        self.repeat_tokens = []  # of writes that may have been repeats, and so may be older than that
-        self.basket = []   # every line that this buyer has added
-        self.unsaved = []  # those that may have yet to be written; one that is saved and gone was removed by somebody else
-        self.attempts = {}  # the writes that were sent for each line, latest first
+        self.path = f"/v1/tenants/{tenant}"
+        self.token = None  # of the latest write, so that a read shows it
 
-    def create_tenant(self):
-        """A failover may cut this off too. The key shows a repeat to be of the same tenant, so that its stranded writes can be retried."""
-        self.homeport.send("PUT", self.tenant_path, {"home": "east"}, {"Idempotency-Key": self.creation_key})
+    def open(self):
+        self.homeport.send("PUT", self.path, {"home": "east"}, {"Idempotency-Key": "opening"})
 
-    def add(self, item):
-        """Returns the order, once every line of the basket has been saved."""
-        self.basket.append({"id": str(uuid.uuid4()), "item": item})
-        self.unsaved.append(self.basket[-1])
-        while True:
-            order, condition, headers = self.read()
-            # A region that has been taken over still shows the lines that were cut off.
-            if "Homeport-Unconfirmed" not in headers and any(line in order["lines"] for line in self.unsaved):
-                self.unsaved = [line for line in self.unsaved if line not in order["lines"]]
-                self.token = headers["Homeport-Token"]  # so that a later read says if they are cut off after all
-            if not self.unsaved:
-                return order
-            if self.write(order, condition, self.unsaved[0]):
-                del self.unsaved[0]
+    def commit(self, ops, headers=None):
+        """Returns the results. The key has the commit made once, however often it is sent or replayed."""
+        headers = {"Idempotency-Key": str(uuid.uuid4()), **(headers or {})}
+        saved = self.homeport.send("POST", self.path + "/commits", {"ops": ops}, headers)
+        self.token = saved["token"]
+        return saved["results"]
 
-    def read(self):
-        """Returns the order, the condition under which it is still so, and the answer's headers."""
+    def read(self, path):
         try:
-            while True:  # Nothing says which token is the latest, so they must all show the same.
-                views = [self.read_after(token) for token in self.repeat_tokens + [self.token]]
-                if all(condition == views[-1][1] for _, condition, _ in views):
-                    return views[-1]
+            after = {"Homeport-After": self.token} if self.token else {}
+            return self.homeport.send("GET", self.path + path, headers=after)
         except Refused as refusal:
-            if refusal.code == "tenant_not_found":
-                self.create_tenant()
-                return self.read()
-            if refusal.code not in ("stranded", "lost"):
+            if refusal.code != "stranded":
                 raise
-            self.token, self.repeat_tokens = refusal.token, []  # of what has survived
-        print("A failover cut off your last changes; making them again.")
-        self.unsaved = list(self.basket)
-        return self.read()
+            self.token = refusal.token  # of what has survived
+        print("A failover has cut off your last changes. They come back when the ledger is replayed.", file=sys.stderr)
+        return self.read(path)
 
-    def read_after(self, token):
+    def stock(self, item, count):
         try:
-            order, headers = self.homeport.send("GET", self.path, headers={"Homeport-After": token} if token else {})
-            return order, {"If-Match": headers["ETag"]}, headers
+            [result] = self.commit([change_stock(item, int(count))])
+            return f"There are {result['value']} {item}."
         except Refused as refusal:
-            if refusal.code != "not_found":
+            if not refusal.failed or refusal.failed[0]["etag"] is not None:
                 raise
-            return {"lines": []}, {"If-None-Match": "*"}, {}
+        self.introduce(item)
+        return self.stock(item, count)
 
-    def write(self, order, condition, line):
-        """Returns whether the line has been saved, now or before."""
-        # The line's id is the key. If this repeats a stranded write, the ledger sees that, and closes it.
-        attempts = self.attempts.setdefault(line["id"], [])
-        attempts.insert(0, ({"lines": order["lines"] + [line]}, {"Idempotency-Key": line["id"], **condition}))
-        for body, headers in attempts:
-            try:
-                saved, _ = self.homeport.send("PUT", self.path, body, headers)
-            except Refused as refusal:
-                if refusal.code == "idempotency_mismatch":  # an earlier attempt is in force, and only its repeat gets its token
-                    continue
-                if refusal.code in ("precondition_failed", "tenant_not_found"):  # add() looks again
-                    return False
+    def introduce(self, item):
+        """Waits for both regions. If a failover cut this off, the orders could not be replayed past a second put."""
+        try:
+            new = {"put": f"stock:{item}", "value": {"n": 0}, "if_none_match": "*"}
+            self.commit([new], {"Homeport-Durability": "both"})
+        except Refused as refusal:
+            if not refusal.failed:  # Otherwise somebody else was first.
                 raise
-            if len(attempts) > 1 and self.token:  # nothing tells a repeat from a new write
-                self.repeat_tokens.append(saved["token"])
-            else:
-                self.token = saved["token"]
-            print(f"Saved {line['item']} in {'east' if saved['epoch'] % 2 else 'west'}, epoch {saved['epoch']}.")
-            return True
-        return False
+
+    def order(self, first, *others):
+        lines = collections.Counter()
+        for line in first, *others:
+            item, count = line.split("=")
+            if int(count) < 1:
+                raise ValueError("a line must be for at least one")
+            lines[item] += int(count)
+        name = uuid.uuid4().hex[:16]
+        ops = [change_stock(item, -count) for item, count in lines.items()]
+        ops.append({"put": f"order:{name}", "value": {"status": "open", "lines": lines}, "if_none_match": "*"})
+        try:
+            results = self.commit(ops)
+        except Refused as refusal:
+            if not refusal.failed:
+                raise
+            return "Too few " + ", ".join(op["key"].removeprefix("stock:") for op in refusal.failed) + "."
+        left = ", ".join(f"{result['value']} {item}" for item, result in zip(lines, results))
+        return f"Placed {name}, which leaves {left}."
+
+    def cancel(self, name):
+        """An order's lines never change, so only its status needs a guard."""
+        lines = self.read(f"/records/order:{urllib.parse.quote(name, safe='')}")["lines"]
+        close = {"merge": f"order:{name}", "value": {"status": "cancelled"}, "if": {"/status": "open"}}
+        self.commit([close] + [change_stock(item, count) for item, count in lines.items()])
+        return f"Cancelled {name}."
+
+    def show(self):
+        records, cursor = [], ""
+        while cursor is not None:
+            page = self.read("/records?" + urllib.parse.urlencode({"cursor": cursor}))
+            records += page["items"]
+            cursor = page["next"]
+        return "\n".join(f"{record['key']} {json.dumps(record['value'])}" for record in records)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--cluster", default=os.environ.get("HOMEPORT_CLUSTER", ".homeport/cluster.json"))
+    parser.add_argument("--region", choices=["east", "west"], default="east", help="the one to ask first")
     parser.add_argument("--tenant", default="harbour-cafe")
-    parser.add_argument("--order", default=f"order-{int(time.time())}")
     args = parser.parse_args()
-    sys.stdout.reconfigure(line_buffering=True)
 
-    order = Order(Homeport(args.cluster), args.tenant, args.order)
-    order.create_tenant()
-    print(f"Type the items of {args.order}, one a line. Ctrl-D ends.")
-    for item in filter(None, map(str.strip, sys.stdin)):
-        print("The order has:", ", ".join(line["item"] for line in order.add(item)["lines"]))
+    shop = Shop(Homeport(args.cluster, args.region), args.tenant)
+    shop.open()
+    commands = {"stock": shop.stock, "order": shop.order, "cancel": shop.cancel, "show": shop.show}
+    for command, *words in filter(None, map(str.split, sys.stdin)):
+        try:
+            answer = commands[command](*words)
+        except Refused as refusal:
+            answer = refusal
+        except (KeyError, TypeError, ValueError):
+            answer = "Type: stock ITEM COUNT, order ITEM=COUNT ..., cancel ID, or show."
+        print(answer, flush=True)
 
 
 if __name__ == "__main__":

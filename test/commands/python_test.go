@@ -2,82 +2,157 @@ package commands
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
 	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
 )
 
-func TestThePythonExampleCarriesABuyerThroughAFailover(t *testing.T) {
+// buyer is one run of the example.
+type buyer struct {
+	t      *testing.T
+	typing io.Writer
+	screen *bufio.Scanner
+	// told has the status of each order that any buyer was told of.
+	told map[string]string
+}
+
+func startBuyer(t *testing.T, c *harness.Cluster, region string, told map[string]string) buyer {
+	example := exec.CommandContext(t.Context(), "python3", "../../examples/ordering/order.py",
+		"--cluster", c.LayoutPath(), "--tenant", "cafe", "--region", region)
+	example.Stderr = os.Stderr
+	typing, err := example.StdinPipe()
+	c.Must(err)
+	output, err := example.StdoutPipe()
+	c.Must(err)
+	c.Must(example.Start())
+	t.Cleanup(func() { _ = example.Wait() }) // It has been killed.
+	return buyer{t, typing, bufio.NewScanner(output), told}
+}
+
+func (b buyer) types(times int, line string) { fmt.Fprint(b.typing, strings.Repeat(line+"\n", times)) }
+
+var orderNamed = regexp.MustCompile(`^(Placed|Cancelled) (\w+)`)
+
+// sees returns the order that the last answer names, if any.
+func (b buyer) sees(times int, wanted string) (order string) {
+	b.t.Helper()
+	for range times {
+		if !b.screen.Scan() || !strings.Contains(b.screen.Text(), wanted) {
+			b.t.Fatalf("the buyer saw %q, want %q", b.screen.Text(), wanted)
+		}
+		if named := orderNamed.FindStringSubmatch(b.screen.Text()); named != nil {
+			order = named[2]
+			b.told[order] = map[string]string{"Placed": "open", "Cancelled": "cancelled"}[named[1]]
+		}
+	}
+	return order
+}
+
+func (b buyer) asks(line, wanted string) (order string) {
+	b.t.Helper()
+	b.types(1, line)
+	return b.sees(1, wanted)
+}
+
+const delivered = 1000
+
+func TestThePythonExampleKeepsItsStockThroughAFailover(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip("it needs python3")
 	}
-	c := harness.Start(t, local.Options{})
-	buyer := exec.CommandContext(t.Context(), "python3", "../../examples/ordering/order.py", "--cluster", c.LayoutPath(), "--tenant", "cafe", "--order", "o")
-	buyer.Stderr = os.Stderr
-	typing, err := buyer.StdinPipe()
-	c.Must(err)
-	output, err := buyer.StdoutPipe()
-	c.Must(err)
-	c.Must(buyer.Start())
-	screen := bufio.NewScanner(output)
-	add := func(item, wanted string) {
-		t.Helper()
-		fmt.Fprintln(typing, item)
-		var shown string
-		for !strings.Contains(shown, "The order has") && screen.Scan() {
-			shown += screen.Text() + "\n"
-		}
-		if !strings.HasSuffix(shown, wanted) {
-			t.Fatalf("the buyer saw\n%s\nwant\n%s", shown, wanted)
-		}
+	c, told := harness.Start(t, local.Options{}), map[string]string{}
+	east, west := startBuyer(t, c, "east", told), startBuyer(t, c, "west", told)
+	east.asks(fmt.Sprint("stock oysters ", delivered), "There are 1000 oysters.")
+	west.asks(fmt.Sprint("stock lemons ", delivered), "There are 1000 lemons.")
+	early := west.asks("order oysters=3 lemons=2", "leaves 997 oysters, 998 lemons.")
+	west.asks("order oysters=998 lemons=1 clams=1", "Too few oysters, clams.")
+	bothOrder := func() {
+		east.types(10, "order oysters=2 lemons=1")
+		west.types(10, "order lemons=3 oysters=1")
+		east.sees(10, "Placed")
+		west.sees(10, "Placed")
 	}
+	bothOrder()
+	homeport(t, c, "commit", "cafe", `{"ops": [{"check": "stock:lemons"}]}`, "--both") // so West has all of that
 
-	add("oysters", "Saved oysters in east, epoch 1.\nThe order has: oysters\n")
-	homeport(t, c, "put", "cafe", "marker", "{}", "--both") // so West has the oysters
 	c.Must(c.Cut())
-	add("mussels", "The order has: oysters, mussels\n")
-	add("clams", "The order has: oysters, mussels, clams\n")
+	east.types(40, "order oysters=5 lemons=1")
+	east.asks("cancel "+east.sees(40, "Placed"), "Cancelled")
+	east.asks("cancel "+early, "Cancelled")
+	east.asks("cancel "+early, "precondition_failed")
+	const stranded = 42
 	c.Must(c.Kill("east"))
-	add("lemons", `A failover cut off your last changes; making them again.
-Saved mussels in west, epoch 2.
-Saved clams in west, epoch 2.
-Saved lemons in west, epoch 2.
-The order has: oysters, mussels, clams, lemons
-`)
-	homeport(t, c, "put", "cafe", "o", `{"lines": []}`, "--region", "west")
-	harness.Eventually(t, "every node of West shows that somebody else has emptied the order", func() error {
-		for _, node := range []string{"west-0", "west-1", "west-2"} {
-			if read := c.Do(node, "GET", "/v1/tenants/cafe/records/o", ""); read.Body != `{"lines": []}` {
-				return fmt.Errorf("%s has %v", node, read)
-			}
-		}
-		return nil
-	})
-	add("tea", "Saved tea in west, epoch 2.\nThe order has: tea\n")
-	typing.Close()
-	c.Must(buyer.Wait())
+	bothOrder()
 
 	c.Must(c.Heal())
 	c.Must(c.Start("east"))
-	harness.Eventually(t, "the ledger matches both stranded writes with their retries", func() error {
-		if ledger := string(homeport(t, c, "stranded", "list", "--state", "any", "--region", "west")); strings.Count(ledger, " superseded ") != 2 || strings.Contains(ledger, " open ") {
-			return fmt.Errorf("it has\n%s", ledger)
+	awaitOpenItems(t, c, stranded)
+	west.types(20, "order oysters=1")
+	homeport(t, c, "stranded", "replay", "--all", "--yes")
+	west.sees(20, "Placed")
+	awaitOpenItems(t, c, 0)
+	for _, region := range []pb.Region{pb.East, pb.West} {
+		checkTheBooks(t, c, region, told)
+	}
+}
+
+func awaitOpenItems(t *testing.T, c *harness.Cluster, want int) {
+	harness.Eventually(t, fmt.Sprint("both ledgers are complete, with ", want, " open items"), func() error {
+		for _, node := range []string{"east-0", "west-0"} {
+			var status struct {
+				Open     int  `json:"stranded_open"`
+				Complete bool `json:"stranded_complete"`
+			}
+			answer := c.Do(node, "GET", "/v1/status", "")
+			if answer.JSON(&status) != nil || !status.Complete || status.Open != want {
+				return fmt.Errorf("%s says %+v", node, status)
+			}
 		}
 		return nil
 	})
 }
 
-func TestThePythonExampleDoesNotTrustADeposedRegion(t *testing.T) {
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("it needs python3")
+// checkTheBooks requires just the orders that buyers were told of, and all goods to be in stock or in an open order.
+func checkTheBooks(t *testing.T, c *harness.Cluster, region pb.Region, told map[string]string) {
+	auditor := c.Client().In(region)
+	_, err := auditor.Commit(t.Context(), "cafe", []*pb.Op{{Key: "stock:lemons", Check: true}}) // Its reads follow this.
+	c.Must(err)
+	orders, goods := map[string]string{}, map[string]int{}
+	for record, err := range auditor.Records(t.Context(), "cafe", "") {
+		c.Must(err)
+		var document struct {
+			N      int
+			Status string
+			Lines  map[string]int
+		}
+		c.Must(json.Unmarshal(record.Value, &document))
+		kind, name, _ := strings.Cut(record.Key, ":")
+		if kind == "stock" {
+			goods[name] += document.N
+			continue
+		}
+		orders[name] = document.Status
+		for item, count := range document.Lines {
+			if document.Status == "open" {
+				goods[item] += count
+			}
+		}
 	}
-	if output, err := exec.CommandContext(t.Context(), "python3", "-B", "../../examples/ordering/order_test.py").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
+	if !maps.Equal(orders, told) {
+		t.Errorf("%s has the orders %v, and the buyers were told of %v", region.Name(), orders, told)
+	}
+	if !maps.Equal(goods, map[string]int{"oysters": delivered, "lemons": delivered}) {
+		t.Errorf("in %s the stock and the open orders add up to %v", region.Name(), goods)
 	}
 }
