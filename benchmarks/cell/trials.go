@@ -12,6 +12,9 @@ var trials = map[string]func(context.Context) (string, error){
 	"get":     gets.cost,
 	"list":    lists.cost,
 	"threads": scaleThreads,
+
+	"orders":   wayToOrder(orderByAdds).trial,
+	"rewrites": wayToOrder(orderByRewrites).trial,
 }
 
 // traffic is a kind of request, or a mix of them.
