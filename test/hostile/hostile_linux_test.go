@@ -92,6 +92,7 @@ func TestAttacks(t *testing.T) {
 			t.Errorf("the shard made %d of these, and only %d of the neighbour's small writes", a.answers.Load(), a.writes)
 		}
 	})
+	t.Run("edits that ask much work", s.withstandEdits)
 	t.Run("nothing is left held", func(t *testing.T) {
 		for _, target := range s.targets {
 			harness.Eventually(t, target.Name+" holds no request", func() error {
