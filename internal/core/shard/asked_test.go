@@ -130,6 +130,10 @@ func TestLimitsHoldOnWhatIsWorkedOut(t *testing.T) {
 	east.mustHold("0", largest)
 	east.make(checks[1:]...)
 	east.make(adds[:fit]...)
+	dearest := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: adds[:fit]}}}
+	if most := east.MayRead(dearest); most != limits.OverwrittenBytes {
+		t.Errorf("admission is told that the dearest adds may read %d bytes", most)
+	}
 
 	// One record counts once, however many operations it has. Its tenant pays for its size, and not for how it is stored.
 	var result Result

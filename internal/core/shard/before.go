@@ -75,6 +75,9 @@ func (s *Shard) MayRead(request *pb.Request) (bytes int) {
 	if _, t := s.tenants.Load().cached(commit.GetTenant()); t != nil {
 		largest = int(t.largest)
 	}
+	if commit.WorkedOut() { // The most that it may look into is as dear as the most that a commit may replace.
+		largest *= limits.OverwrittenBytes / limits.InspectedBytes
+	}
 	return min(len(commit.GetOps())*largest, limits.OverwrittenBytes)
 }
 

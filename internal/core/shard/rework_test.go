@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -213,9 +214,9 @@ func TestTooManyMarksLeaveOnlyWhatMightConflictInDoubt(t *testing.T) {
 	east.deliverAll(west)
 	east.makeEach([]*pb.Op{addOp("a", "/n", 1), mergeOp("a", `{"m":0}`), addOp("b", "/n", 1)})
 	west.takeOver()
-	for i := range 3 {
+	for i := range mostMarks/limits.CommitFields + 1 {
 		var patch strings.Builder
-		for j := range mostMarks / 2 {
+		for j := range limits.CommitFields {
 			fmt.Fprintf(&patch, `,"%d-%d":null`, i, j)
 		}
 		west.make(mergeOp("noise", "{"+patch.String()[1:]+"}"))
