@@ -95,7 +95,7 @@ func (c *cluster) connect(clusterFile string) (disconnect func(), err error) {
 }
 
 func (c *cluster) load(ctx context.Context) (err error) {
-	c.config.Workload, err = peak.workload(peakRate, 1)
+	c.config.Workload, err = workloadOf(peak.phase(peakRate, 1))
 	if err != nil {
 		return err
 	}

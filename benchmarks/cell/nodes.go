@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -74,13 +75,13 @@ func printUsage(nodes []nodeUsage, p results.Phase) {
 	fmt.Println("For each request to the cluster:")
 	for _, u := range nodes {
 		cpu := u.rise("process_cpu_seconds_total")
-		fmt.Printf("  %s %-8s %5.1f us, %5.1f allocations, %5.0f bytes; %.2f cores\n", u.node.Name, u.role(),
-			1e6*cpu/requests, u.rise("go_memstats_mallocs_total")/requests,
-			u.rise("go_memstats_alloc_bytes_total")/requests, cpu/p.Seconds)
+		fmt.Printf("  %s %-8s %5.1f us, %5.1f allocations, %5.0f bytes; %.2f cores, %.0f threads\n",
+			u.node.Name, u.role(), 1e6*cpu/requests, u.rise("go_memstats_mallocs_total")/requests,
+			u.rise("go_memstats_alloc_bytes_total")/requests, cpu/p.Seconds, u.after["go_sched_gomaxprocs_threads"])
 	}
 	for _, u := range nodes {
 		if u.leads() {
-			fmt.Printf("Mean ms at %s:%s\n", u.node.Name, u.stages())
+			fmt.Printf("Mean ms (and p99 at most) at %s:%s\n", u.node.Name, u.stages())
 		}
 	}
 }
@@ -90,9 +91,23 @@ func (u nodeUsage) stages() string {
 	for stage := range machine.Stages {
 		label := fmt.Sprintf("{stage=%q}", stage)
 		count := u.rise("homeport_write_stage_seconds_count" + label)
-		fmt.Fprintf(&text, " %v %.2f", stage, 1000*u.rise("homeport_write_stage_seconds_sum"+label)/max(count, 1))
+		mean := u.rise("homeport_write_stage_seconds_sum"+label) / max(count, 1)
+		fmt.Fprintf(&text, " %v %.2f (%.3g)", stage, 1000*mean, 1000*u.bound(stage, 0.99*count))
 	}
 	return text.String()
+}
+
+// bound returns the lowest bound of a stage's histogram that so many of its times were within.
+func (u nodeUsage) bound(stage machine.Stage, count float64) float64 {
+	lowest := math.Inf(1)
+	for metric := range u.after {
+		text, found := strings.CutPrefix(metric, fmt.Sprintf("homeport_write_stage_seconds_bucket{stage=%q,le=", stage))
+		bound, err := strconv.ParseFloat(strings.Trim(text, `"}`), 64)
+		if found && err == nil && u.rise(metric) >= count {
+			lowest = min(lowest, bound)
+		}
+	}
+	return lowest
 }
 
 func (c *cluster) metrics(ctx context.Context, node clusterfile.Node) (map[string]float64, error) {

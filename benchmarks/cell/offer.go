@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,22 +15,21 @@ import (
 	"tidewell.dev/homeport/internal/system/clock"
 )
 
-// workload has two phases: a warm-up, and the one that is measured.
-func (t traffic) workload(rate float64, seconds int) (*workload.Workload, error) {
-	phase := func(name string, seconds int) string {
-		return fmt.Sprintf(`{%s "name": %q, "seconds": %d, "writes_per_s": %f, "reads_per_s": %f}`,
-			t.fields, name, seconds, rate*t.writeShare, rate*(1-t.writeShare))
-	}
-	return workload.Parse(fmt.Appendf(nil, `{"name": %q, "tenants": %d, "records_per_tenant": %d, "phases": [%s, %s]}`,
-		t.name, *tenants, *records/max(*tenants, 1), phase("warm-up", 1+seconds/4), phase(t.name, seconds)))
+// phase returns a workload's phase, as JSON.
+func (t traffic) phase(rate float64, seconds int) string {
+	return fmt.Sprintf(`{%s "name": %q, "seconds": %d, "writes_per_s": %f, "reads_per_s": %f}`,
+		t.fields, t.name, seconds, rate*t.writeShare, rate*(1-t.writeShare))
 }
 
-// offer returns the report of the measured phase. It calls meanwhile, unless that is nil, as the phase begins.
-func (c *cluster) offer(
-	ctx context.Context, t traffic, rate float64, seconds int, meanwhile func(),
-) (_ *results.Report, err error) {
+func workloadOf(phases ...string) (*workload.Workload, error) {
+	return workload.Parse(fmt.Appendf(nil, `{"name": "cell", "tenants": %d, "records_per_tenant": %d, "phases": [%s]}`,
+		*tenants, *records/max(*tenants, 1), strings.Join(phases, ",")))
+}
+
+// offer runs some phases. It calls meanwhile, unless that is nil, as the second begins.
+func (c *cluster) offer(ctx context.Context, phases []string, meanwhile func()) (_ *results.Report, err error) {
 	config := c.config
-	config.Workload, err = t.workload(rate, seconds)
+	config.Workload, err = workloadOf(phases...)
 	if err != nil {
 		return nil, err
 	}
@@ -43,28 +43,28 @@ func (c *cluster) offer(
 		})
 	})
 	config.Meter = func(ctx context.Context) (float64, uint64) {
-		begin() // the meter is first read as the warm-up begins
+		begin() // the meter is first read as the first phase begins
 		return c.config.Meter(ctx)
 	}
 	raw, err := bench.Run(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	report := raw.Report()
-	report.Phases = report.Phases[1:]
-	return report, raw.Verdict.Err()
+	return raw.Report(), raw.Verdict.Err()
 }
 
 // measure offers a rate for the full time, and prints the report and what each node used.
 func (c *cluster) measure(ctx context.Context, t traffic, rate float64) (results.Phase, error) {
 	var nodes []nodeUsage
 	var watchErr error
-	report, err := c.offer(ctx, t, rate, *seconds, func() {
+	warmUp := t.phase(rate, 1+*seconds/4)
+	report, err := c.offer(ctx, []string{warmUp, t.phase(rate, *seconds)}, func() {
 		nodes, watchErr = c.watchNodes(ctx, t.name, time.Duration(*seconds)*time.Second)
 	})
 	if report == nil {
 		return results.Phase{}, err
 	}
+	report.Phases = report.Phases[1:]
 	report.Summarize(os.Stdout)
 	p := report.Phases[0]
 	printUsage(nodes, p)

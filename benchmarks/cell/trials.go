@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
 )
 
 // A trial returns what it found, in a line.
@@ -23,7 +24,7 @@ type traffic struct {
 	writeShare float64
 	// fields are those of a workload's phase that differ from the peak's.
 	fields string
-	// lowRate is where the search for the highest rate begins.
+	// lowRate is where a ramp begins.
 	lowRate float64
 }
 
@@ -31,19 +32,18 @@ const peakRate = 325000
 
 var (
 	peak    = traffic{name: "peak", writeShare: 25000.0 / peakRate}
-	updates = traffic{"write", 1, `"write_mix": {"update": 1}, "remote_write_share": 0,`, 20000}
+	updates = traffic{"write", 1, `"write_mix": {"update": 1}, "remote_write_share": 0,`, 40000}
 	gets    = traffic{"get", 0, `"read_mix": {"get": 1},`, 200000}
 	lists   = traffic{"list", 0, `"read_mix": {"list": 1},`, 20000}
 )
 
 const (
-	stepSeconds = 3
+	// A ramp ends at ten times the rate that it begins with.
+	rampSteps   = 8
 	stepFactor  = 1.4
-	// A rate is held if this share of it is served.
-	heldShare = 0.97
+	stepSeconds = 3
 	// Costs are measured at this share of the highest rate, where nothing is spent on refusals.
 	saturatedShare = 0.8
-	overloadFactor = 4
 )
 
 func holdPeak(ctx context.Context) (finding string, err error) {
@@ -60,7 +60,7 @@ func (t traffic) cost(ctx context.Context) (finding string, err error) {
 	err = withCluster(ctx, *threads, func(c *cluster) error {
 		offered := *rate
 		if offered == 0 {
-			most, err := c.highestRate(ctx, t)
+			most, _, err := c.ramp(ctx, t)
 			if err != nil {
 				return err
 			}
@@ -78,11 +78,7 @@ func scaleThreads(ctx context.Context) (finding string, err error) {
 	var rates []float64
 	for _, threads := range []int{2, 8} {
 		err := withCluster(ctx, threads, func(c *cluster) error {
-			most, err := c.highestRate(ctx, updates)
-			if err != nil {
-				return err
-			}
-			overloaded, err := c.step(ctx, updates, overloadFactor*most)
+			most, overloaded, err := c.ramp(ctx, updates)
 			rates = append(rates, most)
 			finding += fmt.Sprintf("%d serve %.0f writes a second, and %.0f in overload; ", threads, most, overloaded)
 			return err
@@ -94,27 +90,22 @@ func scaleThreads(ctx context.Context) (finding string, err error) {
 	return finding + fmt.Sprintf("ratio %.2f", rates[1]/rates[0]), nil
 }
 
-// highestRate offers more and more until some is not served, and returns the most that was.
-func (c *cluster) highestRate(ctx context.Context, t traffic) (float64, error) {
-	most := 0.0
-	for offered := t.lowRate; ; offered *= stepFactor {
-		got, err := c.step(ctx, t, offered)
-		most = max(most, got)
-		if err != nil || got < heldShare*offered {
-			return most, err
-		}
+// ramp offers more and more. It returns the highest rate that was served, and that of the last step.
+func (c *cluster) ramp(ctx context.Context, t traffic) (most, last float64, err error) {
+	var phases []string
+	for step := range rampSteps {
+		phases = append(phases, t.phase(t.lowRate*math.Pow(stepFactor, float64(step)), stepSeconds))
 	}
-}
-
-// step offers a rate briefly, and returns the rate that was served.
-func (c *cluster) step(ctx context.Context, t traffic, offered float64) (float64, error) {
-	report, err := c.offer(ctx, t, offered, stepSeconds, nil)
+	report, err := c.offer(ctx, phases, nil)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	p := report.Phases[0]
-	fmt.Printf("%s: %.0f of %.0f a second, p99 %.1f ms, %.1f us each, %.1f server cores, %.1f of the generator\n",
-		t.name, served(p), offered, max(p.WriteMs.P99, p.ReadMs.P99, p.ListMs.P99),
-		p.ServerMicrosPerOp, p.ServerCoresBusy, p.GeneratorCoresBusy)
-	return served(p), nil
+	for _, p := range report.Phases {
+		last = served(p)
+		most = max(most, last)
+		fmt.Printf("%.0f of %.0f a second, p99 %.1f ms, %.1f us each, %.1f server cores, %.1f of the generator\n",
+			last, p.OfferedWritesPerS+p.OfferedReadsPerS, max(p.WriteMs.P99, p.ReadMs.P99, p.ListMs.P99),
+			p.ServerMicrosPerOp, p.ServerCoresBusy, p.GeneratorCoresBusy)
+	}
+	return most, last, nil
 }
