@@ -76,6 +76,7 @@ func Handovers(budget Bytes) Bytes { return budget / 6 }
 // every collection shows in the slowest requests, and far too seldom for one that is mostly the store's index,
 // which costs a collection nothing. So the heap is given a fixed room for garbage instead.
 func Govern(ctx context.Context, budget Bytes) {
+	useHugePages(min(budget, Share(1)) / 2) // The kernel is slow to take a huge page back, so the rest has none.
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(budget - max(budget/16, programBytes)))
 	}

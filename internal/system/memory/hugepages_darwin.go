@@ -1,0 +1,4 @@
+package memory
+
+// useHugePages does nothing, since macOS has no transparent huge pages.
+func useHugePages(Bytes) {}
