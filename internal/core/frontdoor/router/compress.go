@@ -17,21 +17,18 @@ const (
 	mostCompressedOnLoop = compression.LargeBytes - 1
 )
 
-// arrival is a client's request on its way to the loop.
-type arrival struct {
-	request    *pb.Request
-	compressed *shard.CompressedCommit // or nil
-}
-
-// arrive runs off the loop.
-func (r *Router) arrive(request *pb.Request) arrival {
-	a := arrival{request: request}
-	if commit := request.GetCommit(); commit != nil && !request.Far && commit.SizeVT() <= mostCompressedOnArrival {
-		if s := r.local.shards[r.local.shardOf(commit.Tenant)].Load(); s != nil && s.Takes(commit.Tenant) {
-			a.compressed = s.Compress(commit)
-		}
+// compressOnArrival returns nil unless the request is a small commit that this node expects to propose.
+// It runs off the loop.
+func (r *Router) compressOnArrival(request *pb.Request) *shard.CompressedCommit {
+	commit := request.GetCommit()
+	if commit == nil || request.Far || commit.SizeVT() > mostCompressedOnArrival {
+		return nil
 	}
-	return a
+	s := r.local.shards[r.local.shardOf(commit.Tenant)].Load()
+	if s == nil || !s.Takes(commit.Tenant) {
+		return nil
+	}
+	return s.Compress(commit)
 }
 
 // compress sees that an admitted commit is compressed, and reports whether it is now. If not, it calls done once it is.

@@ -5,13 +5,11 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -67,50 +65,6 @@ func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.
 func (r *Router) Soon(f func()) { r.m.Post(f) }
 
 var readers = sync.Pool{New: func() any { return new(shard.Reader) }}
-
-func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Response)) {
-	if len(requests) == 0 {
-		return
-	}
-	posted, arrivals := r.m.Now(), make([]arrival, len(requests))
-	for i, request := range requests {
-		fixExpiry(request, posted)
-		arrivals[i] = r.arrive(request)
-	}
-	r.m.Post(func() {
-		now := r.m.Now()
-		for _, a := range arrivals {
-			if r.jobs.stepQueue.enter() {
-				r.begin(actor, a, now.Sub(posted), reply)
-			} else {
-				r.jobs.stepQueue.wait(quota.AccountFor(actor, a.request), func() { r.begin(actor, a, r.m.Now().Sub(posted), reply) })
-			}
-		}
-	})
-}
-
-// begin starts a client's request that has waited for the loop. Its time runs from here, so one that
-// had waited for a frozen loop would look new.
-func (r *Router) begin(actor string, a arrival, waited time.Duration, reply func(*pb.Response)) {
-	request, id := a.request, a.request.Id
-	answer := func(response *pb.Response) {
-		response.Id = id
-		reply(response)
-	}
-	if request.Writes() {
-		r.m.Observe(machine.StageIntake, waited)
-	}
-	switch {
-	case request.Writes() && waited >= limits.WriteWait || request.Expired(waited) || hasExpired(expiryOf(request), r.m.Now()):
-		answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request waited at node %s for longer than it may; try again", r.m.Self().Name).Response())
-	case a.compressed != nil:
-		j := clientJob(r.local.shardOf(request.Tenant()), actor, request, answer)
-		j.compressed = a.compressed
-		r.jobs.start(j, j.maxWait())
-	default:
-		r.Do(actor, request, answer)
-	}
-}
 
 // keyedCreation gives a creation that has no idempotency key one that no other has. It is then the same creation
 // wherever this node sends it, and never the retry of somebody else's.

@@ -83,11 +83,13 @@ func (w *writer) acknowledge(j *job, s *shard.Shard, result shard.Result) {
 		w.jobs.refuse(j, e)
 		return
 	}
-	var shardTerm uint64
-	if j.GetMove() != nil {
-		shardTerm = uint64(result.Term)
+	if j.GetMove() == nil {
+		w.jobs.respond(j, result.Response)
+		return
 	}
-	w.jobs.finish(j, &routerpb.Answer{Response: result.Response, Tenants: result.Tenants, ShardTerm: shardTerm, LastOrder: result.LastOrder})
+	w.jobs.finish(j, &routerpb.Answer{
+		Response: result.Response, Tenants: result.Tenants, ShardTerm: uint64(result.Term), LastOrder: result.LastOrder,
+	})
 }
 
 // fence says what the region's lease allows just now. The other parts ask it too, since an answer must say when it

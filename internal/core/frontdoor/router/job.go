@@ -39,8 +39,12 @@ type job struct {
 	asker              asker // of a read from another node
 	account            quota.Account
 	began, deadline    machine.Instant
-	reply              func(*routerpb.Answer)
 	timeout            *machine.Deadline
+	// size is that of its request, encoded.
+	size int
+	// A job has one of these: reply if a node or the directory asks, and respond if a client does.
+	reply   func(*routerpb.Answer)
+	respond func(*pb.Response)
 	// Its places in the router's queues, which it leaves when it is answered.
 	step      *quota.Place[func()]
 	reading   *quota.Place[reading]
@@ -87,7 +91,7 @@ func (j *job) isOrder() bool { return j.Group == directoryGroup }
 func (j *job) isWrite() bool { return j.GetRequest() != nil && j.GetRequest().Writes() && !j.isOrder() }
 
 func (j *job) isLargeWrite() bool {
-	return j.isWrite() && j.GetRequest().SizeVT() > limits.SmallWriteBytes
+	return j.isWrite() && j.size > limits.SmallWriteBytes
 }
 
 // changes reports whether the job may change anything, and so must not start late.
@@ -133,7 +137,7 @@ func (j *job) grace() time.Duration {
 	if !j.isWrite() {
 		return 0
 	}
-	return max(limits.OutcomeWait, limits.TimeForSize(j.GetRequest().SizeVT()))
+	return max(limits.OutcomeWait, limits.TimeForSize(j.size))
 }
 
 // dispatcher sees each job from its start to its one answer. It hands every step to the reader, the writer or the
@@ -173,11 +177,22 @@ func (d *dispatcher) askGroup(group uint32, actor string, request *pb.Request, r
 	d.start(j, j.maxWait())
 }
 
-func clientJob(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) *job {
-	return &job{
+// clientJob is safe from any goroutine.
+func clientJob(group uint32, actor string, request *pb.Request, respond func(*pb.Response)) *job {
+	j := &job{
 		Question: &routerpb.Question{Actor: actor, Group: group, Body: &routerpb.Question_Request{Request: request}},
 		expiry:   expiryOf(request),
-		reply:    func(a *routerpb.Answer) { reply(a.Response) },
+		respond:  respond,
+	}
+	j.weigh()
+	return j
+}
+
+// weigh works out who pays for the job's request, and for how much.
+func (j *job) weigh() {
+	if request := j.GetRequest(); request != nil {
+		j.account = quota.AccountFor(j.Actor, request)
+		j.size = request.SizeVT()
 	}
 }
 
@@ -187,12 +202,10 @@ func (d *dispatcher) start(j *job, maxWait time.Duration) {
 	if j.deadline = j.began.Add(maxWait); j.isWrite() { // An order's deadline also bounds the wait for its answer.
 		j.deadline = j.untilExpiry(j.deadline)
 	}
-	if request := j.GetRequest(); request != nil {
-		j.account = quota.AccountFor(j.Actor, request)
-	}
 	if j.source == client {
 		d.advance(j)
 	} else {
+		j.weigh()
 		d.receive(j)
 	}
 	if !j.answered() {
@@ -202,13 +215,13 @@ func (d *dispatcher) start(j *job, maxWait time.Duration) {
 
 // advance takes a job's next step.
 func (d *dispatcher) advance(j *job) {
-	switch {
+	switch now := d.m.Now(); {
 	case j.answered():
-	case j.hops > 0 && d.m.Now() >= j.deadline:
+	case j.hops > 0 && now >= j.deadline:
 		d.expire(j)
-	case j.isOrder() && hasExpired(j.expiry, d.m.Now()):
+	case j.isOrder() && hasExpired(j.expiry, now):
 		d.refuse(j, errExpired())
-	case hasExpired(j.expiry, d.m.Now()):
+	case hasExpired(j.expiry, now):
 		d.expire(j)
 	case j.isOrder():
 		d.orderRunner.order(j)
@@ -253,8 +266,15 @@ func errNoAnswer() *pb.Error {
 }
 
 func (d *dispatcher) refuse(j *job, e *pb.Error) { d.respond(j, e.Response()) }
+
 func (d *dispatcher) respond(j *job, response *pb.Response) {
-	d.finish(j, &routerpb.Answer{Response: response})
+	respond := j.respond
+	if respond == nil {
+		d.finish(j, &routerpb.Answer{Response: response})
+		return
+	}
+	d.end(j, response)
+	respond(response)
 }
 
 // decline gives a job back to the node that sent it.
@@ -263,31 +283,42 @@ func (d *dispatcher) decline(j *job, why *pb.Response) {
 }
 
 func (d *dispatcher) finish(j *job, a *routerpb.Answer) {
+	if j.respond != nil {
+		d.respond(j, a.Response)
+	}
 	if j.answered() {
 		return
-	}
-	if e := a.Response.GetError(); e != nil && j.uncertain {
-		e.OutcomeUnknown = true
-	}
-	if e := a.Response.GetError(); e.GetCode() == pb.Code_CODE_OWNER_UNREACHABLE || e.GetCode() == pb.Code_CODE_FENCED || e.GetCode() == pb.Code_CODE_NOT_CAUGHT_UP {
-		e.LinkCut = d.lease.Standing().LinkCut
-	}
-	if !j.changes() && j.source == client {
-		a.Response.Unconfirmed = a.Response.Unconfirmed || d.fence.unconfirmed()
 	}
 	if j.changes() && j.source == nearNode {
 		d.peers.clocked(a)
 	}
+	a.Floor = j.confirmed
+	reply := j.reply
+	d.end(j, a.Response)
+	reply(a)
+}
+
+// end adds to a response what only the job knows, and lets go of all that the job holds.
+func (d *dispatcher) end(j *job, response *pb.Response) {
+	if e := response.GetError(); e != nil && j.uncertain {
+		e.OutcomeUnknown = true
+	}
+	if e := response.GetError(); e.GetCode() == pb.Code_CODE_OWNER_UNREACHABLE || e.GetCode() == pb.Code_CODE_FENCED || e.GetCode() == pb.Code_CODE_NOT_CAUGHT_UP {
+		e.LinkCut = d.lease.Standing().LinkCut
+	}
+	if !j.changes() && j.source == client {
+		response.Unconfirmed = response.Unconfirmed || d.fence.unconfirmed()
+	}
 	if j.counted {
 		d.openChanges--
 	}
-	a.Floor = j.confirmed
-	reply := j.reply
-	j.Question, j.reply, j.fallback, j.compressed = nil, nil, nil, nil // a queue may keep the job for a while
+	// A queue may keep the job for a while.
+	j.Question, j.compressed = nil, nil
+	j.reply, j.respond = nil, nil
+	j.fallback = nil
 	j.timeout.Cancel()
 	d.stepQueue.waiting.Remove(j.step)
 	j.readingIn.Remove(j.reading)
-	reply(a)
 }
 
 // fetchTenant brings a tenant into its shard's cache, and then takes the job's step again.

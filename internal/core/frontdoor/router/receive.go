@@ -25,10 +25,9 @@ func (d *dispatcher) receive(j *job) {
 		d.advance(j)
 		return
 	}
-	size := request.SizeVT()
-	held := quota.Holding{Account: j.account, Bytes: quota.Weight(request, size)}
+	held := quota.Holding{Account: j.account, Bytes: quota.Weight(request, j.size)}
 	if request.Writes() {
-		held.Account = j.account.ForWrite(size)
+		held.Account = j.account.ForWrite(j.size)
 	}
 	if request.MayAskEveryShard() {
 		held.Bytes = 0 // The node where it entered holds memory for all the shards' answers.

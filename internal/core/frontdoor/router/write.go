@@ -123,7 +123,7 @@ func (w *writer) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
 func (w *writer) cross(j *job, s *shard.Shard, epoch uint64) {
 	request := j.GetRequest()
 	write := mirror.RemoteWrite{Request: request, Actor: j.Actor, Epoch: epoch, Began: j.entered(), Deadline: j.deadline, AnswerBy: j.deadline.Add(j.grace())}
-	if extra := limits.TimeForSize(request.SizeVT()); extra > 0 {
+	if extra := limits.TimeForSize(j.size); extra > 0 {
 		write.Deadline = j.untilExpiry(write.Deadline.Add(extra - limits.RemoteWriteWait))
 	}
 	j.out = true
@@ -287,7 +287,7 @@ func (w *writer) applied(j *job, s *shard.Shard, result shard.Result) {
 		j.out, j.uncertain = false, j.uncertain || e.OutcomeUnknown
 		w.jobs.later(j, e)
 	case result.Offset != 0 && (j.GetRequest().GetCommit() == nil || j.GetRequest().GetCommit().Both):
-		by := w.m.Now().Add(limits.WriteWait + limits.TimeForSize(j.GetRequest().SizeVT()))
+		by := w.m.Now().Add(limits.WriteWait + limits.TimeForSize(j.size))
 		answer := func(confirmed bool) {
 			if confirmed {
 				w.acknowledge(j, s, result)
