@@ -10,11 +10,18 @@ import (
 // candidate is a write that waits to be admitted at its shard's leader. Every write passes here,
 // whether it came from a client, another node or the other region.
 type candidate struct {
-	writer   *writer
-	job      *job
-	shard    *shard.Shard
-	mayRead  int
+	writer  *writer
+	job     *job
+	shard   *shard.Shard
+	mayRead int
+	// checked says that the fence has let it through in this very step, so that it need not be asked again.
+	checked  bool
 	admitted bool
+
+	// These are set as it is proposed. The job may be answered before it is applied, and lets go of its request then.
+	request  *pb.Request
+	pass     admission.Pass
+	tookRoom func(shard.Result)
 }
 
 // admit proposes a write in its tenant's turn, or sheds it.
@@ -29,45 +36,50 @@ func (w *writer) admit(j *job, s *shard.Shard) {
 		// credential's count as one tenant's writes, under a name that no tenant can have.
 		tenant = "its creations"
 	}
-	cost := admission.CostOf(len(request.GetCommit().GetOps()), request.SizeVT())
-	c := &candidate{writer: w, job: j, shard: s, mayRead: s.MayRead(request)}
+	cost := admission.CostOf(len(request.GetCommit().GetOps()), j.size)
+	c := &candidate{writer: w, job: j, shard: s, mayRead: s.MayRead(request), checked: true}
 	w.admission.Write(j.Actor, tenant, cost, j.deadline, c)
+	c.checked = false
 	j.queued = j.queued || !c.admitted
 }
 
-// Admit checks again, since the lease may have lapsed meanwhile. For the same reason it runs once more after a worker
-// has compressed the commit.
+// Admit checks again if the write has waited, since the lease may have lapsed meanwhile. For the same reason it runs
+// once more after a worker has compressed the commit.
 func (c *candidate) Admit(pass admission.Pass) {
 	w, j := c.writer, c.job
 	c.admitted = true
-	if j.answered() || !w.mayPropose(j, c.shard) {
+	if j.answered() || !c.checked && !w.mayPropose(j, c.shard) {
 		pass.End(false)
 		return
 	}
-	if !w.compress(j, c.shard, func() { c.Admit(pass) }) {
+	if j.compressed == nil && !w.compress(j, c.shard, func() { c.Admit(pass) }) {
 		return
 	}
-	resolves := j.GetRequest().GetResolve() != nil
-	if resolves && !w.resolving.begin(func() { c.Admit(pass) }) {
+	if j.GetRequest().GetResolve() != nil && !w.resolving.begin(func() { c.Admit(pass) }) {
 		return
 	}
 	w.m.Observe(machine.StageAdmission, w.m.Now().Sub(j.began))
-	tookRoom := w.takeRoom(j.GetRequest(), c.shard, c.mayRead)
-	commit := j.GetRequest().GetCommit()
-	w.propose(j, c.shard, func(result shard.Result) {
-		if tookRoom(result); commit != nil {
-			c.shard.NoteWritten(commit.Tenant, result)
-		}
-		w.usage.Charge(j.account, result.Took)
-		if result.WrittenBytes > 0 { // A repeat has the offset of the first attempt, and adds nothing.
-			w.mirror.Committed(c.shard.ID, result.Offset, pass)
-		}
-		pass.Settle(result.ReadBytes + result.WrittenBytes)
-		pass.End(result.Response.GetCommit() != nil)
-		if resolves {
-			w.m.Soon(w.resolving.end)
-		}
-	})
+	c.request, c.pass = j.GetRequest(), pass
+	c.tookRoom = w.takeRoom(c.request, c.shard, c.mayRead)
+	w.propose(j, c.shard, c.settle)
+}
+
+// settle charges for a write that has been applied or given up, and ends its pass.
+func (c *candidate) settle(result shard.Result) {
+	w := c.writer
+	c.tookRoom(result)
+	if commit := c.request.GetCommit(); commit != nil {
+		c.shard.NoteWritten(commit.Tenant, result)
+	}
+	w.usage.Charge(c.job.account, result.Took)
+	if result.WrittenBytes > 0 { // A repeat has the offset of the first attempt, and adds nothing.
+		w.mirror.Committed(c.shard.ID, result.Offset, c.pass)
+	}
+	c.pass.Settle(result.ReadBytes + result.WrittenBytes)
+	c.pass.End(result.Response.GetCommit() != nil)
+	if c.request.GetResolve() != nil {
+		w.m.Soon(w.resolving.end)
+	}
 }
 
 // mostResolving bounds the replays and discards that a node has proposed. The answer to each may have 12 MiB, and nobody is charged for

@@ -26,7 +26,7 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 		return nil, false
 	}
 	space := s.Space()
-	switch needs := int64(replica.DiskCopies * request.SizeVT()); {
+	switch needs := int64(replica.DiskCopies * j.size); {
 	case !space.Full && space.Room.Writes >= needs:
 	case !request.GetCommit().OnlyDeletes():
 		// The next measurement may find that earlier writes took less than they were counted for.
