@@ -30,6 +30,8 @@ type upkeep struct {
 	tending bool
 	ticked  machine.Instant
 	grown   uint64 // bytes added to the outbox since then
+	// nextStep makes the step that waits for its turn (steps.go).
+	nextStep func(entries uint32) *shardpb.Command
 	// vouchedFor is the directory's term in which an operator said that the peer shard is gone for good.
 	vouchedFor uint64
 	// leftOutSince is since when the region's lease has not covered the shard's term, though nobody is deposed, or zero.
@@ -313,17 +315,6 @@ func (s *stream) ledAt() machine.Instant {
 		return 0
 	}
 	return s.shard.LedAt()
-}
-
-// step proposes one step of a long task after another. It yields to this node's clients.
-func (s *stream) step(command func(entries uint32) *shardpb.Command) {
-	s.tending = true
-	s.proposeSpare(shard.UndoStepEntries, command(s.mirror.config.UndoStepEntries), func(r shard.Result) {
-		s.tending = false
-		if r.Response == nil {
-			s.tend(s.mirror.lease.Standing())
-		}
-	})
 }
 
 // outboxLost reports whether the outbox is to be dropped. That cannot wait for the next tick, since a shard that sends

@@ -1,0 +1,48 @@
+package mirror
+
+import (
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// A shard sends its stranded writes only once it has undone them all. If a node's shards took turns, all would finish at about
+// the same time, and the survivor would have nothing to file until then. So the shard with least to undo goes first.
+
+// step proposes one step of a long task after another. It yields to this node's clients.
+func (s *stream) step(command func(entries uint32) *shardpb.Command) {
+	s.tending = true
+	s.nextStep = command
+	s.mirror.admission.Spare.Await(s.mirror.takeStep)
+}
+
+// takeStep uses a turn of spare capacity. There is one for each step that waits.
+func (mr *Mirror) takeStep() {
+	s, turns := mr.nextToStep(), mr.admission.Spare
+	if s == nil {
+		return
+	}
+	command := s.nextStep(mr.config.UndoStepEntries)
+	s.nextStep = nil
+	turns.Begin(shard.UndoStepEntries)
+	s.shard.Propose(command, func(r shard.Result) {
+		s.tending = false
+		if r.Response == nil {
+			s.tend(mr.lease.Standing()) // first, so that its next step can have the next turn
+		}
+		turns.End(shard.UndoStepEntries)
+	})
+}
+
+func (mr *Mirror) nextToStep() (next *stream) {
+	for _, s := range mr.streams {
+		if s.nextStep != nil && (next == nil || s.toUndo() < next.toUndo()) {
+			next = s
+		}
+	}
+	return next
+}
+
+func (s *stream) toUndo() uint64 {
+	stranding, _ := s.shard.ShardState().Outbox.NextToUndo()
+	return stranding.GetToUndo()
+}
