@@ -86,6 +86,7 @@ func (n *node) drain() *traffic {
 		n.Spare.Begin(batch)
 		n.work(batch, func() {
 			t.waits = append(t.waits, make([]time.Duration, batch)...)
+			n.Spare.Applied(batch, batch*n.perUnit)
 			n.Spare.End(batch)
 		})
 		n.Spare.Await(turn)
@@ -321,6 +322,18 @@ func TestADrainIsNotBlamedForWhatItDidNotDo(t *testing.T) {
 	n.roundTrip *= 3
 	drain := n.drain()
 	if n.settle(drain); drain.served() < capacity/3 {
+		t.Errorf("it drained %d a second", drain.served())
+	}
+}
+
+// Each client's write spends 200 µs of its shard's time waiting for the disk.
+func TestADrainIsNotBlamedForWritesThatWaitForTheDisk(t *testing.T) {
+	n := newNode()
+	n.perUnit = 8 * time.Microsecond
+	n.offer("t", 1000, capacity/4, 1)
+	machine.Every(n.m, time.Millisecond, func() { n.conditions.Applying += 2 * time.Millisecond })
+	drain := n.drain()
+	if n.settle(drain); drain.served() < capacity {
 		t.Errorf("it drained %d a second", drain.served())
 	}
 }

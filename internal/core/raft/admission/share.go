@@ -25,7 +25,27 @@ const (
 // appliedIn returns how much the node applies in some time, by the last period, and at least one batch.
 func (c *Control) appliedIn(d time.Duration) Cost { return max(leastShare, Cost(c.speed*d.Seconds())) }
 
-func (c *Control) share() Cost { return min(c.appliedIn(shareTime), mostShare) }
+// share goes by the speed of what can wait, where that is higher. A client's write reads the record that it replaces, perhaps from
+// the disk, and an entry of a backlog reads nothing. By the node's average, a drain would get least just where its entries are cheapest.
+func (c *Control) share() Cost {
+	return min(max(c.appliedIn(shareTime), c.Spare.speed.appliedIn(shareTime)), mostShare)
+}
+
+// speed is how fast a turn queue's own work has lately been applied. Both sums forget a little with each piece.
+type speed struct{ cost, seconds float64 }
+
+// Applied tells how long a piece of work took to apply.
+func (l *TurnQueue) Applied(cost Cost, took time.Duration) {
+	const kept = 0.98
+	l.speed = speed{kept*l.speed.cost + float64(cost), kept*l.speed.seconds + took.Seconds()}
+}
+
+func (s speed) appliedIn(d time.Duration) Cost {
+	if s.seconds < time.Microsecond.Seconds() {
+		return 0
+	}
+	return Cost(s.cost / s.seconds * d.Seconds())
+}
 
 // window is what the turn queue may have under way. With no client in either region to yield to, that is all that
 // the node can do, but never so much that a slow one would stay silent for long enough to lose its lead.

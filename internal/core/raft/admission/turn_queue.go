@@ -17,6 +17,7 @@ type TurnQueue struct {
 
 	// yields says that the turn queue keeps to a share while clients write (share.go).
 	yields bool
+	speed  speed
 	// began is when the latest work did, and notBefore is the soonest that more may.
 	began, notBefore machine.Instant
 	armed            bool

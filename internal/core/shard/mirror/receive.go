@@ -163,6 +163,7 @@ func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 		if r.Response != nil {
 			s.dropHeld() // they would be refused too
 		}
+		turns.Applied(cost, r.Took)
 		turns.End(cost)
 	})
 }
