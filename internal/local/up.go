@@ -133,7 +133,7 @@ func (c *Cluster) plan(o Options) (*state, error) {
 	}
 	s.Options, s.Blocks, s.nameIsNew = o, nil, s.Name == ""
 	folders, _ := os.ReadDir(c.path("data")) // A wipe leaves a node's folder, so without any this is a first start.
-	s.Unfounded = s.Unfounded || len(folders) == 0
+	s.Unfounded = s.Unfounded || s.nameIsNew || len(folders) == 0
 	s.Name = cmp.Or(s.Name, "local-"+strings.ToLower(rand.Text()[:8]))
 	return &s, err
 }
