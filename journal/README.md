@@ -78,6 +78,9 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What decoding and waiting may cost](decisions/decoding-and-waiting.md): a request is measured before it is decoded; closing a connection freed nothing; idle strangers; floods of creations (*partly superseded*)
 - [Waiting in front of Raft](decisions/admission.md): a lease lost to an overload; fairness between tenants; short pauses (*partly superseded*)
 - [Pacing catch-up](decisions/pacing-catch-up.md): fixed against adaptive (*superseded*)
+- [Bounding the lag of a healthy link](decisions/bounding-lag.md): windows that follow what is delivered, and who waits
+- [Room for the heal](decisions/room-for-the-heal.md): what a cut must leave on the disks
+- [A long outage](decisions/a-long-outage.md): budgets by need, a window for a re-seed, and what fifteen hours would take
 - [A share of each round](decisions/a-share-of-each-round.md): catching up with no pace and no deadline
 - [Larger checkpoints](decisions/larger-checkpoints.md): a cheaper drain that is no gentler, more room for garbage, and a very busy tenant
 - [Draining a backlog](decisions/draining-a-backlog.md): runs of entries, the shape of the store, and room on the disk (*partly superseded*)

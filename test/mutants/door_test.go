@@ -78,6 +78,26 @@ var doorMutants = []mutant{
 		catcher{"test/stories/budgets", "TestATenantWithNoQuotaLeavesRoomForItsNeighbours"},
 	},
 	{
+		"door: let the backlogs of many tenants take the last of the room",
+		[]edit{{"shard/undelivered.go", " && !s.crowdsOthersOut(u, space)", ""}},
+		catcher{"test/stories/budgets", "TestAHealStopsNoWritesThoughTheCutFilledTheDisks"},
+	},
+	{
+		"door: let the other region's backlog take the room of writes",
+		[]edit{{"shard/mirror/receive.go", " && !s.awaitsRoom()", ""}},
+		catcher{"test/stories/budgets", "TestAHealStopsNoWritesThoughTheCutFilledTheDisks"},
+	},
+	{
+		"door: let a tenant outrun the link",
+		[]edit{{"raft/admission/undelivered.go", "if o.Silent ||", "if true ||"}},
+		catcher{"test/stories/mirroring", "TestTheTenantsThatOutrunAHealthyLinkAreSlowed"},
+	},
+	{
+		"door: let the log for a deposed region fill the survivor's disks",
+		[]edit{{"shard/mirror/budget.go", "space.Kept > 0", "space.Kept < 0"}},
+		catcher{"test/stories/mirroring", "TestASurvivorOutlastsAnOutageOfAnyLength"},
+	},
+	{
 		"door: let a follower take entries that it has no room for",
 		[]edit{{"raft/replica/group.go", " || g.lacksRoomFor(m)", ""}},
 		catcher{"test/stories/budgets", "TestAFollowerTakesNoMoreThanItsDiskHasRoomFor"},
