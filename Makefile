@@ -34,14 +34,14 @@ bench: build
 	bin/homeport bench --cluster "$$dir/cluster.json" --workload $(WORKLOAD) --scale $(SCALE) \
 		--json bin/bench.json --raw bin/bench.raw.gz
 
-# Beside aaf5576 (or the commits in BESIDE), the baseline commit and PostgreSQL, on Debian or Ubuntu.
+# Beside 59cbc9ed (or the commits in BESIDE), the baseline commit, PostgreSQL and Valkey, on Debian or Ubuntu.
 # For more choices: benchmarks/compare/run -h
 compare: ROUNDS ?= 1
 compare:
 	benchmarks/compare/run -rounds $(ROUNDS)
 
 ## To change it.
-.PHONY: generate quick test generated lint core unit simulated processes
+.PHONY: generate quick test generated lint core core-alone core-threaded unit simulated processes
 
 # Regenerates the Go code of every .proto file.
 generate: OUTPUT := .
@@ -69,13 +69,17 @@ lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run
 	GOOS=darwin go vet ./cmd/...
 
-# The core's own packages, which read no real clock.
-core:
-	GOGC=400 go test -race -timeout 30m ./internal/core/...
+# The core's own packages and the checkers', which read no real clock. Only those that start goroutines have races to detect.
+CORE = $(shell find ./internal/core -name '*_test.go' -exec dirname {} \; | sort -u)
+THREADED = $(shell grep -rlE --include='*.go' --exclude='bench_test.go' '^\s*go |sync\.WaitGroup|errgroup|machine/process"' ./internal/core | xargs -n1 dirname | sort -u)
+core: core-alone core-threaded
+core-alone:
+	GOGC=400 go test -timeout 30m $(filter-out $(THREADED),$(CORE)) ./test/audit
+core-threaded:
+	GOGC=400 go test -race -timeout 30m $(THREADED) ./test/history/...
 
-# The checkers under test/ start no cluster, so their own tests run here.
 unit:
-	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e /internal/core -e '/client$$') ./test/audit ./test/history/...
+	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e /internal/core -e '/client$$')
 
 # The core's stories on simulated machines, a few random runs, and every seed that ever failed. Each has one
 # thread, so there is no race to detect.
