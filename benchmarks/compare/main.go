@@ -1,4 +1,4 @@
-// Compare measures Homeport beside its own earlier versions and beside PostgreSQL: the same workloads,
+// Compare measures Homeport beside its own earlier versions and beside PostgreSQL and Valkey: the same workloads,
 // the same checks and the same cores for each. The script `run` gets what it needs and starts it.
 package main
 
@@ -32,6 +32,8 @@ var (
 	scale    = flag.Float64("scale", 1, "the share of each trial's tenants and rates to use, for a quick try whose figures mean little")
 	cores    = flag.Int("cores", 8, "the cores of each system's servers; at most half the machine's")
 	basePort = flag.Int("base-port", 8100, "the first of the 1,000 ports that it may use")
+
+	withValkey = flag.Bool("valkey", true, "also measure Valkey, whose valkey-server must be on the path")
 )
 
 func main() {
@@ -60,6 +62,9 @@ func compare(ctx context.Context, earlier []system) error {
 		return err
 	}
 	systems := []system{homeport(*binary), postgresql("PostgreSQL", false), postgresql("PostgreSQL, grouped", true)}
+	if *withValkey {
+		systems = append(systems, limit())
+	}
 	systems = slices.Insert(systems, 1, earlier...)
 	found, overHTTP := findings{}, ""
 	for range *rounds {

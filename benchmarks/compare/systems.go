@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"tidewell.dev/homeport/benchmarks/compare/postgres"
+	"tidewell.dev/homeport/benchmarks/compare/valkey"
 	"tidewell.dev/homeport/internal/bench"
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
@@ -138,6 +139,19 @@ func postgresql(name string, grouped bool) system {
 		}
 		c.Meter, c.Inflict = cluster.Meter, cluster.Inflict
 		return stop, nil
+	}, measure}
+}
+
+// limit is Valkey, which does much less than Homeport must.
+func limit() system {
+	return system{"Valkey", func(ctx context.Context, at site, c *bench.Config) (func() error, error) {
+		cluster, err := valkey.Start(ctx, valkey.Options{Dir: at.dir, BasePort: at.basePort, CPUs: at.cpus})
+		if err != nil {
+			return nil, err
+		}
+		c.Target = cluster.Target
+		c.Meter, c.Inflict = cluster.Meter, cluster.Inflict
+		return cluster.Stop, nil
 	}, measure}
 }
 

@@ -18,15 +18,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
 
 	"github.com/jackc/pgx/v5"
 
+	"tidewell.dev/homeport/benchmarks/compare/rival"
 	"tidewell.dev/homeport/internal/bench/workload"
-	"tidewell.dev/homeport/internal/certs"
-	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -35,8 +33,6 @@ var (
 	schema string
 	//go:embed postgresql.conf
 	tuning string
-
-	regions = []pb.Region{pb.East, pb.West}
 )
 
 // Options describe a cluster.
@@ -68,7 +64,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	}
 	err := c.prepare()
 	for _, step := range []func(context.Context, pb.Region) error{c.startRegion, c.publish, c.subscribe} {
-		for _, region := range regions {
+		for _, region := range rival.Regions {
 			if err == nil {
 				err = step(ctx, region)
 			}
@@ -82,11 +78,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 
 // prepare writes the password and the certificate, and hands the folder to the servers' user.
 func (c *Cluster) prepare() error {
-	authority, err := certs.OpenAuthority(filepath.Join(c.Dir, "certs"))
-	if err != nil {
-		return err
-	}
-	if _, err := authority.Issue(certs.Identity{Cluster: "compare", Site: machine.East, Name: "postgres"}); err != nil {
+	if err := rival.Certify(c.Dir); err != nil {
 		return err
 	}
 	if err := os.WriteFile(filepath.Join(c.Dir, "password"), []byte(c.password), 0o600); err != nil || c.user == nil {
@@ -110,7 +102,7 @@ func (c *Cluster) startRegion(ctx context.Context, region pb.Region) error {
 	if err != nil {
 		return err
 	}
-	keys := filepath.Join(c.Dir, "certs", "postgres")
+	keys := rival.Keys(c.Dir)
 	_, err = fmt.Fprintf(settings, "%sssl_cert_file = '%s/tls.crt'\nssl_key_file = '%s/tls.key'\n", tuning, keys, keys)
 	if err := errors.Join(err, settings.Close()); err != nil {
 		return err
@@ -157,7 +149,7 @@ func (c *Cluster) Inflict(e workload.Event) error {
 		return errors.New("PostgreSQL can only be cut and healed")
 	}
 	var err error
-	for _, region := range regions {
+	for _, region := range rival.Regions {
 		err = errors.Join(err, c.eachSubscription(context.Background(), region, func(i int) string {
 			return fmt.Sprintf("ALTER SUBSCRIPTION share%d %s", i, change)
 		}))
@@ -213,17 +205,5 @@ func (c *Cluster) Meter(context.Context) (cpuSeconds float64, memoryBytes uint64
 		pid, _, _ := strings.Cut(string(content), "\n")
 		servers[pid] = true
 	}
-	paths, _ := filepath.Glob("/proc/[0-9]*/stat")
-	for _, path := range paths {
-		content, _ := os.ReadFile(path)
-		// After the name come the state, the parent, and from the twelfth field on four times in ticks.
-		fields := strings.Fields(string(content[strings.LastIndexByte(string(content), ')')+1:]))
-		if len(fields) > 15 && (servers[fields[1]] || servers[filepath.Base(filepath.Dir(path))]) {
-			for _, field := range fields[11:15] {
-				ticks, _ := strconv.ParseFloat(field, 64)
-				cpuSeconds += ticks / 100
-			}
-		}
-	}
-	return cpuSeconds, 0
+	return rival.CPUSeconds(servers), 0
 }

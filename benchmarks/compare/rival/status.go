@@ -1,4 +1,4 @@
-package postgres
+package rival
 
 import (
 	"sync"
@@ -6,14 +6,6 @@ import (
 
 	"tidewell.dev/homeport/client"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-)
-
-const (
-	// The sum of the tenants' sequence numbers counts the writes.
-	statusQuery = `SELECT (SELECT bool_and(subenabled) FROM pg_subscription),
-		(SELECT coalesce(sum(seq), 0) FROM east.tenants), (SELECT coalesce(sum(seq), 0) FROM west.tenants)`
-	digestQuery = `SELECT sum(hashtextextended(tenant || key || value, seq)), count(*)
-		FROM (TABLE east.records UNION ALL TABLE west.records) r`
 )
 
 // growth follows one region's writes into the other.
@@ -52,7 +44,7 @@ func (g *growth) reached(writes uint64) time.Duration {
 
 func (t *Target) status(call *client.Call) {
 	here, there := call.Prefer, call.Prefer.Other()
-	t.regions[here].admin.enqueue(statement{statusQuery, nil, func(rows [][][]byte) {
+	t.regions[here].admin.enqueue(Statement{Status, here, nil, func(rows [][][]byte) {
 		row := rows[0] // the regions' numbers are also their columns
 		status := &pb.StatusResponse{Region: here, State: "serving", Link: &pb.Link{
 			Up:            string(row[0]) == "t",
@@ -64,7 +56,7 @@ func (t *Target) status(call *client.Call) {
 }
 
 func (t *Target) digest(call *client.Call) {
-	t.regions[call.Prefer].readers[0].enqueue(statement{digestQuery, nil, func(rows [][][]byte) {
+	t.regions[call.Prefer].readers[0].enqueue(Statement{Digest, call.Prefer, nil, func(rows [][][]byte) {
 		digest := &pb.DigestResponse{Digest: string(rows[0][0]), Records: number(rows[0][1])}
 		call.Done(client.Result{Response: &pb.Response{Body: &pb.Response_Digest{Digest: digest}}})
 	}, call})

@@ -1,29 +1,20 @@
-package postgres
+// Package rival lets the benchmark drive and check another database, which need only answer six kinds of statement.
+package rival
 
 import (
 	"cmp"
 	"context"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
-
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Connections to each region. A tenant keeps to one writer, so no write ever waits for a lock.
-const (
-	writers = 16
-	readers = 4
-	// Beyond these, each refuses as overloaded.
-	writesQueued = 1024
-	readsQueued  = 8192
-)
+// Regions are the two.
+var Regions = []pb.Region{pb.East, pb.West}
 
 // Target answers the benchmark's requests from a new cluster. Tokens and ETags are sequence numbers.
 type Target struct {
@@ -37,47 +28,28 @@ type connections struct {
 	admin            *pipeline
 }
 
-// Connect returns a target that works until the context ends. If grouped, the writes that wait for
-// a connection share one transaction. That takes a single process through which all of a tenant's
-// writes pass, but it is the most that a client can do for PostgreSQL.
-func (c *Cluster) Connect(ctx context.Context, grouped bool) (*Target, error) {
+// Connect returns a target that works until the context ends, with so many connections to each region.
+// A tenant keeps to one writer, so no write ever waits for a lock.
+func Connect(ctx context.Context, writers, readers int, dial func(_ pb.Region, writes bool) (Conn, error)) (*Target, error) {
 	t := new(Target)
-	for _, region := range regions {
+	for _, region := range Regions {
 		var all []*pipeline
 		for i := range writers + readers + 1 {
-			conn, err := pgx.Connect(ctx, c.address(region))
+			conn, err := dial(region, i < writers)
 			if err != nil {
 				return nil, err
 			}
-			p := &pipeline{conn: conn, prepared: map[string]*pgconn.StatementDescription{}, queue: make(chan statement, readsQueued), grouped: true}
+			p := &pipeline{conn, make(chan Statement, readsQueued)}
 			if i < writers {
-				p.queue, p.grouped = make(chan statement, writesQueued), grouped
+				p.queue = make(chan Statement, writesQueued)
 			}
 			all = append(all, p)
 			go p.serve(ctx)
 		}
-		t.regions[region] = connections{writers: all[:writers], readers: all[writers : writers+readers], admin: all[writers+readers]}
+		t.regions[region] = connections{all[:writers], all[writers : writers+readers], all[writers+readers]}
 	}
 	return t, nil
 }
-
-// query is a statement in each owner's schema.
-type query [pb.West + 1]string
-
-func inSchemas(sql string) query {
-	return query{pb.East: strings.ReplaceAll(sql, "{owner}", "east"), pb.West: strings.ReplaceAll(sql, "{owner}", "west")}
-}
-
-var (
-	createQuery = inSchemas(`INSERT INTO {owner}.tenants VALUES ($1, $2)`)
-	writeQuery  = inSchemas(`SELECT {owner}.write($1, $2, $3, $4, $5, $6)`)
-	// A read returns the tenant's seq too, which is its token.
-	getQuery = inSchemas(`SELECT t.seq, r.seq, r.value FROM {owner}.tenants t
-		LEFT JOIN {owner}.records r ON r.tenant = $1 AND r.key = $2 WHERE t.tenant = $1`)
-	listQuery = inSchemas(`SELECT t.seq, r.seq, r.value, r.key FROM {owner}.tenants t
-		LEFT JOIN (SELECT * FROM {owner}.records WHERE tenant = $1 AND key >= $2 AND key < $3 ORDER BY key LIMIT $4) r ON true
-		WHERE t.tenant = $1`)
-)
 
 // epochOf returns the one epoch that a region's tenants have here, since they never move.
 func epochOf(owner pb.Region) uint64 { return uint64(owner) }
@@ -123,7 +95,7 @@ func pick(pipelines []*pipeline, tenant string) *pipeline {
 }
 
 func (t *Target) create(call *client.Call, r *pb.CreateTenantRequest) {
-	pick(t.regions[r.Home].writers, r.Tenant).enqueue(statement{createQuery[r.Home], []any{r.Tenant, epochOf(r.Home)}, func([][][]byte) {
+	pick(t.regions[r.Home].writers, r.Tenant).enqueue(Statement{Create, r.Home, []any{r.Tenant, epochOf(r.Home)}, func([][][]byte) {
 		t.owners.Store(r.Tenant, r.Home)
 		created := &pb.CreateTenantResponse{Tenant: &pb.Tenant{Name: r.Tenant, Home: r.Home, Owner: r.Home, Epoch: epochOf(r.Home)}}
 		call.Done(client.Result{Response: &pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: created}}})
@@ -140,7 +112,7 @@ func (t *Target) commit(call *client.Call, owner pb.Region, r *pb.CommitRequest)
 		condition = new(number([]byte(first.IfMatch)))
 	}
 	args := []any{r.Tenant, epochOf(owner), r.IdempotencyKey, keys, documents, condition}
-	pick(t.regions[owner].writers, r.Tenant).enqueue(statement{writeQuery[owner], args, func(rows [][][]byte) {
+	pick(t.regions[owner].writers, r.Tenant).enqueue(Statement{Write, owner, args, func(rows [][][]byte) {
 		seq := rows[0][0]
 		if seq == nil {
 			refuse(call, pb.Code_CODE_PRECONDITION_FAILED)
@@ -152,11 +124,11 @@ func (t *Target) commit(call *client.Call, owner pb.Region, r *pb.CommitRequest)
 }
 
 // read runs a query whose first column is the tenant's seq, again and again until that reaches the token.
-func (t *Target) read(call *client.Call, tenant, after, sql string, args []any, answer func(seq uint64, rows [][][]byte)) {
+func (t *Target) read(call *client.Call, tenant, after string, s Statement, answer func(seq uint64, rows [][][]byte)) {
 	const pollGap = 5 * time.Millisecond
 	deadline, reader := time.Now().Add(limits.DefaultTokenWait), pick(t.regions[call.Prefer].readers, tenant)
-	s := statement{sql: sql, args: args, call: call}
-	s.rows = func(rows [][][]byte) {
+	s.call = call
+	s.Rows = func(rows [][][]byte) {
 		switch {
 		case len(rows) > 0 && (after == "" || number(rows[0][0]) >= number([]byte(after))):
 			answer(number(rows[0][0]), rows)
@@ -170,7 +142,8 @@ func (t *Target) read(call *client.Call, tenant, after, sql string, args []any, 
 }
 
 func (t *Target) get(call *client.Call, owner pb.Region, r *pb.GetRequest) {
-	t.read(call, r.Tenant, r.After, getQuery[owner], []any{r.Tenant, r.Key}, func(seq uint64, rows [][][]byte) {
+	get := Statement{Kind: Get, Owner: owner, Args: []any{r.Tenant, r.Key}}
+	t.read(call, r.Tenant, r.After, get, func(seq uint64, rows [][][]byte) {
 		if rows[0][1] == nil {
 			call.Done(client.Result{Err: &pb.Error{Code: pb.Code_CODE_NOT_FOUND, Epoch: epochOf(owner), Seq: seq}})
 			return
@@ -184,7 +157,7 @@ func (t *Target) list(call *client.Call, owner pb.Region, r *pb.ListRequest) {
 	// The first and the last characters of the C collation that no key has.
 	const least, greatest = "!", "~"
 	args := []any{r.Tenant, cmp.Or(r.Cursor, r.Prefix), r.Prefix + greatest, r.Limit}
-	t.read(call, r.Tenant, r.After, listQuery[owner], args, func(seq uint64, rows [][][]byte) {
+	t.read(call, r.Tenant, r.After, Statement{Kind: List, Owner: owner, Args: args}, func(seq uint64, rows [][][]byte) {
 		page := &pb.ListResponse{Epoch: epochOf(owner), Seq: seq, Token: string(rows[0][0])}
 		for _, row := range rows {
 			if row[1] != nil {
