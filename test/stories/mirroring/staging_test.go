@@ -107,7 +107,13 @@ func TestEachShardOfAnOrphanedReseedIsWhollyOldOrWhollyNew(t *testing.T) {
 	// West comes back empty, and finds for itself the losses that East has already listed.
 	c.RestartWith(West, nil)
 	c.Converge()
-	Equal(c, "the number of losses listed", len(c.Losses(East)), manyShards)
+	listed := map[pb.Region]int{}
+	for _, loss := range c.Losses(East) {
+		listed[loss.Region]++
+	}
+	Equal(c, "the number of losses listed for West's logs", listed[West], manyShards)
+	// East had no lease after West fell silent, and West can no longer say that it reinstated no other East then.
+	Equal(c, "the number listed for East's", listed[East], manyShards)
 }
 
 // West's empty disks can re-seed nobody, so what East had is all that is left.
