@@ -4,7 +4,7 @@ package mutants
 var doorMutants = []mutant{
 	{
 		"door: keep the dictionaries of a bank that was replaced",
-		[]edit{{"shard/workspace.go", "c.bankDictionaries = &dictionaries{library: c.shard.library}", "c.bankDictionaries = c.shard.dictionaries"}},
+		[]edit{{"shard/workspace.go", "c.bankDictionaries = newDictionaries(c.shard.library)", "c.bankDictionaries = c.shard.dictionaries"}},
 		catcher{"test/stories/requests", "TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces"},
 	},
 	{

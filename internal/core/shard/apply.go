@@ -37,6 +37,7 @@ type change struct {
 	mayRecount      bool
 	sendersAge      uint64 // of a batch, in seconds
 	late            uint64 // at most how long that was on its way, in seconds
+	offered         []byte // the dictionary that a commit has brought
 	awaited         bool   // this replica proposed it, so its response is worth building
 
 	restated    bool   // the state changed, beyond the ends of the logs
@@ -47,6 +48,7 @@ type change struct {
 	drafts      []*tenant
 	appended    [][]byte
 	results     []result
+	reviews     []review
 }
 
 type result struct {
@@ -119,6 +121,7 @@ func (s *Shard) Applied(b storage.Batch) {
 	if c.switched {
 		s.rebuildBloomFilters()
 	}
+	s.queueReviews(c.reviews)
 	s.observer.Applied(s, c.appended)
 	for _, r := range c.results {
 		if done := s.pending[r.id]; done != nil {
@@ -178,6 +181,7 @@ func (ap *applier) command(c *change, data []byte) {
 	c.mayRecount, c.calendarAgreed = command.MayRecount, command.CalendarAgreed
 	c.afterFirstRelease = command.AfterFirstRelease
 	c.scope = command.Scope
+	c.offered = command.Offered.GetStored()
 	c.awaited = command.Id>>proposalBits == c.shard.proposer
 	if len(c.state.TokenKey) == 0 {
 		c.state.TokenKey, c.restated = bytes.Clone(command.TokenKey), true
@@ -247,6 +251,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		ap.tick(c, body.Tick)
 	case *shardpb.Command_Dictionary:
 		c.useDictionary(body.Dictionary)
+	case *shardpb.Command_TenantDictionary:
+		c.adoptDictionary(body.TenantDictionary.Tenant, body.TenantDictionary.Stored)
 	case *shardpb.Command_Reconcile:
 		ap.recovery.reconcile(c, body.Reconcile)
 	case *shardpb.Command_PeerRestart:

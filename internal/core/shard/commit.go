@@ -71,7 +71,7 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if e := cm.ledger.judgeResolves(c, r, fingerprint); e != nil {
 		return refused(e)
 	}
-	if _, missing := c.unsent(r.Ops); missing {
+	if c.cannotRead(r.Tenant, r.Ops) {
 		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
 	}
 	made, e := cm.judgeOps(c, r, lost)
@@ -143,6 +143,7 @@ func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, ad
 	cm.ledger.displace(c, e)
 	c.workOutMarks(e, overwritten)
 	c.attachDictionaries(e)
+	c.noteReview(e)
 	undo.offset = cm.outbox.append(c, e)
 	if slices.ContainsFunc(overwritten, isStandIn) { // It cannot be undone, so if a takeover strands it the shard is re-seeded.
 		undo.before, c.shardState.IrreversibleAt, c.restated = nil, undo.offset, true

@@ -17,34 +17,93 @@ type CompressedCommit struct {
 	encoded []byte
 }
 
-// Compress leaves the request as it is, since it may yet go to another node. Safe from any goroutine.
-func (*Shard) Compress(r *pb.CommitRequest) *CompressedCommit {
-	p := &CompressedCommit{request: r}
-	if r.WorkedOut() { // Its documents are compressed once they are known.
-		p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: r}, Fingerprint: fingerprint(r.Ops, r.Resolves...)})
+// Compress leaves the request as it is, since it may yet go to another node. It does without a dictionary that cannot
+// be read. It blocks, and is safe from any goroutine.
+func (s *Shard) Compress(r *pb.CommitRequest) *CompressedCommit {
+	if p := s.CompressAtOnce(r); p != nil {
 		return p
 	}
-	compressed := pb.CommitRequest{Tenant: r.Tenant, IdempotencyKey: r.IdempotencyKey, Epoch: r.Epoch, Ops: make([]*pb.Op, len(r.Ops))}
-	compressed.Resolves = r.Resolves
-	ops := make([]pb.Op, len(r.Ops))
-	for i, op := range r.Ops {
-		ops[i] = pb.Op{Key: op.Key, Value: compression.Compress(nil, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
-		compressed.Ops[i] = &ops[i]
-	}
-	p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &compressed}, Fingerprint: fingerprint(r.Ops, r.Resolves...), MayCondense: mayCondense(r.Ops)})
-	return p
+	t := absent
+	var d *compression.Dictionary
+	s.look(func(read *reading) {
+		_, t = s.tenants.Load().fetch(&read.source, r.Tenant)
+		d = read.dictionary(r.Tenant, t.dictionary.id)
+	})
+	return s.compressFor(t, d, r)
 }
 
-// Dictionary returns the last that the shard compressed with, as it is stored, or nil if it has none or cannot read it.
-// It blocks, and is safe from any goroutine.
-func (s *Shard) Dictionary() []byte {
-	v := s.behind.Load()
-	if !v.ready {
+// CompressAtOnce is like Compress, but returns nil where that would read the store.
+func (s *Shard) CompressAtOnce(r *pb.CommitRequest) *CompressedCommit {
+	if r.WorkedOut() { // Its documents are compressed once they are known.
+		command := &shardpb.Command{Body: &shardpb.Command_Commit{Commit: r}, Fingerprint: fingerprint(r.Ops, r.Resolves...)}
+		return &CompressedCommit{request: r, encoded: codec.Encode(command)}
+	}
+	_, t := s.tenants.Load().cached(r.Tenant)
+	if t == nil {
 		return nil
 	}
-	src := source{keys: v.keys, from: s.group.Store(), dictionaries: v.dictionaries}
-	if d, _ := src.dictionary(v.dictionary); d != nil {
-		return d.Bytes()
+	if t.dictionary.id == 0 {
+		return s.compressFor(t, nil, r)
+	}
+	if d := s.behind.Load().dictionaries.cached(r.Tenant, t.dictionary.id); d != nil {
+		return s.compressFor(t, d, r)
+	}
+	return nil
+}
+
+// compressFor takes the tenant's dictionary, or nil.
+func (s *Shard) compressFor(t *row, current *compression.Dictionary, r *pb.CommitRequest) *CompressedCommit {
+	var shared *compression.Dictionary
+	if t.dictionary.shared(s.region, s.behind.Load().delivered) {
+		shared = current
+	}
+	commit := pb.CommitRequest{Tenant: r.Tenant, IdempotencyKey: r.IdempotencyKey, Epoch: r.Epoch, Resolves: r.Resolves}
+	commit.Ops = compressOps(shared, r.Ops)
+	command := shardpb.Command{
+		Body:        &shardpb.Command_Commit{Commit: &commit},
+		Fingerprint: fingerprint(r.Ops, r.Resolves...),
+		MayCondense: mayCondense(r.Ops),
+	}
+	if d := s.worthOffering(t, current, shared, r.Ops, commit.Ops); d != nil {
+		commit.Ops = compressOps(d, r.Ops)
+		command.Offered = &shardpb.TenantDictionary{Stored: d.Bytes()}
+	}
+	return &CompressedCommit{request: r, encoded: codec.Encode(&command)}
+}
+
+func compressOps(d *compression.Dictionary, plain []*pb.Op) []*pb.Op {
+	ops, compressed := make([]pb.Op, len(plain)), make([]*pb.Op, len(plain))
+	for i, op := range plain {
+		ops[i] = pb.Op{Key: op.Key, Value: compression.Compress(d, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
+		compressed[i] = &ops[i]
+	}
+	return compressed
+}
+
+// trainingGap has only one in so many of a tenant's large commits train, after its first few. Some tenants' documents
+// never compress.
+const trainingGap = 8
+
+// worthOffering returns a dictionary that a commit should bring with it, or nil. The commit has been compressed with
+// the shared one.
+func (s *Shard) worthOffering(
+	t *row, current, shared *compression.Dictionary, plain, compressed []*pb.Op,
+) *compression.Dictionary {
+	_, size := smallBytes(compressed)
+	if size < compression.FewestSampleBytes || suits(shared, compressed) {
+		return nil
+	}
+	if t.mayRenewDictionary() && (t.seq < trainingGap || t.seq%trainingGap == 0) {
+		documents := make([][]byte, len(plain))
+		for i, op := range plain {
+			documents[i] = op.Value
+		}
+		if better := compression.Improve(current, documents, s.nameDictionary); better != nil {
+			return better
+		}
+	}
+	if current != shared && 4*current.StoredBytes() <= size {
+		return current
 	}
 	return nil
 }

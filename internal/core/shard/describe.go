@@ -123,6 +123,11 @@ func currentDigest(ops int, document func(op int) []byte) string {
 // documentBefore returns what a stranded write's operation overwrote. A salvaged write may not know. It reports
 // false if the document was too much to keep, or only an earlier item had it and that item was lost to damage.
 func (s *source) documentBefore(w *shardpb.Entry, op int) (document []byte, found bool) {
+	compressed, found := s.compressedBefore(w, op)
+	return s.decompress(w.Tenant, compressed), found
+}
+
+func (s *source) compressedBefore(w *shardpb.Entry, op int) (compressed []byte, found bool) {
 	if op >= len(w.GetUndo().GetBefore()) {
 		return nil, true
 	}
@@ -139,7 +144,7 @@ func (s *source) documentBefore(w *shardpb.Entry, op int) (document []byte, foun
 		s.loadOps(&earlier)
 		before.compressed = documentLeft(earlier.Write, w.Ops[op].Key)
 	}
-	return s.decompress(w.Tenant, before.compressed), true
+	return before.compressed, true
 }
 
 // holdsAsShown reports whether stored records have the documents that a currentDigest names.

@@ -90,7 +90,7 @@ func (s *source) scanShared(shard uint32, t schema.Table, visit func(key, value 
 			if string(key) == uncreated && *tenant == *firstUncreated(shard) {
 				return true // This row is stored only where a handover of it was undone.
 			}
-			tenant.largest = 0
+			tenant.largest, tenant.dictionary = 0, tenantDictionary{}
 			value = tenant.appendTo(nil)
 		case schema.History:
 			value = codec.Encode(&pb.Tenant{History: s.history(string(key))})

@@ -194,6 +194,7 @@ func (ef *effects) retractHandover(c *change, h *shardpb.Handover) {
 		base = baseEpoch(t.firstEpoch, t.firstEpochBumps)
 		c.handoverBytes -= HandoverBytes(h.Tenant)
 		ef.ledger.unwatchCreated(c, h.Tenant)
+		t.dictionary = tenantDictionary{} // as on a replica that has not cached the row
 	}
 	undone := func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }
 	ef.setHistory(c, h.Tenant, slices.DeleteFunc(c.keptHistory(h.Tenant), undone))

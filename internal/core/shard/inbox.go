@@ -84,10 +84,11 @@ func (w *inboxWriter) misfit(c *change, b *shardpb.Batch, raw []byte, e *shardpb
 	if err := checkEntry(e); err != nil {
 		return err
 	}
-	for _, dictionary := range e.Dictionaries {
-		if !c.keepDictionary(dictionary) {
-			return fmt.Errorf("it brings a dictionary, and another here has the same name")
-		}
+	if !c.keepCarried(e) {
+		return fmt.Errorf("it brings a dictionary, and another here has the same name")
+	}
+	if c.cannotRead(e.Tenant, e.Ops) && c.err == nil {
+		return fmt.Errorf("it needs a dictionary of tenant %q that is not here", e.Tenant)
 	}
 	if b.StrandedBy != 0 {
 		return nil

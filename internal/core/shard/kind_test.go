@@ -68,7 +68,7 @@ func TestAReplicaThatAloneHasAnUnknownKindIsNotGivenUp(t *testing.T) {
 // A command that only a Raft log has is lost unless extraction.itemsOf knows it.
 func TestEveryCommandIsRescuedOrKnownNotToBe(t *testing.T) {
 	const (
-		rescued   = "commit create batch dictionary "
+		rescued   = "commit create batch dictionary tenant_dictionary "
 		decisions = "move resolve replay_clean set_quota clear_losses " // They may have been refused. Their entries are recovered.
 		upkeep    = "tick reconcile vouch takeover undo_step salvage seed abandoned_snapshot losses epoch_bumps " +
 			"forgotten_term match_step empty_step rescue preserve_log lost_entries restore set_aside peer_restart " +

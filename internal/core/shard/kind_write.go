@@ -35,6 +35,7 @@ func (writeKind) enact(c *change, l *ledger, origin pb.Region, offset uint64, e 
 	l.keepTombstones(c, e)
 	c.keepMarks(e, 1)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
+	t.dictionary.enact(origin, offset, e)
 	t.size.add(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
 		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{
@@ -57,6 +58,7 @@ func (writeKind) retract(c *change, l *ledger, e *shardpb.Entry) {
 	c.keepMarks(e, -1)
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
+	t.dictionary.retract(e)
 	t.size.subtract(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
 		c.dropIdempotencyRecord(e.Tenant, idempotencyRecordKey(e))

@@ -128,7 +128,8 @@ func (l *ledger) addItem(c *change, item *shardpb.Item) *shardpb.Item {
 	if i := slices.IndexFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return r.State == replayed }); i >= 0 {
 		item.ReplayOf = e.Resolutions[i].Item
 	}
-	e.Resolutions, e.Dictionaries = nil, nil
+	e.Resolutions = nil
+	e.Dictionaries, e.RenewsDictionary = nil, false
 	e.Marks = nil
 	item.Edits = slices.ContainsFunc(e.Asked.GetOps(), (*pb.Op).Edits)
 	l.storeNewItem(c, name, item)

@@ -16,6 +16,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -106,6 +107,10 @@ type audit struct {
 	// survey is nil until it is needed. opless has, by their names, the large items whose operations the index does not lead to.
 	survey *survey
 	opless map[string]*shardpb.Item
+	// owedDictionaries are those that the entries which the group lacks carry.
+	owedDictionaries map[dictionaryName][]byte
+	// unapplied says that the commands since the checkpoint have made no entries.
+	unapplied bool
 	// requests is nil until a record needs it.
 	requests requestsByPlace
 	// created has the creations that are known from a log.
@@ -128,11 +133,12 @@ func newAudit(from source, old replica.OldKeys, group *ownership.ShardState, yie
 	a := &audit{source: from, old: old, group: group, yield: yield, unreadable: map[ownership.Position]bool{}, found: map[foundWrite]bool{}}
 	a.orders, a.resolvedAt, a.created = map[place]uint64{}, map[string]place{}, map[creation]bool{}
 	a.foundRequests, a.opless, a.deletedAt = map[uint64]bool{}, map[string]*shardpb.Item{}, map[loggedRecord]uint64{}
+	a.owedDictionaries = map[dictionaryName][]byte{}
 	return a
 }
 
 func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint64, write []byte)) (whole bool, _ error) {
-	from := source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: &dictionaries{library: s.dictionaries.library}}
+	from := source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: newDictionaries(s.library)}
 	a := newAudit(from, old, s.decodeState(holdings), yield)
 	a.summary = s.decodeState(old.Summary)
 	// A command has no place until it has been applied.
@@ -140,7 +146,7 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 	if s.work.auditing = true; loaded && a.survives(s.Apply(old.Batch, a.notingOrders(&s.work, old.Entries))) {
 		a.from, a.keys, a.own, a.unnamed = old.Batch, s.bank(s.work.state), s.work.state.ShardState, s.work.state.Replay.GetStateLost()
 	} else {
-		a.partial = true
+		a.partial, a.unapplied = true, true
 		clear(a.orders)
 		a.openCheckpoint(s, old.Summary)
 		a.own.Damaged = a.own.Damaged || old.Reassembled
@@ -151,7 +157,7 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 
 func (a *audit) auditAll() {
 	old := a.old
-	a.decompress = a.decompressor(a.storedDictionary)
+	a.decompress = a.decompressor(a.findDictionary)
 	if logsAreEmpty(a.group) && !logsAreEmpty(a.own) {
 		a.setAside(a.withLogs(&shardpb.Entry{})) // see unlistedLosses
 	}
@@ -168,6 +174,9 @@ func (a *audit) auditAll() {
 	}
 	if trimmed {
 		a.auditCommands(old.Proposals)
+	}
+	if a.unapplied {
+		a.auditCompressedCommands(old.Proposals)
 	}
 	a.scanPastDamage(schema.Ledger, func(_, value []byte) { a.auditItem(value, false) })
 	a.scanPastDamage(schema.Deferred, a.auditDeferred)
@@ -279,6 +288,9 @@ func (a *audit) auditLog(origin pb.Region) {
 
 // recover is for an entry that the group lacks.
 func (a *audit) recover(p ownership.Position, e *shardpb.Entry, found bool) {
+	for _, stored := range e.Dictionaries {
+		a.owedDictionaries[nameDictionary(e.Tenant, compression.IDOf(stored))] = stored
+	}
 	a.kindOf(e.Kind).recover(a, p, e, found)
 	a.checked()
 }
@@ -363,7 +375,7 @@ func (a *audit) auditCommands(proposals []replica.Proposal) {
 
 // itemsOf returns the writes and the creations in a proposal.
 func (a *audit) itemsOf(p replica.Proposal) []*shardpb.Item {
-	x := extraction{stored: map[regionsDictionary][]byte{}}
+	var x extraction
 	items := x.itemsOf(p, a.own.Region)
 	a.survives(x.err)
 	return items

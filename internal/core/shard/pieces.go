@@ -141,7 +141,8 @@ func (s *source) isPieceOf(piece, whole *shardpb.Item) bool {
 		piece = piece.CloneVT()
 		s.loadOps(piece)
 	}
-	return whole.Emptied && whole.Offset == whole.LogIncarnation || len(piece.Write.Ops) > 0 && hasPuts(whole.Write.Ops, piece.Write.Ops)
+	return whole.Emptied && whole.Offset == whole.LogIncarnation ||
+		len(piece.Write.Ops) > 0 && s.hasPuts(whole.Write.Tenant, whole.Write.Ops, piece.Write.Ops)
 }
 
 // leaveOutOfReplay is leaveOutMadePieces for any item, which may be the stranded replay of a whole. That may have left out a piece whose
@@ -178,7 +179,7 @@ func (s *source) leaveOutMadePieces(whole *shardpb.Item) (last *shardpb.Item) {
 				return !s.anyRescuedOp(piece, op.Key, piece.LogOffset, piece.LogOffset+1, func(name []byte) bool { return slices.Equal(name, nameOf(piece)) })
 			})
 		}
-		if len(piece.Write.Ops) > 0 && hasPuts(whole.Write.Ops, piece.Write.Ops) {
+		if len(piece.Write.Ops) > 0 && s.hasPuts(whole.Write.Tenant, whole.Write.Ops, piece.Write.Ops) {
 			made, last = append(made, slices.DeleteFunc(piece.Write.Ops, func(op *pb.Op) bool { return s.undidPiece(whole, piece, op.Key) })...), piece
 		}
 	})

@@ -131,6 +131,8 @@ func (r *rebuilding) findSites(key, value []byte) {
 		r.addRecord(string(tenant), string(name), value)
 	case tableOf(portable) == schema.Dictionaries:
 		r.add("", "", value)
+	case hasTenantDictionaries(tableOf(portable)):
+		r.addDictionary(dictionaryAt(portable), value)
 	case tableOf(portable) == schema.Ledger:
 		if item := (&shardpb.Item{}); item.UnmarshalVTUnsafe(value) == nil {
 			r.addEntry(item.Write)
@@ -190,6 +192,27 @@ func (r *rebuilding) addRecord(tenant, key string, stored []byte) {
 	}
 }
 
+// addDictionary offers each of its copies, in either bank.
+func (r *rebuilding) addDictionary(name dictionaryName, stored []byte) {
+	r.add("", "", stored)
+	for _, src := range r.banks() {
+		for _, key := range src.dictionaryKeys(name.tenant, name.id) {
+			r.offer("", "", src.get(key))
+		}
+	}
+}
+
+// dictionary returns nil unless either bank has a sound copy.
+func (r *rebuilding) dictionary(tenant string, id compression.ID) *compression.Dictionary {
+	for _, src := range r.banks() {
+		src.from = r.store.Reader
+		if d, err := compression.Parse(src.storedDictionary(tenant, id)); err == nil {
+			return d
+		}
+	}
+	return nil
+}
+
 func (r *rebuilding) addEntry(e *shardpb.Entry) {
 	first := len(r.sites)
 	for _, op := range e.GetOps() {
@@ -200,10 +223,14 @@ func (r *rebuilding) addEntry(e *shardpb.Entry) {
 		}
 	}
 	if e.GetFingerprint() != 0 {
-		r.writes = append(r.writes, writeSites{e, r.sites[first:]})
+		w := writeSites{entry: e, sites: r.sites[first:]}
+		if needed := dictionariesNeeded(e.Ops, 0); needed != nil {
+			w.dictionary = r.dictionary(e.Tenant, needed[0])
+		}
+		r.writes = append(r.writes, w)
 	}
 	for _, dictionary := range e.GetDictionaries() {
-		r.add("", "", dictionary)
+		r.addDictionary(nameDictionary(e.Tenant, compression.IDOf(dictionary)), dictionary)
 	}
 	r.addUndo(e.GetUndo())
 }
@@ -234,6 +261,7 @@ func (r *rebuilding) offerProposal(proposal []byte) {
 	}
 	r.store.MetDamage = false // The proposal has passed its checksum.
 	r.offer("", "", command.GetDictionary())
+	r.offer("", "", cmp.Or(command.Offered, command.GetTenantDictionary()).GetStored())
 	r.offerOps(command.GetCommit().GetTenant(), command.GetCommit().GetOps())
 	r.remakeFromCommit(command.GetCommit())
 	r.noteUnplaced(command.GetCommit())
@@ -424,8 +452,9 @@ func restoreBytes(sites []*documentSite, sound func() bool) bool {
 
 // writeSites are the sites of one write's documents.
 type writeSites struct {
-	entry *shardpb.Entry
-	sites []*documentSite
+	entry      *shardpb.Entry
+	sites      []*documentSite
+	dictionary *compression.Dictionary // or nil
 }
 
 // mostSettledBytes bounds the documents of a write that are decompressed for each of a thousand tries.
@@ -447,7 +476,7 @@ func settleWrites(writes []writeSites) (settled bool) {
 	return settled
 }
 
-// matchesFingerprint is false for a write that needs a dictionary.
+// matchesFingerprint is false for a write whose dictionary is missing.
 func (w writeSites) matchesFingerprint() bool {
 	var ops []*pb.Op
 	room := mostSettledBytes
@@ -456,7 +485,7 @@ func (w writeSites) matchesFingerprint() bool {
 		if room -= size; size < 0 || room < 0 {
 			return false
 		}
-		document, err := compression.Decompress(nil, nil, op.Value)
+		document, err := compression.Decompress(nil, w.dictionary, op.Value)
 		if err != nil {
 			return false
 		}

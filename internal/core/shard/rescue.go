@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -39,7 +38,7 @@ func isRescued(item *shardpb.Item) bool { return item.StrandedBy == 0 }
 // It decompresses the documents whose dictionary is among the proposals, and leaves the others to the leader. It must not need
 // this replica's store: one that was erased and is then placed elsewhere is never sent another.
 func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, restartID uint32, write []byte)) error {
-	x := extraction{stored: map[regionsDictionary][]byte{}}
+	var x extraction
 	// All dictionaries are gathered first, since the intact copy of one may come after its first use.
 	items := make([][]*shardpb.Item, len(proposals))
 	for i, p := range proposals {
@@ -47,7 +46,9 @@ func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, r
 	}
 	decompress := map[pb.Region]func(*shardpb.Item){}
 	for _, origin := range []pb.Region{pb.East, pb.West} {
-		decompress[origin] = x.decompressor(func(id compression.ID) []byte { return x.stored[regionsDictionary{origin, id}] })
+		decompress[origin] = x.decompressor(func(tenant string, id compression.ID) []byte {
+			return x.stored[nameInRegion(origin, tenant, id)]
+		})
 	}
 	for i := range items {
 		var command shardpb.Command
@@ -69,7 +70,22 @@ type extraction struct {
 // regionsDictionary names one by its region too. A Raft log may hold a batch that was never applied, because its dictionary has the ID of one of this region's.
 type regionsDictionary struct {
 	origin pb.Region
-	id     compression.ID
+	dictionaryName
+}
+
+// nameInRegion leaves the region out for a tenant's dictionary, which both regions write with.
+func nameInRegion(origin pb.Region, tenant string, id compression.ID) regionsDictionary {
+	if id.OfTenant() {
+		origin = 0
+	}
+	return regionsDictionary{origin, nameDictionary(tenant, id)}
+}
+
+func (x *extraction) keep(origin pb.Region, tenant string, stored []byte) {
+	if x.stored == nil {
+		x.stored = map[regionsDictionary][]byte{}
+	}
+	x.stored[nameInRegion(origin, tenant, compression.IDOf(stored))] = stored
 }
 
 // itemsOf returns the writes and the creations in a command. Those of a batch have their positions in the other region's log.
@@ -79,6 +95,10 @@ func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shard
 	e := &shardpb.Entry{UnixMs: command.UnixMs, Incarnation: p.Order, Fingerprint: command.Fingerprint}
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
+		if offered := command.Offered.GetStored(); offered != nil {
+			x.keep(here, body.Commit.Tenant, offered)
+			x.loosenOffered(offered, body.Commit.Ops)
+		}
 		x.check(takeCommand(e, body.Commit))
 	case *shardpb.Command_Create:
 		e.Kind, e.Tenant = shardpb.Kind_KIND_CREATION, body.Create.Tenant
@@ -86,7 +106,10 @@ func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shard
 	case *shardpb.Command_Batch:
 		return x.itemsOfBatch(body.Batch)
 	case *shardpb.Command_Dictionary:
-		x.stored[regionsDictionary{here, compression.IDOf(body.Dictionary)}] = body.Dictionary
+		x.keep(here, "", body.Dictionary)
+		return nil
+	case *shardpb.Command_TenantDictionary:
+		x.keep(here, body.TenantDictionary.Tenant, body.TenantDictionary.Stored)
 		return nil
 	case nil:
 		x.check(fmt.Errorf("a command is %w", errUnknownKind))
@@ -106,7 +129,7 @@ func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
 		var e shardpb.Entry
 		x.check(e.UnmarshalVTUnsafe(raw))
 		for _, stored := range e.Dictionaries {
-			x.stored[regionsDictionary{b.Origin, compression.IDOf(stored)}] = stored
+			x.keep(b.Origin, e.Tenant, stored)
 		}
 		incarnation = cmp.Or(e.Incarnation, incarnation)
 		k := x.kindOf(e.Kind).item()
@@ -119,30 +142,6 @@ func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
 	return items
 }
 
-// decompressor returns a function that makes an item's documents readable without a dictionary, as far as find has those that they need.
-func (s *source) decompressor(find func(compression.ID) []byte) func(*shardpb.Item) {
-	parsed := map[compression.ID]*compression.Dictionary{}
-	return func(item *shardpb.Item) {
-		for _, op := range item.Write.Ops {
-			id := compression.Needs(op.Value)
-			if _, known := parsed[id]; id != 0 && !known {
-				parsed[id], _ = compression.Parse(find(id)) // it is nil if the dictionary is missing
-			}
-			if parsed[id] != nil {
-				document, err := compression.Decompress(nil, parsed[id], op.Value)
-				s.check(err)
-				op.Value = compression.Compress(nil, document)
-			}
-		}
-	}
-}
-
-func (s *source) storedDictionary(id compression.ID) []byte { return s.get(s.dictionaryKey(id)) }
-
-func needsDictionary(item *shardpb.Item) bool {
-	return slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return compression.Needs(op.Value) != 0 })
-}
-
 // decompressRescued decompresses some items with the store's dictionaries, and leaves out those whose dictionary is lost. It reports
 // false if a re-seed may yet bring that.
 func (r *reading) decompressRescued(rescue *shardpb.Rescue) (settled bool) {
@@ -150,7 +149,8 @@ func (r *reading) decompressRescued(rescue *shardpb.Rescue) (settled bool) {
 	for _, item := range rescue.Items {
 		decompress(item)
 	}
-	if rescue.Items = slices.DeleteFunc(rescue.Items, needsDictionary); len(rescue.Items) == all {
+	rescue.Items = slices.DeleteFunc(rescue.Items, func(item *shardpb.Item) bool { return needsDictionary(item.Write.Ops) })
+	if len(rescue.Items) == all {
 		return true
 	}
 	if r.err != nil || r.view.Regaining() || r.shard.ahead.Load().interruptions != r.view.interruptions {
@@ -239,7 +239,7 @@ func (r *reading) has(item *shardpb.Item) (has bool) {
 	if accountsFor(r.view.Log(item.Origin), item.LogIncarnation, item.LogOffset) || item.LogIncarnation == 0 && (r.showsWrite(item) || r.logsWrite(item)) {
 		return true
 	}
-	if s := (source{keys: r.keys, from: r.from}); s.wholeOf(item) != nil { // A damaged item must not hold this one up.
+	if s := r.apart(); s.wholeOf(item) != nil { // A damaged item must not hold this one up.
 		return true
 	}
 	w := item.Write // A shard that was reassembled may have given it another incarnation.
@@ -250,10 +250,11 @@ func (r *reading) has(item *shardpb.Item) (has bool) {
 		}
 		switch r.loadOps(other); {
 		case w.Incomplete:
-			has = hasPuts(other.Write.Ops, w.Ops) || other.Write.Incarnation == item.LogIncarnation && (other.Emptied || !other.Write.Incomplete)
+			has = r.hasPuts(w.Tenant, other.Write.Ops, w.Ops) ||
+				other.Write.Incarnation == item.LogIncarnation && (other.Emptied || !other.Write.Incomplete)
 		case !other.Write.Incomplete:
 			has = requestOf(other.Write) == requestOf(w)
-		case len(other.Write.Ops) > 0 && hasPuts(w.Ops, other.Write.Ops):
+		case len(other.Write.Ops) > 0 && r.hasPuts(w.Tenant, w.Ops, other.Write.Ops):
 			item.LogIncarnation = other.Write.Incarnation // so that the two are known for one write (pieces.go)
 		}
 		return !has && w.Seq != 0
@@ -264,17 +265,18 @@ func (r *reading) has(item *shardpb.Item) (has bool) {
 // showsWrite reports whether each record that an item wrote is still just as it left it. It reads through a source of its own, so
 // that a damaged record holds up no item.
 func (r *reading) showsWrite(item *shardpb.Item) bool {
-	s, w := source{keys: r.keys, from: r.from}, item.Write
+	s, w := r.apart(), item.Write
 	return len(w.Ops) > 0 && !slices.ContainsFunc(w.Ops, func(op *pb.Op) bool {
 		now := parseRecord(s.get(s.record(w.Tenant, op.Key)))
-		return now.origin != item.Origin || now.place() != itemPlace{w.Epoch, w.Seq, item.LogOffset} || !bytes.Equal(now.compressed, op.Value)
+		return now.origin != item.Origin || now.place() != itemPlace{w.Epoch, w.Seq, item.LogOffset} ||
+			!s.sameDocument(w.Tenant, now.compressed, op.Value)
 	})
 }
 
 // logsWrite reports whether the log accounts for the same request at an item's offset. An item that was made up from a record
 // has no request, and is known as showsWrite knows it. It too reads through a source of its own.
 func (r *reading) logsWrite(item *shardpb.Item) bool {
-	s, log, e := source{keys: r.keys, from: r.from}, r.view.Log(item.Origin), &shardpb.Entry{}
+	s, log, e := r.apart(), r.view.Log(item.Origin), &shardpb.Entry{}
 	if item.LogOffset <= log.Trimmed || item.LogOffset > log.End || !accountsFor(log, log.SpanAt(item.LogOffset).Incarnation, item.LogOffset) {
 		return false
 	}
@@ -283,7 +285,8 @@ func (r *reading) logsWrite(item *shardpb.Item) bool {
 		return false
 	}
 	if w := item.Write; w.Incomplete {
-		return e.Tenant == w.Tenant && e.Epoch == w.Epoch && e.Seq == w.Seq && len(w.Ops) > 0 && hasPuts(e.Ops, w.Ops)
+		return e.Tenant == w.Tenant && e.Epoch == w.Epoch && e.Seq == w.Seq && len(w.Ops) > 0 &&
+			s.hasPuts(w.Tenant, e.Ops, w.Ops)
 	}
 	return requestOf(e) == requestOf(item.Write)
 }

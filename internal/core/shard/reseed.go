@@ -159,6 +159,7 @@ func (r *reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost of
 			continue
 		}
 		commit := command.GetCommit()
+		r.loosenOffered(command.Offered.GetStored(), commit.Ops)
 		sent := &shardpb.Entry{}
 		r.check(takeCommand(sent, commit))
 		for _, op := range sent.Ops {
@@ -177,7 +178,7 @@ func (r *reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost of
 			continue
 		}
 		for offset, left := range writes {
-			if left.Tenant != commit.Tenant || !hasPuts(sent.Ops, left.Ops) {
+			if left.Tenant != commit.Tenant || !r.hasPuts(left.Tenant, sent.Ops, left.Ops) {
 				continue
 			}
 			if other := likely[offset]; other == nil {
@@ -189,12 +190,6 @@ func (r *reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost of
 	}
 	maps.Copy(writes, likely)
 	maps.Copy(writes, certain)
-}
-
-func hasPuts(ops, puts []*pb.Op) bool {
-	return !slices.ContainsFunc(puts, func(put *pb.Op) bool {
-		return !slices.ContainsFunc(ops, func(op *pb.Op) bool { return op.Key == put.Key && bytes.Equal(op.Value, put.Value) })
-	})
 }
 
 // salvage files the deposed shard's entries, each once however often it is sent.
@@ -212,6 +207,7 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 			return refusedBatch("an entry cannot be filed: " + err.Error())
 		}
 	}
+	c.giveUpUnreadable(s)
 	filed := filing{partedAt: s.PartedAt}
 	log, follows, branch, news := a.Log(s.Origin), s.Follows, a.Term, false
 	for i, e := range s.Entries {
@@ -244,6 +240,18 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 	}
 	rc.resolver.actOn(c, &filed)
 	return Result{}
+}
+
+// giveUpUnreadable keeps the dictionaries of a salvage, and counts a write as lost if neither region has the one that
+// it needs. Its replicas still search their files for it before they give those up (unindexed.go).
+func (c *change) giveUpUnreadable(s *shardpb.Salvage) {
+	for i, e := range s.Entries {
+		kept := c.keepCarried(e)
+		if !kept && needsDictionary(e.Ops) || c.cannotRead(e.Tenant, e.Ops) {
+			s.Entries[i], s.Incomplete = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}, true
+			stamp(s.Entries[i], stamped(s.Origin, s.First+uint64(i), e))
+		}
+	}
 }
 
 // keepSalvaged adds a salvaged entry to the inbox, which it continues. The snapshot takes it back to

@@ -49,8 +49,10 @@ type Shard struct {
 	delivery *shardpb.Delivery // for the next proposal
 	logged   uint64            // bytes, since it last proposed a tick
 
-	library      *compression.Library
-	dictionaries *dictionaries // of the bank in use
+	library        *compression.Library
+	dictionaries   *dictionaries // of the bank in use
+	lastDictionary atomic.Uint64
+	reviews        []review // the first is under way
 
 	clock clockKeeper
 
@@ -115,7 +117,8 @@ func New(m machine.Machine, group *replica.Group, observer Observer, library *co
 		region: m.Self().Site.Region(), prefix: group.ID().Prefix(), tenantMemory: memory,
 		pending: map[uint64]func(Result){}, proposer: m.Random()>>proposalBits | 1, lastProposal: m.Random(),
 	}
-	s.library, s.dictionaries, s.idempotencyRecords = library, &dictionaries{library: library}, &bloomFilter{partial: true}
+	s.library, s.dictionaries, s.idempotencyRecords = library, newDictionaries(library), &bloomFilter{partial: true}
+	s.lastDictionary.Store(s.lastProposal)
 	s.state = &shardpb.State{ShardState: ownership.NewShardState(s.region)}
 	s.keys, s.undelivered.byTenant = s.bank(s.state), map[string]undelivered{}
 	s.tenants.Store(newTenantCache(s.keys, memory, 0))

@@ -50,7 +50,7 @@ func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 		fallthrough
 	case a.SalvagedBy(s.State.ShardState):
 		if rc.adopt(c, s.State.CloneVT()); s.Dictionary != nil {
-			c.keepDictionary(s.Dictionary)
+			c.keepDictionary("", s.Dictionary)
 		}
 	default:
 		// West files East's stranded write, and is then restored from disks that are older than that.

@@ -21,6 +21,11 @@ type source struct {
 	fetched   int // bytes, by get
 }
 
+// apart returns a source of the same keys whose errors are its own.
+func (s *source) apart() source {
+	return source{keys: s.keys, from: s.from, dictionaries: s.dictionaries}
+}
+
 func (s *source) check(err error) {
 	if s.err == nil {
 		s.err = err

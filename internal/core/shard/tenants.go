@@ -31,7 +31,8 @@ type row struct {
 	quota      quota
 	// largest is the size of the largest document that was ever written to it here. An undo does not lower it,
 	// so the regions may differ in it. It only tells admission what a write may cost (MayRead).
-	largest uint64
+	largest    uint64
+	dictionary tenantDictionary
 }
 
 func (r *row) exists() bool { return r.epoch != 0 }
@@ -41,11 +42,15 @@ func (r *row) appendTo(b []byte) []byte {
 	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstEpochBumps, uint64(r.size.records), uint64(r.size.bytes), uint64(r.quota), r.largest} {
 		b = binary.AppendUvarint(b, n)
 	}
-	if r.creation != 0 || r.importedEpochs != 0 {
+	hasDictionary := r.dictionary.count != 0
+	if r.creation != 0 || r.importedEpochs != 0 || hasDictionary {
 		b = binary.AppendUvarint(b, r.creation)
 	}
-	if r.importedEpochs != 0 {
+	if r.importedEpochs != 0 || hasDictionary {
 		b = binary.AppendUvarint(b, r.importedEpochs)
+	}
+	if hasDictionary {
+		b = r.dictionary.appendTo(b)
 	}
 	return b
 }
@@ -55,7 +60,9 @@ func parseRow(b []byte) *row {
 	if len(b) > 4 {
 		r.home, r.owner, r.firstHome, r.lastOrigin = pb.Region(b[0]), pb.Region(b[1]), pb.Region(b[2]), pb.Region(b[3])
 		var records, bytes uint64
-		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstEpochBumps, &records, &bytes, (*uint64)(&r.quota), &r.largest, &r.creation, &r.importedEpochs)
+		rest := uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstEpochBumps, &records, &bytes,
+			(*uint64)(&r.quota), &r.largest, &r.creation, &r.importedEpochs)
+		r.dictionary = parseTenantDictionary(rest)
 		r.size = size{int64(records), int64(bytes)}
 	}
 	return r

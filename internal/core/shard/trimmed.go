@@ -38,7 +38,7 @@ func (rc *recovery) setAsideTrimmed(c *change, last *shardpb.Seed) {
 	if c.storeRows(); c.holes != nil || c.err != nil {
 		return
 	}
-	from := source{keys: c.keys, from: c.from, dictionaries: c.dictionaries}
+	from := c.apart()
 	if err := c.shard.setAsideTrimmed(from, c.shardState.CloneVT(), last, func() bool { return true }); err != nil {
 		c.shard.m.Log().Error("could not set aside the writes that a re-seed replaces; the replica that led it has done so", "shard", c.shard.ID, "error", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -58,7 +59,7 @@ func (a *audit) isHidden(key []byte) bool {
 
 // survey is what must be known of all the files, which are in no order, before any of their writes is set aside.
 type survey struct {
-	dictionaries map[compression.ID][]byte // those that hidden entries carry
+	dictionaries map[dictionaryName][]byte // those that are stored, or that entries carry
 	// tenants has a row for each creation of a name.
 	tenants map[string][]*row
 	// epochs has those that any version of a name's row is under, unless it had been raised past another tenant's import.
@@ -72,7 +73,7 @@ func (a *audit) surveyed() *survey {
 	if a.survey != nil {
 		return a.survey
 	}
-	s := &survey{map[compression.ID][]byte{}, map[string][]*row{}, map[string][]uint64{}, map[string]bool{}}
+	s := &survey{map[dictionaryName][]byte{}, map[string][]*row{}, map[string][]uint64{}, map[string]bool{}}
 	if !a.old.Unindexed() {
 		return s
 	}
@@ -87,6 +88,8 @@ func (a *audit) surveyed() *survey {
 			if !slices.ContainsFunc(s.tenants[name], func(had *row) bool { return had.identity() == t.identity() && had.firstEpoch == t.firstEpoch }) {
 				s.tenants[name] = append(s.tenants[name], t)
 			}
+		case schema.TenantDictionaries, schema.SpareDictionaries:
+			s.dictionaries[dictionaryAt(a.portable(key))] = bytes.Clone(value)
 		case schema.Ledger:
 			var item shardpb.Item
 			if item.UnmarshalVTUnsafe(value) == nil && (item.Emptied || item.State == discarded || item.State == superseded) {
@@ -94,8 +97,9 @@ func (a *audit) surveyed() *survey {
 			}
 		default:
 			for _, raw := range parseRunOf(in, key, value).items {
-				for _, stored := range looseEntry(raw).Dictionaries {
-					s.dictionaries[compression.IDOf(stored)] = bytes.Clone(stored)
+				e := looseEntry(raw)
+				for _, stored := range e.Dictionaries {
+					s.dictionaries[nameDictionary(strings.Clone(e.Tenant), compression.IDOf(stored))] = bytes.Clone(stored)
 				}
 			}
 		}
@@ -132,16 +136,10 @@ type foundWrite struct {
 
 // auditHiddenEntries sets aside the owed entries that the index did not lead to.
 func (a *audit) auditHiddenEntries() {
-	carried := a.surveyed().dictionaries
+	a.surveyed()
 	if a.survey == nil {
 		return
 	}
-	a.decompress = a.decompressor(func(id compression.ID) []byte {
-		if carried[id] != nil {
-			return carried[id]
-		}
-		return a.storedDictionary(id)
-	})
 	type version struct {
 		foundWrite
 		request uint64
@@ -153,28 +151,6 @@ func (a *audit) auditHiddenEntries() {
 			a.recover(p, e, true)
 		}
 	})
-	if len(carried) > 0 {
-		a.auditCompressedCommands(a.old.Proposals, carried, maps.Clone(a.foundRequests))
-	}
-}
-
-// auditCompressedCommands sets aside the commands that made no known entry, and need a dictionary that a hidden entry carries.
-// They would be rescued from the Raft log (rescue.go), but the leader may never have that dictionary.
-func (a *audit) auditCompressedCommands(proposals []replica.Proposal, carried map[compression.ID][]byte, known map[uint64]bool) {
-	a.writesIn(a.own.Region, a.own.Outbox.Trimmed+1, func(_ uint64, e *shardpb.Entry) { known[requestOf(e)] = true })
-	a.checked()
-	needsCarried := func(op *pb.Op) bool { return carried[compression.Needs(op.Value)] != nil }
-	for _, p := range proposals {
-		for _, item := range a.itemsOf(p) {
-			if known[requestOf(item.Write)] || !slices.ContainsFunc(item.Write.Ops, needsCarried) {
-				continue
-			}
-			if !isPlaced(item) { // A bare command would speak for all that was set aside before it (reachedOutbox).
-				item.LogOffset, item.MayBeInForce = a.own.Outbox.End+1, true
-			}
-			a.setAside(item)
-		}
-	}
 }
 
 // searchEntries visits each copy of each entry that is found at a hidden place.

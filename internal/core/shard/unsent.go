@@ -30,7 +30,8 @@ func (s *Shard) Summary() []byte {
 
 type offsetRange struct{ first, last uint64 }
 
-// unsentEntries looks through a reassembled replica for the entries that the other region lacks, and for the dictionaries that those need.
+// unsentEntries looks through a reassembled replica for the entries that the other region lacks, and for the
+// shard's dictionaries that those need. It need not find a tenant's (dictionaries.go).
 type unsentEntries struct {
 	keys
 	// missing has, for each log, the offsets that are yet to be seen.
@@ -86,7 +87,7 @@ func (u *unsentEntries) See(key, value []byte) {
 	for _, raw := range items {
 		for _, op := range looseEntry(raw).Ops {
 			id := compression.Needs(op.Value)
-			u.unreadable = u.unreadable || id != 0 && !u.dictionaries[id]
+			u.unreadable = u.unreadable || id != 0 && !id.OfTenant() && !u.dictionaries[id]
 		}
 	}
 	if m.first = offsetOf(key) + 1; m.first > m.last {

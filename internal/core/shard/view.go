@@ -28,6 +28,8 @@ type view struct {
 	// doubts names the writes whose keys are answered from only for a tenant that this region owns.
 	doubts  *shardpb.KeyDoubts
 	sending sendersKeys
+	// delivered is how far the replicas know that the other region has the outbox.
+	delivered uint64
 	// interruptions rises whenever the records stop being fit to show. A read counts only if there
 	// was none while it ran, so nobody sees a tenant half undone or half replaced.
 	interruptions uint64
@@ -74,7 +76,7 @@ func (s *Shard) publish() { s.behind.Store(s.publishAhead(true, false)) }
 func (s *Shard) publishAhead(restated, interrupted bool) *view {
 	was := s.ahead.Load()
 	v := *was
-	v.sending = sendersKeysOf(s.state)
+	v.sending, v.delivered = sendersKeysOf(s.state), s.KnownDelivered()
 	if a := s.ShardState(); restated {
 		state := s.state.CloneVT()
 		v.ShardState, v.takeovers, v.strandedOpen, v.strandedStates = state.ShardState, state.Takeovers, state.StrandedOpen, state.StrandedStates

@@ -112,7 +112,7 @@ func (s *Shard) bank(state *shardpb.State) keys {
 // until the loop has had them rebuilt.
 func (bs *banks) openBank(c *change) {
 	c.keys = c.shard.bank(c.state)
-	c.bankDictionaries = &dictionaries{library: c.shard.library}
+	c.bankDictionaries = newDictionaries(c.shard.library)
 	c.dictionaries = c.bankDictionaries
 	bs.beginBank(c)
 	c.loadTenants()

@@ -11,6 +11,7 @@ import (
 //   - A small commit that a client brings to its leader is compressed by the goroutine that brought it.
 //   - A large commit is compressed by a worker, and only once it is admitted, so that a flood which is shed costs little.
 //   - A small commit from another node is compressed on the loop, since waking a worker would cost more.
+//   - Any commit whose tenant's dictionary is not in memory is compressed by a worker.
 const (
 	mostCompressedOnArrival = 16 << 10
 	// The loop never compresses a large document, because it could have to wait for an encoder that workers hold.
@@ -28,25 +29,24 @@ func (r *Router) compressOnArrival(request *pb.Request) *shard.CompressedCommit 
 	if s == nil || !s.Takes(commit.Tenant) {
 		return nil
 	}
-	return s.Compress(commit)
+	return s.CompressAtOnce(commit)
 }
 
 // compress sees that an admitted commit is compressed, and reports whether it is now. If not, it calls done once it is.
 func (w *writer) compress(j *job, s *shard.Shard, done func()) bool {
 	commit := j.GetRequest().GetCommit()
-	switch {
-	case commit == nil || j.compressed != nil:
-	case commit.SizeVT() <= mostCompressedOnLoop:
-		j.compressed = s.Compress(commit)
-	default:
-		var compressed *shard.CompressedCommit
-		w.m.Go(func() { compressed = s.Compress(commit) }, func() {
-			if !j.answered() {
-				j.compressed = compressed
-			}
-			done()
-		})
-		return false
+	if commit != nil && j.compressed == nil && commit.SizeVT() <= mostCompressedOnLoop {
+		j.compressed = s.CompressAtOnce(commit)
 	}
-	return true
+	if commit == nil || j.compressed != nil {
+		return true
+	}
+	var compressed *shard.CompressedCommit
+	w.m.Go(func() { compressed = s.Compress(commit) }, func() {
+		if !j.answered() {
+			j.compressed = compressed
+		}
+		done()
+	})
+	return false
 }

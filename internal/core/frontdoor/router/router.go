@@ -40,7 +40,8 @@ type Parts struct {
 	Mirror    *mirror.Mirror
 	// PassedBytes is the memory for requests that other nodes pass on, and also for the answers that are being read for them.
 	PassedBytes int
-	// TenantCacheBytes, unless zero, is the memory for caching the tenants of this node's shards.
+	// TenantCacheBytes, unless zero, is the memory for caching the tenants of this node's shards. Their dictionaries
+	// get half as much again.
 	TenantCacheBytes int
 	// HandoverBytes, unless zero, is the memory for handing tenants over. It bounds how many one shard may have.
 	HandoverBytes int
@@ -106,6 +107,7 @@ type Router struct {
 func New(m machine.Machine, shards int, parts Parts) *Router {
 	r := &Router{Parts: parts, m: m, region: m.Self().Site.Region()}
 	r.tenantMemory.Bytes = parts.TenantCacheBytes
+	r.library.Bytes = parts.TenantCacheBytes / 2
 	deadlines, passedBytes := machine.NewDeadlines(m), max(parts.PassedBytes, leastPassedBytes)
 
 	r.local = localReplicas{shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards)}

@@ -4,15 +4,15 @@
 // records, unsaved changes and the cache then all hold the compressed bytes, no compaction compresses them
 // again, and a read decompresses only what it returns.
 //
-// Large documents are compressed with zstd, each by itself, and small ones stay plain. So what a document
-// becomes depends on no other document.
+// Large documents are compressed with zstd, each by itself. Small ones are coded with a Dictionary that was trained on
+// their own tenant's documents, or stay plain. So what a document becomes depends on no other tenant.
 //
-// Earlier versions coded small documents with a Dictionary that a shard had trained on all its tenants' documents.
+// Earlier versions coded small documents with a dictionary that a shard had trained on all its tenants' documents.
 // That let a tenant measure its neighbours' data, and choose a dictionary's name. Such documents can still be read.
 //
 // Invariants:
 //   - Decompress returns exactly the bytes that were compressed, whatever they were, with any dictionary.
-//   - A dictionary never changes, and is named by the hash of its bytes.
+//   - A dictionary never changes. Nothing in a tenant's dictionary decides its name.
 //   - A JSON document is also its own compressed form, since none starts with one of our markers.
 package compression
 
@@ -29,12 +29,13 @@ import (
 
 // The first byte of a compressed document, unless it is plain. Its length follows, as a varint.
 const (
-	tagVerbatim   = 0 // then the document, which begins with a marker itself
-	tagDictionary = 1 // then the dictionary's ID, and the codes
-	tagZstd       = 2 // then a frame
+	tagVerbatim = 0 // then the document, which begins with a marker itself
+	tagShared   = 1 // then the ID of a shard's dictionary, and the code
+	tagZstd     = 2 // then a frame
+	tagTenant   = 3 // then the ID of a tenant's dictionary, and the code
 )
 
-// LargeBytes is the size from which a document is compressed.
+// LargeBytes is the size from which a document is compressed by itself.
 const LargeBytes = 4 << 10
 
 // ErrMalformed is returned for bytes that this package did not write.
@@ -56,8 +57,7 @@ var (
 	})
 )
 
-// Compress returns a document's compressed form, which may be the document itself. d is nil, except in tests that need
-// a document as earlier versions stored it.
+// Compress returns a document's compressed form, which may be the document itself. d may be nil.
 func Compress(d *Dictionary, document []byte) []byte {
 	start := func(tag byte) []byte {
 		return binary.AppendUvarint(append(make([]byte, 0, 16+len(document)/2), tag), uint64(len(document)))
@@ -67,8 +67,14 @@ func Compress(d *Dictionary, document []byte) []byte {
 	case len(document) == 0:
 	case len(document) >= LargeBytes:
 		compressed = zstdEncoder().EncodeAll(document, start(tagZstd))
-	case d != nil:
-		compressed = d.encode(binary.BigEndian.AppendUint32(start(tagDictionary), uint32(d.id)), document)
+	case d == nil:
+	case d.id.OfTenant():
+		compressed = d.table.Encode(d.id.appendTo(start(tagTenant)), document)
+		if !worthADictionary(len(compressed), len(document)) {
+			compressed = nil
+		}
+	default:
+		compressed = d.shared.encode(d.id.appendTo(start(tagShared)), document)
 	}
 	switch {
 	case compressed != nil && len(compressed) < len(document):
@@ -80,7 +86,10 @@ func Compress(d *Dictionary, document []byte) []byte {
 	}
 }
 
-func isPlain(compressed []byte) bool { return len(compressed) == 0 || compressed[0] > tagZstd }
+func isPlain(compressed []byte) bool { return len(compressed) == 0 || compressed[0] > tagTenant }
+
+// worthADictionary reports whether so much is saved that it is worth depending on one.
+func worthADictionary(compressedBytes, plainBytes int) bool { return 5*compressedBytes <= 4*plainBytes }
 
 // split returns the length of the document, and what follows it in a compressed form that is not plain.
 func split(compressed []byte) (size int, body []byte) {
@@ -102,12 +111,11 @@ func Size(compressed []byte) int {
 
 // Needs returns the dictionary that a document was compressed with, or zero if there is none.
 func Needs(compressed []byte) ID {
-	if len(compressed) > 0 && compressed[0] == tagDictionary {
-		if _, body := split(compressed); len(body) >= 4 {
-			return ID(binary.BigEndian.Uint32(body))
-		}
+	if isPlain(compressed) {
+		return 0
 	}
-	return 0
+	_, body := split(compressed)
+	return readID(compressed[0], body)
 }
 
 // Decompress appends the document to a buffer, which may be nil. d is the dictionary that it Needs, or nil.
@@ -123,8 +131,11 @@ func Decompress(to []byte, d *Dictionary, compressed []byte) ([]byte, error) {
 		longer = append(to, body...)
 	case compressed[0] == tagZstd:
 		longer, err = zstdDecoder().DecodeAll(body, slices.Grow(to, size)[:len(to):len(to)+size])
-	case d != nil && d.id == Needs(compressed):
-		longer = d.decode(to, body[4:], size)
+	case d == nil || d.id != readID(compressed[0], body):
+	case d.id.OfTenant():
+		longer = d.table.Decode(to, body[tenantIDBytes:], size)
+	default:
+		longer = d.shared.decode(to, body[sharedIDBytes:], size)
 	}
 	if err != nil || size == 0 || len(longer) != len(to)+size {
 		return to, ErrMalformed

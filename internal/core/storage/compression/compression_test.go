@@ -176,26 +176,38 @@ func BenchmarkDecompressCold(b *testing.B) {
 	}
 }
 
-func TestALibraryParsesADictionaryOnce(t *testing.T) {
+func TestALibraryGoesByTheWholeName(t *testing.T) {
 	var l compression.Library
-	first := compression.Train(orders(1, 200))
-	one, _, _ := l.Parse(first.Bytes())
-	if again, _, _ := l.Parse(bytes.Clone(first.Bytes())); one == nil || again != one {
-		t.Error("a dictionary is in memory twice")
+	d := compression.New(7, orders(1, 20))
+	name := compression.Name{Scope: l.NewScope(), Tenant: "shop", ID: d.ID()}
+	l.Add(name, d)
+	first := l.Find(name)
+	l.Add(name, d)
+	if first == nil || l.Find(name) != first || !bytes.Equal(first.Bytes(), d.Bytes()) {
+		t.Error("it should be in memory, and only once")
+	}
+	for _, other := range []compression.Name{
+		{Scope: l.NewScope(), Tenant: "shop", ID: d.ID()},
+		{Scope: name.Scope, Tenant: "mallory", ID: d.ID()},
+		{Scope: name.Scope, Tenant: "shop", ID: d.ID() + 1},
+	} {
+		if l.Find(other) != nil {
+			t.Errorf("it is also found as %v", other)
+		}
 	}
 }
 
 func TestALibraryKeepsOnlySoManyDictionaries(t *testing.T) {
-	var l compression.Library
-	var handles []*compression.Handle
+	l := compression.Library{Bytes: 100 << 10}
+	var names []compression.Name
 	for seed := range uint64(200) {
-		_, handle, err := l.Parse(compression.Train(orders(seed, 2)).Bytes())
-		if err != nil {
-			t.Fatal(err)
-		}
-		handles = append(handles, handle)
+		d := compression.New(seed, orders(seed, 8))
+		names = append(names, compression.Name{ID: d.ID()})
+		l.Add(names[seed], d)
 	}
-	if handles[0].Dictionary() != nil || handles[len(handles)-1].Dictionary() == nil {
-		t.Error("of 200 dictionaries, the first should have been dropped and the last kept")
+	last := l.Find(names[len(names)-1])
+	kept := slices.DeleteFunc(names, func(name compression.Name) bool { return l.Find(name) == nil })
+	if last == nil || len(kept) < 10 || len(kept) > 100 {
+		t.Errorf("100 KiB hold %d of 200 dictionaries, and the last is %p", len(kept), last)
 	}
 }

@@ -28,14 +28,14 @@ func (s step) length() int    { return int(s >> 14 % 32) }
 func (s step) then() table    { return table(s >> 19) }
 
 // step returns that of a symbol which was read with t.
-func (d *Dictionary) step(t table, symbol, width uint16) step {
+func (d *sharedCode) step(t table, symbol, width uint16) step {
 	if symbol >= 256 && symbol != escape {
 		t = d.tables[d.context[symbol]]
 	}
 	return step(width) | step(symbol)<<4 | step(d.length[symbol])<<14 | step(t)<<19
 }
 
-func (d *Dictionary) layOutSteps() {
+func (d *sharedCode) layOutSteps() {
 	for context := range d.codes {
 		var longest uint16
 		for _, word := range d.codes[context].words {
@@ -56,10 +56,10 @@ func (d *Dictionary) layOutSteps() {
 	}
 }
 
-func (d *Dictionary) stepsOf(t table) []step { return d.steps[t.at(0) : t+1] }
+func (d *sharedCode) stepsOf(t table) []step { return d.steps[t.at(0) : t+1] }
 
 // decode appends size bytes, or returns nil if the input is not their code.
-func (d *Dictionary) decode(to, input []byte, size int) []byte {
+func (d *sharedCode) decode(to, input []byte, size int) []byte {
 	n, end := len(to), len(to)+size
 	out := slices.Grow(to, size+longestPhrase)[:end+longestPhrase] // every phrase is copied at full width
 	d.fetch()
@@ -89,7 +89,7 @@ func (d *Dictionary) decode(to, input []byte, size int) []byte {
 // it is needed, and these reads overlap, where decoding's own would each wait for the one before.
 //
 //go:noinline
-func (d *Dictionary) fetch() (sum step) {
+func (d *sharedCode) fetch() (sum step) {
 	const stepsInLine = 64 / 4
 	for _, t := range d.tables {
 		for i, steps := 0, d.stepsOf(t); i < len(steps); i += stepsInLine {

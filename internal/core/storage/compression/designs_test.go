@@ -54,6 +54,11 @@ func ourDecompressor(stored []byte) func(_, _ []byte) ([]byte, error) {
 
 var designs = []design{
 	{
+		name:       "phrases",
+		train:      func(samples [][]byte) []byte { return compression.New(1, samples).Bytes() },
+		compressor: ourCompressor, decompressor: ourDecompressor,
+	},
+	{
 		name:       "huffman",
 		train:      func(samples [][]byte) []byte { return compression.Train(samples).Bytes() },
 		compressor: ourCompressor, decompressor: ourDecompressor,

@@ -31,16 +31,16 @@ func Train(samples [][]byte) *Dictionary {
 		widths := h.widths()
 		stored = append(append(stored, widths[escape]), widths[:d.count]...)
 	}
-	d, err := Parse(stored)
+	parsed, err := Parse(stored)
 	if err != nil {
 		panic(err)
 	}
-	return d
+	return parsed
 }
 
 // bestPhrases cuts the samples into d's symbols, and returns the phrases that would save the most:
 // among those symbols and, if they may grow, among runs of two or three of them.
-func bestPhrases(d *Dictionary, samples [][]byte, grow bool) []string {
+func bestPhrases(d *sharedCode, samples [][]byte, grow bool) []string {
 	counts, size := map[string]int{}, 0
 	for _, sample := range samples {
 		size += len(sample)
@@ -66,7 +66,7 @@ func bestPhrases(d *Dictionary, samples [][]byte, grow bool) []string {
 
 // followers returns, for each phrase, the symbols that came after it up to and including the next
 // phrase. Those at the start of a document are listed under symbol zero.
-func followers(d *Dictionary, samples [][]byte) [][]uint16 {
+func followers(d *sharedCode, samples [][]byte) [][]uint16 {
 	after := make([][]uint16, d.count)
 	for _, text := range samples {
 		for last := uint16(0); len(text) > 0; {
