@@ -126,6 +126,7 @@ type Command struct {
 	//	*Command_Seed
 	//	*Command_ReplayClean
 	//	*Command_Dictionary
+	//	*Command_TenantDictionary
 	//	*Command_AbandonedSnapshot
 	//	*Command_Losses
 	//	*Command_ClearLosses
@@ -150,6 +151,8 @@ type Command struct {
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
 	// Random. It becomes the shard's, if that has none yet.
 	TokenKey []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
+	// Of a commit: the dictionary that its documents need, unless both regions have that. It names no tenant.
+	Offered *TenantDictionary `protobuf:"bytes,41,opt,name=offered,proto3" json:"offered,omitempty"`
 	// Of a commit's operations, before they were compressed.
 	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Of a commit: it may be cut down to one operation for each record, if it would otherwise replace too much.
@@ -356,6 +359,15 @@ func (x *Command) GetDictionary() []byte {
 	return nil
 }
 
+func (x *Command) GetTenantDictionary() *TenantDictionary {
+	if x != nil {
+		if x, ok := x.Body.(*Command_TenantDictionary); ok {
+			return x.TenantDictionary
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandonedSnapshot() uint64 {
 	if x != nil {
 		if x, ok := x.Body.(*Command_AbandonedSnapshot); ok {
@@ -541,6 +553,13 @@ func (x *Command) GetTokenKey() []byte {
 	return nil
 }
 
+func (x *Command) GetOffered() *TenantDictionary {
+	if x != nil {
+		return x.Offered
+	}
+	return nil
+}
+
 func (x *Command) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
@@ -687,6 +706,11 @@ type Command_Dictionary struct {
 	Dictionary []byte `protobuf:"bytes,16,opt,name=dictionary,proto3,oneof"`
 }
 
+type Command_TenantDictionary struct {
+	// To compress one tenant's documents with from now on. See dictionaries.go.
+	TenantDictionary *TenantDictionary `protobuf:"bytes,40,opt,name=tenant_dictionary,json=tenantDictionary,proto3,oneof"`
+}
+
 type Command_AbandonedSnapshot struct {
 	// The snapshot whose transfer has broken off, and whose pieces are to be deleted.
 	AbandonedSnapshot uint64 `protobuf:"fixed64,30,opt,name=abandoned_snapshot,json=abandonedSnapshot,proto3,oneof"`
@@ -799,6 +823,8 @@ func (*Command_Seed) isCommand_Body() {}
 func (*Command_ReplayClean) isCommand_Body() {}
 
 func (*Command_Dictionary) isCommand_Body() {}
+
+func (*Command_TenantDictionary) isCommand_Body() {}
 
 func (*Command_AbandonedSnapshot) isCommand_Body() {}
 
@@ -2953,8 +2979,10 @@ type Entry struct {
 	Replaced uint64 `protobuf:"varint,120,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// It makes a stranded change of a quota or a home again. See decisions.go.
 	Restored bool `protobuf:"varint,121,opt,name=restored,proto3" json:"restored,omitempty"`
-	// Those that this entry is the first of its log to need.
+	// Those that the other region may lack. See dictionaries.go.
 	Dictionaries [][]byte `protobuf:"bytes,17,rep,name=dictionaries,proto3" json:"dictionaries,omitempty"`
+	// The first of those becomes the tenant's.
+	RenewsDictionary bool `protobuf:"varint,40,opt,name=renews_dictionary,json=renewsDictionary,proto3" json:"renews_dictionary,omitempty"`
 	// Set once the entry is stranded. Until then it is kept apart, and does not cross the link.
 	Undo        *Undo         `protobuf:"bytes,8,opt,name=undo,proto3" json:"undo,omitempty"`
 	Handovers   []*Handover   `protobuf:"bytes,9,rep,name=handovers,proto3" json:"handovers,omitempty"`
@@ -3125,6 +3153,13 @@ func (x *Entry) GetDictionaries() [][]byte {
 		return x.Dictionaries
 	}
 	return nil
+}
+
+func (x *Entry) GetRenewsDictionary() bool {
+	if x != nil {
+		return x.RenewsDictionary
+	}
+	return false
 }
 
 func (x *Entry) GetUndo() *Undo {
@@ -6394,11 +6429,64 @@ func (x *ClearLosses) GetActor() string {
 	return ""
 }
 
+type TenantDictionary struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// It has the number of an operation's document, so that a search of a damaged Raft log finds it too.
+	Stored        []byte `protobuf:"bytes,2,opt,name=stored,proto3" json:"stored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantDictionary) Reset() {
+	*x = TenantDictionary{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantDictionary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantDictionary) ProtoMessage() {}
+
+func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantDictionary.ProtoReflect.Descriptor instead.
+func (*TenantDictionary) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *TenantDictionary) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *TenantDictionary) GetStored() []byte {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
 var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xe8\x12\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xf5\x13\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -6418,7 +6506,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\freplay_clean\x18\x13 \x01(\v2\x1b.homeport.shard.ReplayCleanH\x00R\vreplayClean\x12 \n" +
 	"\n" +
 	"dictionary\x18\x10 \x01(\fH\x00R\n" +
-	"dictionary\x12/\n" +
+	"dictionary\x12O\n" +
+	"\x11tenant_dictionary\x18( \x01(\v2 .homeport.shard.TenantDictionaryH\x00R\x10tenantDictionary\x12/\n" +
 	"\x12abandoned_snapshot\x18\x1e \x01(\x06H\x00R\x11abandonedSnapshot\x120\n" +
 	"\x06losses\x18< \x01(\v2\x16.homeport.shard.LossesH\x00R\x06losses\x12@\n" +
 	"\fclear_losses\x18= \x01(\v2\x1b.homeport.shard.ClearLossesH\x00R\vclearLosses\x12!\n" +
@@ -6442,7 +6531,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tkeep_fork\x18\xb0\x04 \x01(\v2\x18.homeport.shard.KeepForkH\x00R\bkeepFork\x12+\n" +
 	"\x10disks_current_at\x18\xb1\x04 \x01(\x04H\x00R\x0edisksCurrentAt\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
-	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
+	"\ttoken_key\x18F \x01(\fR\btokenKey\x12:\n" +
+	"\aoffered\x18) \x01(\v2 .homeport.shard.TenantDictionaryR\aoffered\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12\"\n" +
 	"\fmay_condense\x18\x94\x01 \x01(\bR\vmayCondense\x124\n" +
 	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12\x1e\n" +
@@ -6647,7 +6737,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xa6\r\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xd3\r\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -6660,7 +6750,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tkey_taken\x18\x12 \x01(\bR\bkeyTaken\x12\x1a\n" +
 	"\breplaced\x18x \x01(\x04R\breplaced\x12\x1a\n" +
 	"\brestored\x18y \x01(\bR\brestored\x12\"\n" +
-	"\fdictionaries\x18\x11 \x03(\fR\fdictionaries\x12(\n" +
+	"\fdictionaries\x18\x11 \x03(\fR\fdictionaries\x12+\n" +
+	"\x11renews_dictionary\x18( \x01(\bR\x10renewsDictionary\x12(\n" +
 	"\x04undo\x18\b \x01(\v2\x14.homeport.shard.UndoR\x04undo\x126\n" +
 	"\thandovers\x18\t \x03(\v2\x18.homeport.shard.HandoverR\thandovers\x12<\n" +
 	"\vresolutions\x18\n" +
@@ -7003,7 +7094,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x1a.homeport.shard.LossRecordR\arecords\"5\n" +
 	"\vClearLosses\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x14\n" +
-	"\x05actor\x18\x02 \x01(\tR\x05actor*\xd7\x01\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor\"B\n" +
+	"\x10TenantDictionary\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
+	"\x06stored\x18\x02 \x01(\fR\x06stored*\xd7\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WRITE\x10\x00\x12\x11\n" +
@@ -7035,7 +7129,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -7098,20 +7192,21 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*LossRecord)(nil),                 // 58: homeport.shard.LossRecord
 	(*Losses)(nil),                     // 59: homeport.shard.Losses
 	(*ClearLosses)(nil),                // 60: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 61: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 62: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 63: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 64: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 65: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 66: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 67: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 68: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 69: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 70: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 71: homeport.v1.Loss
+	(*TenantDictionary)(nil),           // 61: homeport.shard.TenantDictionary
+	(*homeportv1.CommitRequest)(nil),   // 62: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 63: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 64: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 65: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 66: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 67: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 68: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 69: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 70: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 71: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 72: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	61,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	62,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	10,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	5,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	7,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -7124,124 +7219,126 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	20,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	23,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
 	9,   // 12: homeport.shard.Command.replay_clean:type_name -> homeport.shard.ReplayClean
-	59,  // 13: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	60,  // 14: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
-	6,   // 15: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	19,  // 16: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	19,  // 17: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	22,  // 18: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	19,  // 19: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	21,  // 20: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	24,  // 21: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	25,  // 22: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
-	11,  // 23: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	19,  // 24: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	19,  // 25: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
-	16,  // 26: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
-	4,   // 27: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	3,   // 28: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	62,  // 29: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	62,  // 30: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	2,   // 31: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	63,  // 32: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	64,  // 33: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	63,  // 34: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	65,  // 35: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	66,  // 36: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	63,  // 37: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	67,  // 38: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	14,  // 39: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
-	15,  // 40: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	15,  // 41: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	15,  // 42: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	15,  // 43: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	28,  // 44: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	63,  // 45: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	49,  // 46: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	41,  // 47: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	41,  // 48: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	41,  // 49: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	47,  // 50: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	27,  // 51: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	27,  // 52: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	39,  // 53: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 54: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	68,  // 55: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	37,  // 56: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	38,  // 57: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	39,  // 58: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	69,  // 59: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	29,  // 60: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	31,  // 61: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	41,  // 62: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	32,  // 63: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	49,  // 64: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	49,  // 65: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	33,  // 66: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	41,  // 67: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	56,  // 68: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	41,  // 69: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	68,  // 70: homeport.shard.Asked.ops:type_name -> homeport.v1.Op
-	30,  // 71: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	30,  // 72: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 73: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	34,  // 74: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	34,  // 75: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	63,  // 76: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	34,  // 77: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	63,  // 78: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	63,  // 79: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	34,  // 80: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	36,  // 81: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	49,  // 82: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	49,  // 83: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	63,  // 84: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	63,  // 85: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	63,  // 86: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	63,  // 87: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	63,  // 88: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	70,  // 89: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	40,  // 90: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	28,  // 91: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	63,  // 92: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	70,  // 93: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	40,  // 94: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	67,  // 95: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	35,  // 96: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	63,  // 97: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	70,  // 98: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	44,  // 99: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	45,  // 100: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	49,  // 101: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	67,  // 102: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	55,  // 103: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	56,  // 104: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	56,  // 105: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	58,  // 106: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	57,  // 107: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	54,  // 108: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	53,  // 109: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	49,  // 110: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	49,  // 111: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	49,  // 112: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	50,  // 113: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	50,  // 114: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	49,  // 115: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	51,  // 116: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	69,  // 117: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	48,  // 118: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	21,  // 119: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	52,  // 120: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	49,  // 121: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	49,  // 122: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	69,  // 123: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	71,  // 124: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	58,  // 125: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	126, // [126:126] is the sub-list for method output_type
-	126, // [126:126] is the sub-list for method input_type
-	126, // [126:126] is the sub-list for extension type_name
-	126, // [126:126] is the sub-list for extension extendee
-	0,   // [0:126] is the sub-list for field type_name
+	61,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
+	59,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	60,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	6,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
+	19,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	19,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
+	22,  // 19: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	19,  // 20: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	21,  // 21: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	24,  // 22: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	25,  // 23: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	11,  // 24: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	19,  // 25: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	19,  // 26: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
+	16,  // 27: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
+	61,  // 28: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	4,   // 29: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	3,   // 30: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	63,  // 31: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	63,  // 32: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	2,   // 33: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	64,  // 34: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	65,  // 35: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	64,  // 36: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	66,  // 37: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	67,  // 38: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	64,  // 39: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	68,  // 40: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	14,  // 41: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	15,  // 42: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	15,  // 43: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	15,  // 44: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	15,  // 45: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	28,  // 46: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	64,  // 47: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	49,  // 48: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	41,  // 49: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	41,  // 50: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	41,  // 51: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	47,  // 52: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	27,  // 53: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	27,  // 54: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	39,  // 55: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 56: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	69,  // 57: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	37,  // 58: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	38,  // 59: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	39,  // 60: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	70,  // 61: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	29,  // 62: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	31,  // 63: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	41,  // 64: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	32,  // 65: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	49,  // 66: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	49,  // 67: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	33,  // 68: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	41,  // 69: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	56,  // 70: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	41,  // 71: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	69,  // 72: homeport.shard.Asked.ops:type_name -> homeport.v1.Op
+	30,  // 73: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	30,  // 74: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 75: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	34,  // 76: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	34,  // 77: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	64,  // 78: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	34,  // 79: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	64,  // 80: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	64,  // 81: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	34,  // 82: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	36,  // 83: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	49,  // 84: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	49,  // 85: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	64,  // 86: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	64,  // 87: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	64,  // 88: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	64,  // 89: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	64,  // 90: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	71,  // 91: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	40,  // 92: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	28,  // 93: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	64,  // 94: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	71,  // 95: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	40,  // 96: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	68,  // 97: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	35,  // 98: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	64,  // 99: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	71,  // 100: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	44,  // 101: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	45,  // 102: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	49,  // 103: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	68,  // 104: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	55,  // 105: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	56,  // 106: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	56,  // 107: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	58,  // 108: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	57,  // 109: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	54,  // 110: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	53,  // 111: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	49,  // 112: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	49,  // 113: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	49,  // 114: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	50,  // 115: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	50,  // 116: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	49,  // 117: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	51,  // 118: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	70,  // 119: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	48,  // 120: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	21,  // 121: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	52,  // 122: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	49,  // 123: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	49,  // 124: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	70,  // 125: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	72,  // 126: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	58,  // 127: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	128, // [128:128] is the sub-list for method output_type
+	128, // [128:128] is the sub-list for method input_type
+	128, // [128:128] is the sub-list for extension type_name
+	128, // [128:128] is the sub-list for extension extendee
+	0,   // [0:128] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -7264,6 +7361,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Seed)(nil),
 		(*Command_ReplayClean)(nil),
 		(*Command_Dictionary)(nil),
+		(*Command_TenantDictionary)(nil),
 		(*Command_AbandonedSnapshot)(nil),
 		(*Command_Losses)(nil),
 		(*Command_ClearLosses)(nil),
@@ -7296,7 +7394,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
