@@ -102,6 +102,8 @@ func TestAnotherDictionaryIsRefused(t *testing.T) {
 func FuzzDecompress(f *testing.F) {
 	d := compression.Train(orders(1, 20))
 	f.Add(d.Bytes(), compression.Compress(d, orders(2, 1)[0]))
+	tenants := compression.New(1, orders(1, 20))
+	f.Add(tenants.Bytes(), compression.Compress(tenants, orders(2, 1)[0]))
 	f.Add([]byte{}, compression.Compress(nil, make([]byte, compression.LargeBytes)))
 	f.Fuzz(func(t *testing.T, stored, compressed []byte) {
 		d, _ := compression.Parse(stored)
