@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -142,5 +143,30 @@ func TestLimitsHoldOnWhatIsWorkedOut(t *testing.T) {
 	east.make(checkOp("0", ""))
 	if result.Response.GetCommit() == nil || result.ReadBytes/limits.RecordBytes != 1+chargePerByteLeft {
 		t.Errorf("a thousand adds read %d bytes, and were refused with %v", result.ReadBytes, result.Response.GetError())
+	}
+}
+
+func TestNothingIsWorkedOutOnALostRecord(t *testing.T) {
+	east, _, _ := stocked(t)
+	east.inOneBatch(func(c *change) { c.setRecord("acme", "a", standIn(1, engine.Checksum{})) })
+	for _, op := range []*pb.Op{addOp("a", "", 1), mergeOp("a", "{}"), checkOp("a", `{"":0}`)} {
+		if got := east.ask("", op); got.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
+			t.Errorf("%v was answered %v", op, got)
+		}
+	}
+}
+
+// Each replica compresses what it works out, and they repair each other by checksums. If a new library or setting
+// changes these bytes, replicas of two releases would differ, so the change needs a feature level.
+func TestWhatIsWorkedOutIsStoredAlikeByEveryRelease(t *testing.T) {
+	east, _, _ := stocked(t)
+	var lots strings.Builder
+	for i := range 2000 {
+		fmt.Fprintf(&lots, `{"lot":"%x","cost":%d},`, i*i*7919, i%89)
+	}
+	east.make(mergeOp("a", `{"lots":[`+lots.String()+`0]}`))
+	compressed := parseRecord(east.source(east.group.Store()).get(east.keys.record("acme", "a"))).compressed
+	if got, want := engine.ChecksumOf(compressed), (engine.Checksum{Size: 12728, CRC: 3289568253}); got != want {
+		t.Errorf("it is stored as %+v, and was as %+v", got, want)
 	}
 }

@@ -271,3 +271,20 @@ func TestARescuedAddIsNeverCountedTwice(t *testing.T) {
 		east.mustHold("a", `{"n":7}`)
 	}
 }
+
+func TestAReseedKeepsWhatWasAskedAndTheMarks(t *testing.T) {
+	east, west, _ := stocked(t)
+	east.makeEach([]*pb.Op{addOp("a", "/n", -1), addOp("a", "/m", -1), checkOp("a", "")})
+	west.takeOver()
+	first := west.ask("once", addOp("a", "/n", -2), mergeOp("a", `{"m":0}`)).GetCommit()
+	east.beginSalvage(west)
+	east.salvageTo(west)
+	east.stage(west.pieces())
+	bothSay(t, east, west, noConflict, conflictWritten, noConflict)
+	if got := sums(west.tryReplay(west.ledger()[0], false).GetResolved().GetMade()); got != "7 " {
+		t.Errorf("the replay has the results %s", got)
+	}
+	if again := east.ask("once", addOp("a", "/n", -2), mergeOp("a", `{"m":0}`)); sums(again.GetCommit()) != sums(first) {
+		t.Errorf("a repeat is answered %v, want %v", again, first)
+	}
+}
