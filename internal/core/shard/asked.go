@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -150,8 +151,8 @@ func (c *change) forEntry(w *working, made outcome) outcome {
 	return made
 }
 
-// keptOps returns a commit's operations without the documents that its entry has anyway.
-func keptOps(commit *edit.Commit) []*pb.Op {
+// keptOps encodes a commit's operations without the documents that its entry has anyway.
+func keptOps(commit *edit.Commit) []byte {
 	ops := make([]*pb.Op, len(commit.Ops))
 	for i, op := range commit.Ops {
 		ops[i] = op.Op
@@ -161,7 +162,7 @@ func keptOps(commit *edit.Commit) []*pb.Op {
 			ops[last.Index] = withValue(last.Op, nil)
 		}
 	}
-	return ops
+	return codec.Encode(&shardpb.Entry{Ops: ops})
 }
 
 func withValue(put *pb.Op, document []byte) *pb.Op {

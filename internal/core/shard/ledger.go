@@ -131,7 +131,7 @@ func (l *ledger) addItem(c *change, item *shardpb.Item) *shardpb.Item {
 	e.Resolutions = nil
 	e.Dictionaries, e.RenewsDictionary = nil, false
 	e.Marks = nil
-	item.Edits = slices.ContainsFunc(e.Asked.GetOps(), (*pb.Op).Edits)
+	item.Edits = len(c.editedBy(e)) > 0
 	l.storeNewItem(c, name, item)
 	l.countOpen(c, item, 1)
 	c.kindOfItem(item).index(c, l, name, item)

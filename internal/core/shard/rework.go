@@ -17,7 +17,9 @@ import (
 // parseAsked returns what a write was asked, as its entry has that. It leaves out the records that the entry no
 // longer writes, since their pieces have been made (pieces.go).
 func (s *source) parseAsked(w *shardpb.Entry) *edit.Commit {
-	commit, refusal := edit.Parse(w.Asked.GetOps())
+	var kept shardpb.Entry
+	s.check(kept.UnmarshalVTUnsafe(w.Asked.Ops))
+	commit, refusal := edit.Parse(kept.Ops)
 	if refusal != nil {
 		s.check(refusal)
 		return &edit.Commit{}
