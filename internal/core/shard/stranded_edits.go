@@ -38,9 +38,6 @@ func (c *change) listEdits(item *shardpb.Item) {
 		listing := func(m fieldMark, p itemPlace) []byte { return c.strandedMark(w.Tenant, m.name(w.Tenant, op.Key), p) }
 		for _, m := range append(marksLeft(edited[op.Key]), recordsOwn) {
 			c.set(listing(m, own), listed)
-			if m.kind == markMerged {
-				c.set(listing(m, endOfList), listed)
-			}
 		}
 		if asBase := listing(recordsBase, own); c.get(asBase) != nil { // The next edit was filed first.
 			c.delete(asBase)
@@ -54,10 +51,6 @@ func (c *change) listEdits(item *shardpb.Item) {
 	}
 }
 
-// endOfList has a key of its own in a list of merges. Each add minds several, which are nearly always empty, and a get
-// tells that for far less than a scan.
-var endOfList itemPlace
-
 // listed is not empty, so that a get can tell it from nothing.
 var listed = []byte{1}
 
@@ -69,11 +62,7 @@ func (j judging) followsUnmade(key string, minded []fieldMark) bool {
 		var last itemPlace
 		name := m.name(w.Tenant, key)
 		start := j.strandedMark(w.Tenant, name, itemPlace{epoch: w.Epoch, seq: w.Seq - 1})
-		end := j.strandedMark(w.Tenant, name, endOfList)
-		if m.kind == markMerged && j.get(end) == nil {
-			return false
-		}
-		j.scan(start, end, func(key, _ []byte) bool {
+		j.scan(start, j.strandedMark(w.Tenant, name, itemPlace{}), func(key, _ []byte) bool {
 			last.epoch = ^binary.BigEndian.Uint64(key[len(key)-16:])
 			last.seq = ^binary.BigEndian.Uint64(key[len(key)-8:])
 			return false
