@@ -29,6 +29,11 @@ const (
 	chargePerField    = 1024
 )
 
+func (s *source) charge(bytes int) {
+	s.fetched += bytes
+	s.charged += bytes
+}
+
 // outcome is what a commit that its records allow would write.
 type outcome struct {
 	ops    []*pb.Op
@@ -54,7 +59,7 @@ type working struct {
 
 // workOut returns an outcome whose documents are not yet compressed.
 func (w *working) workOut() (made outcome, _ *pb.Error) {
-	w.fetched += w.Fields * chargePerField
+	w.charge(w.Fields * chargePerField)
 	w.stored = make(map[string][]byte, len(w.Records))
 	for _, r := range w.Records {
 		stored := w.read(r)
@@ -96,13 +101,13 @@ func (w *working) apply(r *edit.Record, stored []byte) (document []byte, _ *pb.E
 			return nil, tooMuch("look into", limits.InspectedBytes)
 		}
 		document = w.decompress(w.tenant, compressed)
-		w.fetched += size
+		w.charge(size)
 	}
 	for _, op := range r.Ops {
 		op.Failure = w.unmet(op.Op, stored)
 	}
 	document = r.Apply(document)
-	w.fetched += r.Visited * chargePerMember
+	w.charge(r.Visited * chargePerMember)
 	if r.LastChange() != nil {
 		w.left += len(document)
 	}
@@ -143,7 +148,7 @@ func (cm *committer) workOut(c *change, r *pb.CommitRequest, lost []*shardpb.Los
 
 // forEntry compresses an outcome's documents, and adds what was asked.
 func (c *change) forEntry(w *working, made outcome) outcome {
-	c.fetched += w.left * chargePerByteLeft
+	c.charge(w.left * chargePerByteLeft)
 	for _, op := range made.ops {
 		op.Value = c.compress(w.tenant, op.Value)
 	}

@@ -61,7 +61,9 @@ func (rs *resolver) replayClean(c *change, r *shardpb.ReplayClean) *pb.ReplayedS
 			next = name
 			break
 		}
+		charged := c.charged
 		rs.replayIfClean(c, item, replay, made)
+		itemBytes += c.charged - charged
 		itemBytes += item.SizeVT() // with the parts that the replay has loaded
 		mayHaveRead += uint64(len(item.Write.Ops)) * c.current(item.Write.Tenant).largest
 	}

@@ -288,3 +288,17 @@ func TestAReseedKeepsWhatWasAskedAndTheMarks(t *testing.T) {
 		t.Errorf("a repeat is answered %v, want %v", again, first)
 	}
 }
+
+func TestAStepOfABulkReplayEndsByTheWorkThatItsItemsAsk(t *testing.T) {
+	east, west := peerShardsWithMemory(t, 1<<30)
+	east.put("a", `{"n":0,"s":"`+strings.Repeat("x", limits.RecordBytes-100)+`"}`)
+	east.deliverAll(west)
+	east.makeEach(slices.Repeat([]*pb.Op{checkOp("a", `{"/n":0}`)}, 5))
+	west.takeOver()
+	east.rejoin(west)
+	order := &shardpb.ReplayClean{Step: &pb.ReplayStep{Order: 1}, Items: 5}
+	step := west.do(&shardpb.Command{Body: &shardpb.Command_ReplayClean{ReplayClean: order}}).GetReplayedStep()
+	if step.GetReplayed() != 1 {
+		t.Errorf("the step was answered %v", step)
+	}
+}

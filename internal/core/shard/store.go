@@ -19,6 +19,7 @@ type source struct {
 	metHidden bool
 	err       error
 	fetched   int // bytes, by get
+	charged   int // the part of those that stands for working commits out (asked.go)
 }
 
 // apart returns a source of the same keys whose errors are its own.
