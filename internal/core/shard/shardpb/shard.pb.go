@@ -3382,8 +3382,9 @@ func (x *Entry) GetDeferred() []*Item {
 // Asked is a commit as its client sent it. See asked.go.
 type Asked struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// No document is compressed. A put that is its record's last change lacks its document, which the entry's ops have.
-	Ops []*homeportv1.Op `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	// An Entry with nothing but the operations, so that only the ledger pays for decoding them. No document is compressed.
+	// A put that is its record's last change lacks its document, which the write's own ops have.
+	Ops []byte `protobuf:"bytes,1,opt,name=ops,proto3" json:"ops,omitempty"`
 	// As in the write's idempotency record.
 	Results       []byte `protobuf:"bytes,2,opt,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3420,7 +3421,7 @@ func (*Asked) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
-func (x *Asked) GetOps() []*homeportv1.Op {
+func (x *Asked) GetOps() []byte {
 	if x != nil {
 		return x.Ops
 	}
@@ -6792,9 +6793,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferredB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
-	"\x0e_was_max_bytes\"D\n" +
-	"\x05Asked\x12!\n" +
-	"\x03ops\x18\x01 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12\x18\n" +
+	"\x0e_was_max_bytes\"3\n" +
+	"\x05Asked\x12\x10\n" +
+	"\x03ops\x18\x01 \x01(\fR\x03ops\x12\x18\n" +
 	"\aresults\x18\x02 \x01(\fR\aresults\"\xd3\x01\n" +
 	"\x04Mark\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12%\n" +
@@ -7278,67 +7279,66 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	41,  // 69: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
 	56,  // 70: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
 	41,  // 71: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	69,  // 72: homeport.shard.Asked.ops:type_name -> homeport.v1.Op
-	30,  // 73: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	30,  // 74: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 75: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	34,  // 76: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	34,  // 77: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	64,  // 78: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	34,  // 79: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	64,  // 80: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	64,  // 81: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	34,  // 82: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	36,  // 83: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	49,  // 84: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	49,  // 85: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	64,  // 86: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	64,  // 87: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	64,  // 88: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	64,  // 89: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	64,  // 90: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	71,  // 91: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	40,  // 92: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	28,  // 93: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	64,  // 94: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	71,  // 95: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	40,  // 96: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	68,  // 97: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	35,  // 98: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	64,  // 99: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	71,  // 100: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	44,  // 101: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	45,  // 102: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	49,  // 103: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	68,  // 104: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	55,  // 105: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	56,  // 106: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	56,  // 107: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	58,  // 108: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	57,  // 109: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	54,  // 110: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	53,  // 111: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	49,  // 112: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	49,  // 113: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	49,  // 114: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	50,  // 115: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	50,  // 116: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	49,  // 117: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	51,  // 118: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	70,  // 119: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	48,  // 120: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	21,  // 121: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	52,  // 122: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	49,  // 123: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	49,  // 124: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	70,  // 125: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	72,  // 126: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	58,  // 127: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	128, // [128:128] is the sub-list for method output_type
-	128, // [128:128] is the sub-list for method input_type
-	128, // [128:128] is the sub-list for extension type_name
-	128, // [128:128] is the sub-list for extension extendee
-	0,   // [0:128] is the sub-list for field type_name
+	30,  // 72: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	30,  // 73: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 74: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	34,  // 75: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	34,  // 76: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	64,  // 77: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	34,  // 78: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	64,  // 79: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	64,  // 80: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	34,  // 81: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	36,  // 82: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	49,  // 83: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	49,  // 84: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	64,  // 85: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	64,  // 86: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	64,  // 87: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	64,  // 88: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	64,  // 89: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	71,  // 90: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	40,  // 91: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	28,  // 92: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	64,  // 93: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	71,  // 94: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	40,  // 95: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	68,  // 96: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	35,  // 97: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	64,  // 98: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	71,  // 99: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	44,  // 100: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	45,  // 101: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	49,  // 102: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	68,  // 103: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	55,  // 104: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	56,  // 105: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	56,  // 106: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	58,  // 107: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	57,  // 108: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	54,  // 109: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	53,  // 110: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	49,  // 111: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	49,  // 112: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	49,  // 113: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	50,  // 114: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	50,  // 115: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	49,  // 116: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	51,  // 117: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	70,  // 118: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	48,  // 119: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	21,  // 120: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	52,  // 121: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	49,  // 122: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	49,  // 123: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	70,  // 124: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	72,  // 125: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	58,  // 126: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	127, // [127:127] is the sub-list for method output_type
+	127, // [127:127] is the sub-list for method input_type
+	127, // [127:127] is the sub-list for extension type_name
+	127, // [127:127] is the sub-list for extension extendee
+	0,   // [0:127] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
