@@ -4,7 +4,7 @@
 // It takes the place of a memtable. That is usually a skip list, which keeps every key in order at
 // every moment and pays some twenty misses of the processor's cache to add one or to find that it
 // lacks one. Changes here need no log, since Raft has one, and are seldom read in order. So they go
-// into a hash table, a memtable (memtable.go), which is sorted in bulk and off the loop (order.go). At a
+// into a hash table, a memtable (memtable.go), which is sorted in bulk when that is needed (order.go). At a
 // checkpoint the memtable is sealed and given to the engine (save.go).
 //
 // # Invariants

@@ -2,10 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"sync"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
 )
 
@@ -14,12 +16,15 @@ const indexBytes = 20
 
 // memtable is the changes between two checkpoints. Its space's lock guards it until it is sealed.
 type memtable struct {
-	// order has each key once, linked to its newest value. A value is linked to the one before it,
+	// keys has each key once, linked to its newest value. A value is linked to the one before it,
 	// and is nil for a deletion.
-	order
+	keys   arena
 	values arena
 	index  index // of the keys
 	seed   uint64
+
+	orders  []*order   // by section; replaced, never changed
+	sorting sync.Mutex // is taken before the space's lock
 
 	closed    atomic.Bool // it is no longer the open memtable
 	uncounted bool        // in the store's unsaved bytes
@@ -67,7 +72,7 @@ func (l *memtable) set(key, value []byte) {
 	if k == 0 {
 		k = l.keys.add(0, key)
 		l.index.add(slot{hash, k})
-		l.fresh = append(l.fresh, k)
+		l.addToOrder(k, key)
 		l.written.size += indexBytes + itemHeader + len(key)
 		l.written.extra += max(0, segments.MostSavedBytes(len(key), len(value))-indexBytes-2*itemHeader-len(key)-len(value))
 	}
@@ -82,8 +87,11 @@ func (l *memtable) supersede(k ref, value []byte) {
 
 // deleteRange deletes the memtable's own keys one by one, so that ranges need no order among the values.
 func (l *memtable) deleteRange(start, end []byte) {
-	for c := l.within(forward, start, end); c.key() != nil; {
-		l.supersede(c.take(), nil)
+	orders, _ := l.ordersOf(engine.SectionOf(start), engine.SectionOf(end))
+	for _, o := range orders {
+		for c := o.within(&l.keys, forward, engine.Range{Start: start, End: end}); c.key() != nil; {
+			l.supersede(c.take(), nil)
+		}
 	}
 	l.written.dropped = l.written.dropped.with(bytes.Clone(start), bytes.Clone(end))
 	l.written.size += len(start) + len(end)

@@ -3,108 +3,118 @@ package storage
 import (
 	"bytes"
 	"slices"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
-// sortedAtOnce is how many new keys are worth sorting. A scan goes through all that are not yet
-// sorted, which takes a few microseconds; to sort so many takes about a millisecond.
-const sortedAtOnce = 2048
+// Keys are put in order only for whoever needs that, and each section apart. A log's keys arrive in order. Nobody scans
+// idempotency records, or the records of a replica that serves no lists, so those are sorted once, by their checkpoint.
 
-// order is a memtable's keys. A copy of it can be used without a lock.
+// mostFresh is how many keys a scan will look through one by one. If a section has more out of order, it sorts them.
+const mostFresh = 48
+
+// order is a memtable's keys of one section. A copy of it can be used without a lock.
 type order struct {
-	keys   arena
-	sorted []ref // replaced, never changed
-	fresh  []ref // the rest, as they came
+	section engine.Section
+	sorted  []ref // added to or replaced, never changed
+	fresh   []ref // the rest, as they came
 }
 
-func (o *order) compare(a, b ref) int { return bytes.Compare(o.keys.bytes(a), o.keys.bytes(b)) }
+// ordersOf returns the orders of the sections from one to another, and the place of the first among all.
+func (l *memtable) ordersOf(first, last engine.Section) (_ []*order, place int) {
+	for place < len(l.orders) && l.orders[place].section < first {
+		place++
+	}
+	end := place
+	for end < len(l.orders) && l.orders[end].section <= last {
+		end++
+	}
+	return l.orders[place:end], place
+}
 
-// split returns the sorted keys that come before a key, and the others.
-func (o *order) split(sorted []ref, key []byte) (before, rest []ref) {
-	i, _ := slices.BinarySearchFunc(sorted, key, func(k ref, key []byte) int { return bytes.Compare(o.keys.bytes(k), key) })
-	return sorted[:i], sorted[i:]
+// addToOrder takes a key that is new to the memtable.
+func (l *memtable) addToOrder(k ref, key []byte) {
+	section := engine.SectionOf(key)
+	found, place := l.ordersOf(section, section)
+	if len(found) == 0 {
+		l.orders = slices.Insert(slices.Clip(l.orders), place, &order{section: section, sorted: []ref{k}})
+		return
+	}
+	o := found[0]
+	if len(o.fresh) == 0 && bytes.Compare(l.keys.bytes(o.sorted[len(o.sorted)-1]), key) < 0 {
+		o.sorted = append(o.sorted, k)
+	} else {
+		o.fresh = append(o.fresh, k)
+	}
 }
 
 // all returns the sorted keys with the fresh ones among them.
-func (o *order) all() []ref {
-	fresh := slices.Clone(o.fresh)
-	slices.SortFunc(fresh, o.compare)
+func (o order) all(keys *arena) []ref {
+	fresh := keys.sort(o.fresh)
 	all, rest := make([]ref, 0, len(o.sorted)+len(fresh)), o.sorted
 	for _, k := range fresh {
 		// Its place is probably near, and each key that is looked at is a miss of the processor's cache.
 		near := len(o.sorted)/len(fresh) + 1
-		for near < len(rest) && o.compare(rest[near], k) < 0 {
+		for near < len(rest) && keys.compare(rest[near], k) < 0 {
 			near *= 2
 		}
-		before, _ := o.split(rest[:min(near, len(rest))], o.keys.bytes(k))
-		all, rest = append(append(all, before...), k), rest[len(before):]
+		before := keys.search(rest[:min(near, len(rest))], keys.bytes(k))
+		all = append(append(all, rest[:before]...), k)
+		rest = rest[before:]
 	}
 	return append(all, rest...)
 }
 
-// within returns a cursor over the keys from start up to end.
-func (o *order) within(way direction, start, end []byte) *cursor {
-	c := &cursor{keys: o.keys, way: way}
-	_, rest := o.split(o.sorted, start)
-	c.next, _ = o.split(rest, end)
+// within returns a cursor over the keys of a range.
+func (o order) within(keys *arena, way direction, r engine.Range) cursor {
+	rest := o.sorted[keys.search(o.sorted, r.Start):]
+	c := cursor{keys: *keys, way: way, next: rest[:keys.search(rest, r.End)]}
 	for _, k := range o.fresh {
-		if key := o.keys.bytes(k); bytes.Compare(key, start) >= 0 && bytes.Compare(key, end) < 0 {
+		if r.Contains(keys.bytes(k)) {
 			c.other = append(c.other, k)
 		}
 	}
-	slices.SortFunc(c.other, o.compare)
+	slices.SortFunc(c.other, keys.compare)
 	c.settle()
 	return c
 }
 
-// cursor goes through two sorted lists of keys as one.
-type cursor struct {
-	keys        arena
-	way         direction
-	next, other []ref
-}
-
-func (c *cursor) settle() {
-	if len(c.next) == 0 || len(c.other) > 0 && c.way.before(c.keyOf(c.other), c.key()) {
-		c.next, c.other = c.other, c.next
-	}
-}
-
-// key returns the next key, or nil after the last.
-func (c *cursor) key() []byte { return c.keyOf(c.next) }
-
-func (c *cursor) keyOf(list []ref) []byte {
-	if len(list) == 0 {
-		return nil
-	}
-	k, _ := c.way.cut(list)
-	return c.keys.bytes(k)
-}
-
-func (c *cursor) take() (k ref) {
-	k, c.next = c.way.cut(c.next)
-	c.settle()
-	return k
-}
-
-// Unsorted reports whether it is time to Sort.
-func (s *Space) Unsorted() bool {
+// appendCursors adds a cursor for each section in which a memtable now has keys of a range.
+func (s *Space) appendCursors(to []cursor, l *memtable, way direction, r engine.Range) []cursor {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.open().fresh) >= sortedAtOnce
-}
-
-// Sort puts the newest keys in order, so that no scan and no Save has much of that to do. It blocks.
-func (s *Space) Sort() {
-	s.mu.Lock()
-	l := s.open()
-	was := l.order
+	orders, _ := l.ordersOf(engine.SectionOf(r.Start), engine.SectionOf(r.End))
 	s.mu.Unlock()
+	for _, o := range orders {
+		now, keys := s.copyOrder(l, o)
+		if len(now.fresh) > mostFresh {
+			now, keys = s.sort(l, o)
+		}
+		c := now.within(&keys, way, r)
+		if c.key() != nil {
+			to = append(to, c)
+		}
+	}
+	return to
+}
 
-	sorted := was.all()
+func (s *Space) copyOrder(l *memtable, o *order) (order, arena) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return *o, l.keys
+}
+
+// sort is copyOrder for an order that should have few fresh keys. The writer goes on meanwhile.
+func (s *Space) sort(l *memtable, o *order) (order, arena) {
+	l.sorting.Lock()
+	defer l.sorting.Unlock()
+	was, keys := s.copyOrder(l, o)
+	if len(was.fresh) <= mostFresh {
+		return was, keys
+	}
+	sorted := was.all(&keys)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if news := len(sorted) - len(l.sorted); news > 0 {
-		l.sorted, l.fresh = sorted, l.fresh[news:]
-	}
+	o.sorted, o.fresh = sorted, o.fresh[len(was.fresh):]
+	return order{sorted: sorted}, keys
 }

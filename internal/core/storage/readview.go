@@ -21,7 +21,6 @@ type visitor = func(key, value []byte) bool
 
 type pinned struct {
 	memtable *memtable
-	order    order
 	extent   extent
 }
 
@@ -31,7 +30,7 @@ func pin[T any](s *Space, at progress, open func() (T, error), discard func(T)) 
 		m := readView{space: s}
 		s.mu.Lock()
 		for _, l := range slices.Backward(s.memtables) {
-			m.memtables = append(m.memtables, pinned{l, l.order, *at(l)})
+			m.memtables = append(m.memtables, pinned{l, *at(l)})
 		}
 		s.mu.Unlock()
 
@@ -72,9 +71,10 @@ func (m readView) merge(saved *segments.Iterator, way direction, start, end []by
 	if testing.Testing() {
 		visit = spoiling(visit)
 	}
-	cursors := make([]*cursor, len(m.memtables))
-	for i := range m.memtables {
-		cursors[i] = m.memtables[i].order.within(way, start, end)
+	// The cursors may have keys that are newer than the view. It leaves those undecided.
+	cursors := make([]cursor, 0, 2)
+	for _, p := range m.memtables {
+		cursors = m.space.appendCursors(cursors, p.memtable, way, engine.Range{Start: start, End: end})
 	}
 	for changed, more := takeNearest(way, cursors), way.first(saved); ; {
 		more = more && m.skipDropped(saved, way)
@@ -114,15 +114,15 @@ func spoiling(visit func(key, value []byte) bool) func(key, value []byte) bool {
 }
 
 // takeNearest moves the cursors past the nearest of their keys and returns it, or nil if they have none.
-func takeNearest(way direction, cursors []*cursor) (nearest []byte) {
-	for _, c := range cursors {
-		if key := c.key(); key != nil && (nearest == nil || way.before(key, nearest)) {
+func takeNearest(way direction, cursors []cursor) (nearest []byte) {
+	for i := range cursors {
+		if key := cursors[i].key(); key != nil && (nearest == nil || way.before(key, nearest)) {
 			nearest = key
 		}
 	}
-	for _, c := range cursors {
-		if nearest != nil && bytes.Equal(c.key(), nearest) {
-			c.take()
+	for i := range cursors {
+		if nearest != nil && bytes.Equal(cursors[i].key(), nearest) {
+			cursors[i].take()
 		}
 	}
 	return nearest

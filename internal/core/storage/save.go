@@ -47,10 +47,7 @@ func (s *Space) Save() error {
 	s.mu.Unlock()
 
 	for _, l := range sealed {
-		s.mu.Lock()
-		order := l.order
-		s.mu.Unlock()
-		if err := s.saved.Save(l.changes(order.all())); err != nil {
+		if err := s.saved.Save(l.changes(s.sortedKeys(l))); err != nil {
 			if errors.Is(err, engine.ErrDamaged) {
 				s.stopCounting()
 			}
@@ -65,6 +62,16 @@ func (s *Space) Save() error {
 		s.mu.Unlock()
 	}
 	return nil
+}
+
+// sortedKeys returns all the keys of a sealed memtable.
+func (s *Space) sortedKeys(l *memtable) []ref {
+	all := make([]ref, 0, l.index.used)
+	for _, o := range l.orders {
+		now, keys := s.copyOrder(l, o)
+		all = append(all, now.all(&keys)...)
+	}
+	return all
 }
 
 // stopCounting takes the sealed memtables out of the store's count of what is unsaved. They may have to wait long for

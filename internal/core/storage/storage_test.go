@@ -114,6 +114,17 @@ func (r *trial) write() {
 	r.committed = maps.Clone(r.written)
 }
 
+// writeMany leaves more keys out of order than a scan will look through.
+func (r *trial) writeMany() {
+	b := r.space.Batch()
+	for i := range 2 * mostFresh {
+		key := fmt.Sprint("keyb", r.IntN(3*mostFresh))
+		r.written[key] = fmt.Sprint(i)
+		b.Set([]byte(key), []byte(r.written[key]))
+	}
+	r.write()
+}
+
 func (r *trial) replace() {
 	var with *segments.Builder
 	if r.written = (model{}); r.IntN(2) == 0 {
@@ -135,7 +146,7 @@ func (r *trial) snap() {
 func (r *trial) step() {
 	switch n := r.IntN(100); {
 	case n < 8:
-		r.space.Sort()
+		r.writeMany()
 	case n < 16:
 		r.space.Seal()
 		r.sealed = r.committed
@@ -171,6 +182,26 @@ func TestASpaceIsAnOrderedMap(t *testing.T) {
 				t.Fatalf("%d bytes count as unsaved after all was saved", left)
 			}
 		})
+	}
+}
+
+// The keys have few letters, one of them zero, so many are the beginnings of others.
+func TestSortingAgreesWithComparing(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for count := range 300 {
+		var keys arena
+		var items []ref
+		for range count {
+			key := make([]byte, random.IntN(24))
+			for i := range key {
+				key[i] = "\x00\x00\x00\x00\x00\x01\xff"[random.IntN(7)]
+			}
+			items = append(items, keys.add(0, key))
+		}
+		sorted := keys.sort(items)
+		if !slices.IsSortedFunc(sorted, keys.compare) || !slices.Equal(slices.Sorted(slices.Values(sorted)), items) {
+			t.Fatalf("%d keys were sorted wrongly", count)
+		}
 	}
 }
 
@@ -210,7 +241,7 @@ func TestAScanSeesOneMomentWhileMemtablesAreSaved(t *testing.T) {
 	}
 	const batches = 1000
 	var others sync.WaitGroup
-	for _, work := range []func(){read, read, read, s.Sort, func() { _ = s.Save() }} {
+	for _, work := range []func(){read, read, read, func() { _ = s.Save() }} {
 		others.Go(func() {
 			for reached.Load() < batches && !t.Failed() {
 				work()

@@ -125,9 +125,6 @@ func (s *shardTraffic) overwrite(from skew) {
 	}
 	b.Set(s.numbered(s.key, 'l', s.writes), s.run)
 	b.Commit()
-	if s.Unsorted() {
-		s.Sort()
-	}
 	if s.writes%writesPerSave == 0 {
 		b.DeleteRange(s.numbered(nil, 'l', 0), s.numbered(nil, 'l', s.writes-writesInLog))
 		b.DeleteRange(s.numbered(nil, 'k', 0), s.numbered(nil, 'k', s.writes/writesPerAge-keptAges))
@@ -156,9 +153,6 @@ func (s *shardTraffic) load() {
 			s.put(b, tenant*recordsInTenant+record)
 		}
 		b.Commit()
-		if s.Unsorted() {
-			s.Sort()
-		}
 		if (tenantsInShard-1-i)%tenantsPerSave == 0 {
 			s.checkpoint()
 		}

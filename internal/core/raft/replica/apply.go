@@ -221,7 +221,6 @@ func (j *applyJob) finish() {
 	if g.state.Applied(j.batch); g.lead != nil {
 		g.host.applying += j.took + g.host.m.Now().Sub(began)
 	}
-	g.checkpointer.sortKeys()
 	g.pipeline.finishTurn()
 	g.repairer.checkpointIfAdvanced()
 	g.host.saveLargest()

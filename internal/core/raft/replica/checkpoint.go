@@ -25,9 +25,8 @@ const (
 type checkpointer struct {
 	*Group
 
-	sealed  checkpoint
-	saved   uint64 // the index of the last checkpoint that is durable
-	sorting bool
+	sealed checkpoint
+	saved  uint64 // the index of the last checkpoint that is durable
 	// savesBegun and savesEnded count the attempts to make what is sealed durable. One that fails may have saved some of it.
 	savesBegun, savesEnded uint64
 	// retryAt is set while a checkpoint waits for room. Nobody can tell what an entry will leave to save until it is applied,
@@ -49,14 +48,6 @@ func unsavedShare(memoryBytes int64) int {
 type checkpoint struct {
 	applied *replicapb.Applied
 	at      ticks
-}
-
-// sortKeys keeps the replica's newest keys in order, off the loop.
-func (cp *checkpointer) sortKeys() {
-	if !cp.sorting && cp.keys.Unsorted() {
-		cp.sorting = true
-		cp.host.offLoop(func() error { cp.keys.Sort(); return nil }, func(error) { cp.sorting = false })
-	}
 }
 
 // unsealed returns how many bytes a checkpoint of the replica would save.

@@ -3,6 +3,8 @@ package segments
 import (
 	"bytes"
 	"encoding/binary"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
 // runLength is how many entries a lookup may have to go through one by one.
@@ -81,7 +83,7 @@ func (b block) find(key []byte) (_ payload, found bool) {
 		case order > 0:
 			return nil, false
 		}
-		matched += commonPrefix(suffix, key[matched:])
+		matched += engine.CommonPrefix(suffix, key[matched:])
 	}
 	return nil, false
 }
@@ -94,16 +96,6 @@ func (b block) keyBefore(bound []byte) (before []byte) {
 		before = append(before[:0], c.key...)
 	}
 	return before
-}
-
-func commonPrefix(a, b []byte) (n int) {
-	for n+8 <= len(a) && n+8 <= len(b) && binary.LittleEndian.Uint64(a[n:]) == binary.LittleEndian.Uint64(b[n:]) {
-		n += 8
-	}
-	for n < len(a) && n < len(b) && a[n] == b[n] {
-		n++
-	}
-	return n
 }
 
 // blockWriter makes a block of keys that are given in order.
@@ -121,7 +113,7 @@ func (w *blockWriter) add(key []byte, p payload) {
 	if w.inRun%runLength == 0 {
 		w.offsets, w.inRun = append(w.offsets, uint32(len(w.entries))), 0
 	} else {
-		shared = commonPrefix(w.last, key)
+		shared = engine.CommonPrefix(w.last, key)
 	}
 	w.inRun++
 	w.last = append(w.last[:shared], key[shared:]...)
@@ -145,7 +137,7 @@ func (w *blockWriter) cut(runs int, buffer []byte) (_ block, separator []byte) {
 	end := w.offsets[runs]
 	b := block(appendOffsets(append(buffer[:0], w.entries[:end]...), w.offsets[:runs]))
 	_, first, _, _ := decodeEntry(w.entries[end:])
-	separator = bytes.Clone(first[:commonPrefix(b.keyBefore(first), first)+1])
+	separator = bytes.Clone(first[:engine.CommonPrefix(b.keyBefore(first), first)+1])
 
 	w.entries, w.offsets = append(w.entries[:0], w.entries[end:]...), append(w.offsets[:0], w.offsets[runs:]...)
 	for i := range w.offsets {

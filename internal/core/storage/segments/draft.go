@@ -123,7 +123,7 @@ func (d *draft) store(key, value []byte) payload {
 		d.payload = d.storeLabelled(key, value)
 	case len(value) <= mostInlineBytes:
 		d.payload = append(append(d.payload[:0], 0), value...)
-	case len(key) <= sectionBytes:
+	case len(key) <= engine.SectionBytes:
 		d.payload = d.write(d.deltas, value).appendTo(d.payload[:0])
 	default:
 		d.payload = d.write(d.values, value).appendTo(d.payload[:0])

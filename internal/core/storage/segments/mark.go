@@ -1,6 +1,10 @@
 package segments
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
 
 // A space may be marked, to warn whoever reads it. A key could not do that: damage may take the page that has the key,
 // and leave the pages that it warns of. So the mark is in the base of every page, and no part of the index can be read
@@ -19,7 +23,7 @@ func (b block) mark() {
 
 // noteMark is shown each value of a change. The one that decides the mark comes before any page is written.
 func (d *draft) noteMark(key, value []byte) {
-	if marks := d.space.store.marks; marks != nil && len(key) <= sectionBytes {
+	if marks := d.space.store.marks; marks != nil && len(key) <= engine.SectionBytes {
 		if marked, decides := marks(key, value); decides {
 			d.marked = marked
 		}

@@ -7,10 +7,6 @@ import (
 	"tidewell.dev/homeport/internal/vfs"
 )
 
-// A section is the keys that start with the same few bytes: one table of one replica. A large section's
-// values end their segment. So a log has segments to itself, which trimming empties whole and nothing ever copies.
-const sectionBytes = 4
-
 // restEvery is how many keys a job may handle without asking whether it should rest.
 const restEvery = 64
 
@@ -45,16 +41,16 @@ func (s *Space) save(changes engine.Changes) error {
 	from.readAhead(changes)
 
 	var page, count int
-	var section []byte
+	var section engine.Section
 	for key, value := range changes.Pairs {
 		for ; page+1 < len(from.pages) && bytes.Compare(key, from.pages[page+1].low) >= 0; page++ {
 			c.revise(page)
 		}
-		if next := key[:min(len(key), sectionBytes)]; !bytes.Equal(next, section) {
-			if section = next; c.values.size >= large {
-				c.endSegment(c.values)
-			}
+		// A large section's values end their segment. So a log has segments to itself, which trimming empties whole.
+		if engine.SectionOf(key) != section && c.values.size >= large {
+			c.endSegment(c.values)
 		}
+		section = engine.SectionOf(key)
 		c.changes.add(key, c.store(key, value))
 		if count++; count%restEvery == 0 {
 			c.rest()
