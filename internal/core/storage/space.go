@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
 )
 
@@ -59,6 +60,18 @@ func (s *Space) get(at progress, key []byte) ([]byte, error) {
 		return value, nil
 	}
 	return s.saved.Get(key, nil)
+}
+
+// AppendGet is Get for a caller that has memory for the value. It returns nil if the key is missing.
+func (s *Space) AppendGet(to, key []byte) ([]byte, error) {
+	value, decided := s.getUnsaved(committed, key)
+	switch {
+	case !decided:
+		return s.saved.Get(key, to)
+	case value == nil:
+		return nil, nil
+	}
+	return engine.Append(to, value), nil
 }
 
 // getUnsaved returns a key's value if the memtables decide it.

@@ -51,6 +51,12 @@ func (m model) check(t *testing.T, who string, r Reader, start, end []byte) {
 	if want, has := m[string(start)]; err != nil || has != (value != nil) || want != string(value) {
 		t.Fatalf("%s got %q as %.20q (%v), want %.20q (%v)", who, start, value, err, want, has)
 	}
+	if s, ok := r.(*Space); ok {
+		appended, err := s.AppendGet([]byte("+"), start)
+		if err != nil || (appended == nil) != (value == nil) || value != nil && string(appended) != "+"+string(value) {
+			t.Fatalf("%s appended %q as %.20q (%v), want %.20q", who, start, appended, err, value)
+		}
+	}
 	want := slices.DeleteFunc(slices.Sorted(maps.Keys(m)), func(key string) bool { return key < string(start) || key >= string(end) })
 	var got []string
 	must(t, r.Scan(start, end, func(key, value []byte) bool {

@@ -64,10 +64,10 @@ func (r Range) Overlaps(other Range) bool {
 	return bytes.Compare(r.Start, other.End) < 0 && bytes.Compare(other.Start, r.End) < 0
 }
 
-// Copy returns a value as Reader.Get does: in the buffer if it fits, and never as nil.
-func Copy(buffer, value []byte) []byte {
-	if buffer == nil {
-		buffer = []byte{}
+// Append is Go's append, but never returns nil, which would stand for a missing key.
+func Append(to, value []byte) []byte {
+	if to == nil {
+		to = []byte{}
 	}
-	return append(buffer[:0], value...)
+	return append(to, value...)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -23,6 +24,8 @@ type draft struct {
 	compacts bool
 	// marked says that its pages get the mark (mark.go).
 	marked bool
+	// pairs are those that a checkpoint sets.
+	pairs iter.Seq2[[]byte, []byte]
 
 	// Values live until they are overwritten, bases for some tens of checkpoints, and most deltas until the
 	// next. Kept apart, the short-lived leave segments that empty by themselves.
@@ -47,6 +50,7 @@ func newDraft(from *version, small bool, rest func()) *draft {
 	s := from.space
 	d := &draft{space: s, rest: rest, values: &stream{space: s}, bases: &stream{space: s, mirrored: true}, deltas: &stream{space: s, mirrored: true}}
 	d.next = &version{space: s, pages: make([]page, 0, len(from.pages)+len(from.pages)/16), segments: maps.Clone(from.segments)}
+	d.next.eras = from.eras
 	d.marked = from.mayBeMarked()
 	if small {
 		d.values, d.deltas = d.bases, d.bases

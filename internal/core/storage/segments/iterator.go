@@ -13,6 +13,9 @@ import (
 // scan of a whole table would displace what is read often.
 const cachedPages = 2
 
+// cachedValues is the like for values. It counts only those that would each take a read of a file.
+const cachedValues = 128
+
 // Iterator goes through a range in either direction, on one goroutine. It starts at no key. Each move
 // reports whether it has reached a key, and Next and Prev may be called only from a key.
 type Iterator struct {
@@ -21,6 +24,7 @@ type Iterator struct {
 	err     error
 
 	opened      int // pages
+	lookups     int // in the cache of values
 	page        int
 	base, delta block
 	keys        overlay // going forward
@@ -31,6 +35,7 @@ type Iterator struct {
 	payload  payload
 
 	baseBuffer, deltaBuffer []byte
+	valueBuffer             []byte
 	values                  windows
 }
 
@@ -43,7 +48,9 @@ func (v *version) Iterate(within engine.Range) (*Iterator, error) {
 	}
 	v.readers.Add(1)
 	it := iterators.Get().(*Iterator)
-	it.version, it.within, it.err, it.opened, it.page = v, within, nil, 0, -1
+	it.version, it.within = v, within
+	it.opened, it.lookups = 0, 0
+	it.page, it.err = -1, nil
 	return it, nil
 }
 
@@ -109,7 +116,21 @@ func (it *Iterator) Value() ([]byte, error) {
 	if it.payload.inline() {
 		return it.payload.value(), nil
 	}
-	return it.values.read(it.version, it.key, it.payload.location(), it.backward)
+	at := it.payload.location()
+	if it.values.cover(at) || it.lookups == cachedValues {
+		return it.values.read(it.version, it.key, at, it.backward)
+	}
+	it.lookups++
+	cached := it.version.appendCached(it.valueBuffer[:0], it.key)
+	if cached != nil {
+		it.valueBuffer = cached
+		return cached, nil
+	}
+	value, err := it.values.read(it.version, it.key, at, it.backward)
+	if err == nil {
+		it.version.cacheValue(it.key, value)
+	}
+	return value, err
 }
 
 // Error tells a move that failed from one that reached the end.

@@ -98,7 +98,7 @@ func read(from Reader, r engine.Range) (_ model, err error) {
 		if err != nil {
 			return nil, err
 		}
-		m[string(it.Key())] = engine.Copy(nil, value)
+		m[string(it.Key())] = engine.Append(nil, value)
 	}
 	return m, it.Error()
 }

@@ -38,6 +38,10 @@ func (s *Space) save(changes engine.Changes) error {
 	c := checkpoint{draft: newDraft(from, changes.Bytes < large, s.store.newJob()), from: from, dropped: changes.Dropped}
 
 	c.wasMarked = c.marked
+	c.pairs = changes.Pairs
+	for _, dropped := range changes.Dropped {
+		c.next.beginEra(dropped)
+	}
 	from.readAhead(changes)
 
 	var page, count int

@@ -157,17 +157,26 @@ type window struct {
 // read returns a key's value, which lasts until the next read. After any failure it reads the value
 // by itself, since a bad sector beside it must not cost it.
 func (ws *windows) read(v *version, key []byte, at location, backward bool) ([]byte, error) {
-	value := ws[at.segment%uint64(len(ws))].reach(v, at, backward)
+	value := ws.of(at).reach(v, at, backward)
 	if value != nil && at.holds(value) {
 		return value, nil
 	}
 	return v.read(key, at, nil)
 }
 
+func (ws *windows) of(at location) *window { return &ws[at.segment%uint64(len(ws))] }
+
+// cover reports whether what lies at a location has been read already.
+func (ws *windows) cover(at location) bool { return ws.of(at).covers(at) }
+
+func (w *window) covers(at location) bool {
+	return w.segment == at.segment && w.offset <= int(at.offset) && int(at.offset+at.size) <= w.offset+len(w.data)
+}
+
 // reach moves the window over a location if need be, and returns the bytes there unchecked, or nil.
 func (w *window) reach(v *version, at location, backward bool) []byte {
 	into, same, length := int(at.offset)-w.offset, w.segment == at.segment, int(at.size)
-	if same && into >= 0 && into+length <= len(w.data) {
+	if w.covers(at) {
 		return w.data[into : into+length]
 	}
 	seg := v.segments[at.segment]

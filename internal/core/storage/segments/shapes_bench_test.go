@@ -155,7 +155,7 @@ func (n *node) get(s *shard) error {
 }
 
 func (n *node) find(s *shard, key []byte) error {
-	value, err := s.Get(key, n.buffer)
+	value, err := s.Get(key, n.buffer[:0])
 	if err == nil && value == nil {
 		err = fmt.Errorf("%q is missing", key)
 	}

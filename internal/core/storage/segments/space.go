@@ -13,9 +13,8 @@ import (
 
 // Reader reads a Space, or a View of one.
 type Reader interface {
-	// Get returns a copy of a key's value, in the buffer if that is large enough. It returns nil only
-	// if the key is missing.
-	Get(key, buffer []byte) ([]byte, error)
+	// Get appends a key's value to a buffer. It returns nil only if the key is missing.
+	Get(key, to []byte) ([]byte, error)
 	// Iterate returns an iterator over a range that is not empty, as it is at one moment. The range's
 	// bytes must not change until the iterator is closed, which should be soon.
 	Iterate(engine.Range) (*Iterator, error)
@@ -33,6 +32,9 @@ type Space struct {
 	damage    damageList
 	// deletedMirrors has the open mirrors of the segments in deleted, by number.
 	deletedMirrors sync.Map
+	// lastEra is for cachedvalues.go, and cachedSections are those that have ever had a value there.
+	lastEra        atomic.Uint32
+	cachedSections [sectionSlots]atomic.Bool
 
 	// changing is held by whoever makes the next version, and guards all that follows.
 	changing sync.Mutex
@@ -65,10 +67,14 @@ type View struct{ *version }
 func (s *Space) View() View { return View{s.pin()} }
 
 // Get implements Reader, as does Iterate.
-func (s *Space) Get(key, buffer []byte) ([]byte, error) {
+func (s *Space) Get(key, to []byte) ([]byte, error) {
+	cached := s.current.Load().appendCached(to, key)
+	if cached != nil {
+		return cached, nil
+	}
 	v := s.pin()
 	defer v.Close()
-	return v.Get(key, buffer)
+	return v.Get(key, to)
 }
 
 func (s *Space) Iterate(within engine.Range) (*Iterator, error) {
@@ -142,6 +148,7 @@ func (s *Space) commit(d *draft) error {
 		return err
 	}
 	old := s.current.Swap(d.next)
+	d.next.inheritCache(old, d.pairs, d.rest)
 	s.older = append(s.older, old)
 	for _, h := range d.replaced {
 		s.store.cache.forget(h)

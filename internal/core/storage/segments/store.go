@@ -15,6 +15,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/valuecache"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -33,6 +34,7 @@ type Store struct {
 	marks func(key, value []byte) (marked, decides bool)
 
 	cache   cache
+	values  *valuecache.Cache
 	written atomic.Uint64
 	// spare is as in engine.Config, and compacted is the part of written that compactions wrote.
 	spare     func() int64
@@ -46,6 +48,9 @@ type Store struct {
 	mu     sync.Mutex
 	spaces map[engine.SpaceID]*Space
 }
+
+// valueShare gives values one part in so many of the memory. The index has the rest.
+const valueShare = 3
 
 // tuning has the sizes that are smaller on a simulated node, so that its few keys split pages and are compacted too.
 type tuning struct {
@@ -74,7 +79,9 @@ func Open(c engine.Config) (*Store, error) {
 	st := &Store{fs: c.FS, dir: c.Dir, log: c.Log, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall, spaces: map[engine.SpaceID]*Space{}}
 	st.labelled, st.secret = c.Labelled, c.Secret
 	st.marks = c.Marks
-	if st.cache.room = c.MemoryBytes; st.newJob == nil {
+	st.values = valuecache.New(c.MemoryBytes/valueShare, c.Secret)
+	st.cache.room = c.MemoryBytes - c.MemoryBytes/valueShare
+	if st.newJob == nil {
 		st.newJob = func() func() { return func() {} }
 	}
 	if st.spare = c.Spare; st.spare == nil {

@@ -2,6 +2,7 @@ package segments
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -21,6 +22,9 @@ type version struct {
 	unreadable error
 	// readers keep the version's files open.
 	readers atomic.Int64
+	// eras and caching are for cachedvalues.go.
+	eras    [sectionSlots]uint32
+	caching atomic.Bool
 }
 
 // page has the keys from its low bound up to the next page's.
@@ -35,7 +39,9 @@ type page struct {
 }
 
 func emptyVersion(s *Space) *version {
-	return &version{space: s, pages: []page{{}}, segments: map[uint64]segment{}}
+	v := &version{space: s, pages: []page{{}}, segments: map[uint64]segment{}}
+	v.beginEra(s.id.Span())
+	return v
 }
 
 func (v *version) empty() bool { return v.pages[0].base == nil && v.unreadable == nil }
@@ -108,24 +114,38 @@ func (v *version) peek(h *handle, buffer *[]byte) (b block, err error) {
 	return *buffer, err
 }
 
-// Get implements Reader.
-func (v *version) Get(key, buffer []byte) ([]byte, error) {
+// find returns what the index has for a key, which is nothing if the key is missing.
+func (v *version) find(key []byte) (payload, error) {
 	p := &v.pages[v.pageOf(key)]
 	for _, h := range [...]*handle{p.delta, p.base} {
 		b, err := v.fetch(h)
 		if err != nil {
 			return nil, err
 		}
-		switch payload, found := b.find(key); {
-		case payload.located():
-			return v.read(key, payload.location(), buffer)
-		case payload.inline():
-			return engine.Copy(buffer, payload.value()), nil
-		case found:
-			return nil, nil
+		if payload, found := b.find(key); found {
+			return payload, nil
 		}
 	}
 	return nil, v.unreadable
+}
+
+// Get implements Reader. It reads the files, whatever is cached.
+func (v *version) Get(key, to []byte) ([]byte, error) {
+	p, err := v.find(key)
+	switch {
+	case p.deleted():
+		return nil, err
+	case p.inline():
+		return engine.Append(to, p.value()), nil
+	}
+	at := p.location()
+	to = slices.Grow(to, int(at.size))
+	value, err := v.read(key, at, to[len(to):])
+	if err != nil {
+		return nil, err
+	}
+	v.cacheValue(key, value)
+	return append(to, value...), nil // It is nearly always there already.
 }
 
 // Close ends a view. The files are closed later, off the loop, since closing a deleted one frees its blocks.

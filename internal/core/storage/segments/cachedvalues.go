@@ -1,0 +1,79 @@
+package segments
+
+import (
+	"iter"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/valuecache"
+)
+
+// Values that were read from files are kept by key, so that compaction does not disturb them. Of each space, the cache
+// agrees with one version at most: the one that is caching. A commit takes that from the old version, refreshes the keys
+// that it changed, and only then gives it to the new one. No version gets it twice. So if a version is caching both before
+// and after a lookup, the value is that version's.
+//
+// The cache cannot find the keys of a range. A change that drops one gives all the sections in it a new era.
+
+// sectionSlots is how many sections of a space are told apart. Any others share their fate.
+const sectionSlots = 256
+
+func sectionSlot(key []byte) uint8 { return uint8(engine.SectionOf(key)) }
+
+// beginEra makes a version that is not yet current miss all that was cached of a range.
+func (v *version) beginEra(of engine.Range) {
+	era, first := v.space.lastEra.Add(1), engine.SectionOf(of.Start)
+	for i := range min(engine.SectionOf(of.End)-first, sectionSlots-1) + 1 {
+		v.eras[uint8(first+i)] = era
+	}
+}
+
+func (v *version) cacheKey(key []byte) valuecache.Key {
+	return valuecache.Key{Bytes: key, Era: v.eras[sectionSlot(key)]}
+}
+
+// mayHaveCached costs less than a lookup.
+func (v *version) mayHaveCached(key []byte) bool {
+	return v.caching.Load() && v.space.cachedSections[sectionSlot(key)].Load()
+}
+
+// appendCached appends a key's value to a buffer, or returns nil. The version need not be pinned.
+func (v *version) appendCached(to, key []byte) []byte {
+	if !v.mayHaveCached(key) {
+		return nil
+	}
+	to = v.space.store.values.Append(to, v.cacheKey(key))
+	if !v.caching.Load() {
+		return nil
+	}
+	return to
+}
+
+// cacheValue keeps what the version has for a key.
+func (v *version) cacheValue(key, value []byte) {
+	if cached := &v.space.cachedSections[sectionSlot(key)]; !cached.Load() {
+		cached.Store(true)
+	}
+	v.space.store.values.Add(v.cacheKey(key), value, &v.caching)
+}
+
+// inheritCache makes the cache agree with a version, given the one before and the pairs that were set, if any.
+func (v *version) inheritCache(old *version, pairs iter.Seq2[[]byte, []byte], rest func()) {
+	old.caching.Store(false)
+	if pairs != nil {
+		v.refreshCached(pairs, rest)
+	}
+	v.caching.Store(true)
+}
+
+func (v *version) refreshCached(pairs iter.Seq2[[]byte, []byte], rest func()) {
+	count := 0
+	for key, value := range pairs {
+		if v.space.cachedSections[sectionSlot(key)].Load() {
+			v.space.store.values.Refresh(v.cacheKey(key), value)
+		}
+		count++
+		if count%restEvery == 0 {
+			rest()
+		}
+	}
+}

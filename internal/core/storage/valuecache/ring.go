@@ -1,0 +1,51 @@
+package valuecache
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// An entry is its era (4), the lengths of its key and its value (2 each), and then those.
+const headerBytes = 8
+
+// ring holds the entries that were appended last. A position counts all the bytes that it has ever taken.
+type ring struct {
+	memory []byte
+	end    uint64
+}
+
+// age says how far an entry is on its way to being overwritten: it is whole up to an age of one.
+func (r *ring) age(position uint64) float64 { return float64(r.end-position) / float64(len(r.memory)) }
+
+func (r *ring) from(position uint64) []byte { return r.memory[position%uint64(len(r.memory)):] }
+
+// append may be given a value that lies in the ring, even where the new entry will.
+func (r *ring) append(key Key, value []byte) (position uint64) {
+	size := headerBytes + len(key.Bytes) + len(value)
+	if left := len(r.from(r.end)); left < size {
+		r.end += uint64(left)
+	}
+	position = r.end
+	r.end += uint64(size)
+
+	entry := r.from(position)
+	copy(entry[headerBytes+len(key.Bytes):], value)
+	copy(entry[headerBytes:], key.Bytes)
+	binary.LittleEndian.PutUint32(entry, key.Era)
+	binary.LittleEndian.PutUint16(entry[4:], uint16(len(key.Bytes)))
+	binary.LittleEndian.PutUint16(entry[6:], uint16(len(value)))
+	return position
+}
+
+// value returns nil unless the entry at a position is still whole, and is of this key.
+func (r *ring) value(position uint64, key Key) []byte {
+	if r.end-position > uint64(len(r.memory)) {
+		return nil
+	}
+	entry := r.from(position)
+	keyEnd := headerBytes + int(binary.LittleEndian.Uint16(entry[4:]))
+	if binary.LittleEndian.Uint32(entry) != key.Era || !bytes.Equal(entry[headerBytes:keyEnd], key.Bytes) {
+		return nil
+	}
+	return entry[keyEnd:][:binary.LittleEndian.Uint16(entry[6:])]
+}
