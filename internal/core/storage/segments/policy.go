@@ -14,7 +14,8 @@ import (
 const (
 	// spareSegments is how many a space may have however little is live. Each is an open file.
 	spareSegments                 = 16
-	leastTolerance, mostTolerance = 1.0 / 128, 1.0 / 3
+	// Tolerances: on a full disk, on one of unknown size, and on an empty one.
+	leastTolerance, usualTolerance, mostTolerance = 1.0 / 128, 1.0 / 3, 2.0 / 3
 	// fileBytes is how much garbage it is worth to be rid of a file, in choosing victims.
 	fileBytes = 64 << 10
 	// oldestSeconds is the age at which a segment is emptied however full it is. Dead bytes are never copied, so
@@ -32,22 +33,32 @@ type conditions struct {
 	tolerance float64
 }
 
-// conditions tolerate a third while half the disk is free, and less as it fills, as it does in a long cut. So
-// garbage stays below what is free, and most of what is deleted from a full disk comes back.
+// conditions tolerate a third when half the disk is free, and less as it fills, as it does in a long cut. So
+// garbage stays below what is free, and most of what is deleted from a full disk comes back. What other
+// programs keep on the disk does not count while the store could grow many times over.
 func (st *Store) conditions() conditions {
 	disk, err := st.fs.GetDiskUsage(st.dir)
 	if err != nil || disk.TotalBytes == 0 {
-		return conditions{st.wall().Unix(), math.MaxInt64, mostTolerance}
+		return conditions{st.wall().Unix(), math.MaxInt64, usualTolerance}
 	}
-	free := float64(disk.AvailBytes) / float64(disk.TotalBytes)
-	return conditions{st.wall().Unix(), int64(disk.AvailBytes), min(max(2*free*mostTolerance, leastTolerance), mostTolerance)}
+	free, total := float64(disk.AvailBytes), float64(disk.TotalBytes)
+	ample := max(0, free-total/8)
+	freeShare := max(free/total, ample/(ample+float64(st.size())+1))
+	return conditions{st.wall().Unix(), int64(disk.AvailBytes), max(freeShare*mostTolerance, leastTolerance)}
+}
+
+func (st *Store) size() (bytes int64) {
+	for _, s := range st.allSpaces() {
+		bytes += s.current.Load().size
+	}
+	return bytes
 }
 
 // age counts a segment from the future as old too, or one that a wrong calendar had dated would never be.
 func (c conditions) age(s segment) int64 { return max(c.now-s.made, s.made-c.now) }
 
 func (v *version) toleratedGarbage(c conditions) int64 {
-	return int64(c.tolerance * (float64(v.live) + float64(v.space.store.tuning.spareBytes)/mostTolerance))
+	return int64(c.tolerance * (float64(v.live) + float64(v.space.store.tuning.spareBytes)/usualTolerance))
 }
 
 func (v *version) toleratedSegments() int { return spareSegments + int(v.live/v.smallSegmentBytes()) }
@@ -80,7 +91,7 @@ func (v *version) victims(c conditions) map[uint64]bool {
 
 	victims, garbage := map[uint64]bool{}, v.size-v.live
 	// However full the disk is, a sweep that has room for one segment takes it, or nothing could free the disk.
-	budget := min(max(v.live/6, 2*segmentBytes), max(c.freeBytes/8, min(c.freeBytes/2, segmentBytes)))
+	budget := min(max(v.live/4, 2*segmentBytes), max(c.freeBytes/8, min(c.freeBytes/2, segmentBytes)))
 	for _, number := range numbers {
 		s := v.segments[number]
 		wasteful := garbage > v.toleratedGarbage(c)/2 && float64(s.size-s.live) > float64(s.live)*c.tolerance/2
