@@ -74,6 +74,23 @@ var storeMutants = []mutant{
 		[]edit{{"storage/segments/space.go", "return v.readers.Load() == 0 }", "return true }"}},
 		storeFaults,
 	},
+	{
+		"store: leave an overwritten value in the cache",
+		[]edit{{"storage/segments/cachedvalues.go", "if pairs != nil {", "if false {"}},
+		cachedValues,
+	},
+	{
+		"store: leave a dropped range in the cache",
+		[]edit{{"storage/segments/save.go", "c.next.beginEra(dropped)", "_ = dropped"}},
+		cachedValues,
+	},
+	{
+		"store: let an old version add to the cache",
+		[]edit{{"storage/valuecache/valuecache.go", "if current.Load() {", "if true {"}},
+		cachedValues,
+	},
 }
+
+var cachedValues = catcher{"internal/core/storage/segments", "TestNoChangeLeavesAnOldValueInTheCache"}
 
 func init() { mutants = append(mutants, storeMutants...) }

@@ -54,6 +54,7 @@ func (s *Space) Versions(key []byte) iter.Seq[[]byte] {
 
 // Rewind drops all that was written since the last Seal, committed or not. It is the writer's to call.
 func (s *Space) Rewind() {
+	s.saved.ForgetCached()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.uncount(s.open())

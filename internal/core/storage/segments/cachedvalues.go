@@ -28,7 +28,15 @@ func (v *version) beginEra(of engine.Range) {
 }
 
 func (v *version) cacheKey(key []byte) valuecache.Key {
-	return valuecache.Key{Bytes: key, Era: v.eras[sectionSlot(key)]}
+	return valuecache.Key{Bytes: key, Era: max(v.eras[sectionSlot(key)], v.space.leastEra.Load())}
+}
+
+// ForgetCached has each value read from the files again. Once there is damage, what a replica can read
+// must be what it would still have after a restart. It does not block.
+func (s *Space) ForgetCached() {
+	s.damage.mu.Lock()
+	defer s.damage.mu.Unlock()
+	s.leastEra.Store(s.lastEra.Add(1))
 }
 
 // mayHaveCached costs less than a lookup.

@@ -84,6 +84,7 @@ func (v *version) damaged(key []byte, at location, remains []byte, cause error) 
 		s.damage.index = d
 	default:
 		s.damage.values[string(key)] = d
+		s.store.values.Refresh(v.cacheKey(key), nil)
 	}
 	met := *d
 	met.Remains = remains

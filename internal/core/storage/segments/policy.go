@@ -13,7 +13,7 @@ import (
 
 const (
 	// spareSegments is how many a space may have however little is live. Each is an open file.
-	spareSegments                 = 16
+	spareSegments = 16
 	// Tolerances: on a full disk, on one of unknown size, and on an empty one.
 	leastTolerance, usualTolerance, mostTolerance = 1.0 / 128, 1.0 / 3, 2.0 / 3
 	// fileBytes is how much garbage it is worth to be rid of a file, in choosing victims.

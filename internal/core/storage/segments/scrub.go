@@ -30,6 +30,7 @@ func (s *Space) Unchecked() bool {
 // noteFailure has a segment swept in which a read has failed, and the whole store scrubbed if that is news.
 func (s *Space) noteFailure(segment uint64) {
 	if s.damage.suspect(segment) {
+		s.ForgetCached()
 		s.store.newDamage.Store(true)
 	}
 }

@@ -10,18 +10,22 @@ const headerBytes = 8
 
 // ring holds the entries that were appended last. A position counts all the bytes that it has ever taken.
 type ring struct {
-	memory []byte
-	end    uint64
+	memory    []byte // nil if it only counts them
+	size, end uint64
 }
 
 // age says how far an entry is on its way to being overwritten: it is whole up to an age of one.
-func (r *ring) age(position uint64) float64 { return float64(r.end-position) / float64(len(r.memory)) }
+func (r *ring) age(position uint64) float64 { return float64(r.end-position) / float64(r.size) }
 
-func (r *ring) from(position uint64) []byte { return r.memory[position%uint64(len(r.memory)):] }
+func (r *ring) from(position uint64) []byte { return r.memory[position%r.size:] }
 
 // append may be given a value that lies in the ring, even where the new entry will.
 func (r *ring) append(key Key, value []byte) (position uint64) {
 	size := headerBytes + len(key.Bytes) + len(value)
+	if r.memory == nil {
+		r.end += uint64(size)
+		return r.end
+	}
 	if left := len(r.from(r.end)); left < size {
 		r.end += uint64(left)
 	}
@@ -39,7 +43,7 @@ func (r *ring) append(key Key, value []byte) (position uint64) {
 
 // value returns nil unless the entry at a position is still whole, and is of this key.
 func (r *ring) value(position uint64, key Key) []byte {
-	if r.end-position > uint64(len(r.memory)) {
+	if r.memory == nil || r.end-position > r.size {
 		return nil
 	}
 	entry := r.from(position)

@@ -3,18 +3,19 @@ package valuecache
 import "sync"
 
 const (
-	// The slots and the ring for probation each take one part in so many of a stripe.
-	slotShare      = 16
-	probationShare = 8
-	// An entry that is read at this age is copied to the protected ring. It is not zero on probation either,
-	// since a value that was prefetched is read at once.
+	// The slots and the staged entries each take one part in so many of a stripe.
+	slotShare   = 12
+	stagedShare = 8
+	// An entry that is read at this age is copied to the protected ring.
 	renewalAge = 0.5
 )
 
 // The rings.
 const (
-	probation = iota
+	noted = iota
+	staged
 	protected
+	rings
 )
 
 // hash is that of a key. Separate bits of it choose its stripe, its bucket and its tag.
@@ -24,15 +25,15 @@ func (h hash) stripe(of int) int { return int(uint16(h>>16)) * of >> 16 }
 func (h hash) bucket(of int) int { return int(h>>32) * of >> 32 }
 func (h hash) tag() slot         { return max(1, slot(h)%tags) }
 
-// slot is zero, or else an entry's position, above its ring, above its tag. Positions have room for four petabytes.
+// slot is zero, or else an entry's position, above its ring, above its tag. Positions have room for two petabytes.
 // A slot outlasts its entry, and then says only that the key was read not long ago.
 type slot uint64
 
 const tags = 1 << 11
 
 func (s slot) tag() slot        { return s % tags }
-func (s slot) ring() int        { return int(s / tags % 2) }
-func (s slot) position() uint64 { return uint64(s / tags / 2) }
+func (s slot) ring() int        { return int(s / tags % rings) }
+func (s slot) position() uint64 { return uint64(s / tags / rings) }
 
 // bucket fills one line of the processor's cache. No two of its slots have the same tag, so no key has two entries.
 type bucket [8]slot
@@ -44,8 +45,7 @@ type stripe struct {
 	mu      sync.Mutex
 	bytes   int
 	buckets []bucket // nil until the first entry
-	rings   [2]ring
-	_       [24]byte // so that no two locks share a line of the processor's cache
+	rings   [rings]ring
 }
 
 // find returns the slot that has a key's tag, if any, and the value if the slot's entry is whole and of that key.
@@ -65,7 +65,7 @@ func (s *stripe) find(h hash, key Key) (*slot, []byte) {
 // put appends an entry to a ring, and points a slot at it.
 func (s *stripe) put(at *slot, ring int, h hash, key Key, value []byte) {
 	position := s.rings[ring].append(key, value)
-	*at = (slot(position)*2+slot(ring))*tags + h.tag()
+	*at = (slot(position)*rings+slot(ring))*tags + h.tag()
 }
 
 // use returns a key's value, which lasts until the next change, or nil.
@@ -78,7 +78,7 @@ func (s *stripe) use(h hash, key Key) []byte {
 	return value
 }
 
-func (s *stripe) add(h hash, key Key, value []byte) {
+func (s *stripe) add(ringIfCold int, h hash, key Key, value []byte) {
 	if s.buckets == nil {
 		s.allocate()
 	}
@@ -87,17 +87,18 @@ func (s *stripe) add(h hash, key Key, value []byte) {
 	case held != nil:
 	case at != nil:
 		s.put(at, protected, h, key, value)
-	case s.rings[protected].age(0) < 1: // It has never been full.
-		s.put(s.leastUseful(h), protected, h, key, value)
 	default:
-		s.put(s.leastUseful(h), probation, h, key, value)
+		s.put(s.leastUseful(h), ringIfCold, h, key, value)
 	}
 }
 
 func (s *stripe) allocate() {
-	s.buckets = make([]bucket, s.bytes/slotShare/bucketBytes+1)
-	s.rings[probation].memory = make([]byte, s.bytes/probationShare)
-	s.rings[protected].memory = make([]byte, s.bytes-s.bytes/slotShare-s.bytes/probationShare)
+	slotBytes, stagedBytes := s.bytes/slotShare, s.bytes/stagedShare
+	protectedBytes := s.bytes - slotBytes - stagedBytes
+	s.buckets = make([]bucket, slotBytes/bucketBytes+1)
+	s.rings[noted] = ring{size: uint64(stagedBytes)}
+	s.rings[staged] = ring{size: uint64(stagedBytes), memory: make([]byte, stagedBytes)}
+	s.rings[protected] = ring{size: uint64(protectedBytes), memory: make([]byte, protectedBytes)}
 }
 
 // leastUseful returns the slot that a new key should take.
@@ -109,7 +110,7 @@ func (s *stripe) leastUseful(h hash) *slot {
 		if taken == 0 || taken.ring() == protected && age > 1 {
 			return &b[i]
 		}
-		if taken.ring() == probation {
+		if taken.ring() != protected {
 			age++
 		}
 		if age > greatestAge {

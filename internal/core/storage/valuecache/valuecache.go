@@ -4,9 +4,10 @@
 // search of the index and a system call. A hit here is two misses of the processor's cache.
 //
 // Entries are appended to rings (ring.go), and the oldest are overwritten, so nothing is ever evicted or allocated.
-// As in the 2Q algorithm there are two. A new entry goes to a small ring, on probation. It is copied to the protected
-// ring if it is wanted again some time later, and again whenever it is read while near its end there. So what is
-// read only once displaces nothing that is hot. A table of slots finds the entries (stripe.go).
+// As in the 2Q algorithm, a key enters the protected ring only when it is wanted a second time, so what is read once
+// displaces nothing that is hot. The first time, it is only noted in the table that finds the entries (stripe.go).
+// An entry that is read while near its end is appended again. Values that are fetched ahead of their reads are staged
+// in a small ring of their own.
 //
 // The usual libraries keep pointers for the garbage collector to follow, or start goroutines, which the core may not.
 package valuecache
@@ -41,7 +42,7 @@ type Cache struct {
 func New(bytes int64, seed uint64) *Cache {
 	c := &Cache{seed: seed, stripes: make([]stripe, bytes/stripeBytes+1)}
 	each := int(bytes) / len(c.stripes)
-	c.entryBytes = min(each/probationShare/4, mostEntryBytes)
+	c.entryBytes = min(each/stagedShare/4, mostEntryBytes)
 	for i := range c.stripes {
 		c.stripes[i].bytes = each
 	}
@@ -79,16 +80,23 @@ func (c *Cache) Keep(key Key) bool {
 	return s.use(h, key) != nil
 }
 
-// Add keeps a value that has been read, if it is still current. Whoever changes a value clears that flag, and then calls
-// Refresh. So either that finds the old value here, or the old value is never added.
-func (c *Cache) Add(key Key, value []byte, current *atomic.Bool) {
+// Add offers a value that has been read, which is taken only while it is current. Whoever changes a value clears that flag,
+// and then calls Refresh. So either that finds the old value here, or the old value is never added.
+func (c *Cache) Add(key Key, value []byte, current *atomic.Bool) { c.add(noted, key, value, current) }
+
+// Stage is Add for a value that is about to be read, and so must be kept for a while even if it is cold.
+func (c *Cache) Stage(key Key, value []byte, current *atomic.Bool) {
+	c.add(staged, key, value, current)
+}
+
+func (c *Cache) add(ringIfCold int, key Key, value []byte, current *atomic.Bool) {
 	if !c.Takes(len(key.Bytes), len(value)) {
 		return
 	}
 	s, h := c.lock(key)
 	defer s.mu.Unlock()
 	if current.Load() {
-		s.add(h, key, value)
+		s.add(ringIfCold, h, key, value)
 	}
 }
 

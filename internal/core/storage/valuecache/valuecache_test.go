@@ -35,7 +35,10 @@ func TestAKeyHasItsLatestValueOrNone(t *testing.T) {
 			c.Refresh(key, next)
 		case got != nil:
 			hits++
-		case len(values[n]) > 0:
+		case len(values[n]) == 0:
+		case step%2 == 0:
+			c.Stage(key, values[n], always())
+		default:
 			c.Add(key, values[n], always())
 		}
 	}
@@ -52,7 +55,7 @@ func TestWhatIsReadOnceDisplacesLittle(t *testing.T) {
 			if c.Keep(keyOf(n)) {
 				hits++
 			}
-			c.Add(keyOf(n), value, always())
+			c.Stage(keyOf(n), value, always())
 			c.Keep(keyOf(n))
 		}
 		return hits
