@@ -33,6 +33,8 @@ type FS interface {
 	Lock(name string) (io.Closer, error)
 	// GetDiskUsage describes the disk that holds a path.
 	GetDiskUsage(path string) (DiskUsage, error)
+	// Gatherer returns nil if reads cost no less together than apart.
+	Gatherer() Gatherer
 }
 
 // File is an open file or folder. It neither changes nor keeps the bytes that it is given to write.

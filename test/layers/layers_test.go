@@ -36,7 +36,7 @@ var rows = [][]string{
 	{"core/generation", "edit"},
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"core/storage/engine", "proto", "release", "system/userfile", "system/logqueue"},
-	{"core/storage/durable", "system/osfs"},
+	{"core/storage/durable", "system/osfs", "system/aio"},
 	{"vfs"},
 }
 

@@ -89,6 +89,11 @@ var storeMutants = []mutant{
 		[]edit{{"storage/valuecache/valuecache.go", "if current.Load() {", "if true {"}},
 		cachedValues,
 	},
+	{
+		"store: prefetch a value without checking it",
+		[]edit{{"storage/segments/prefetch.go", " && w.at.holds(value)", ""}},
+		catcher{"internal/core/storage/segments", "TestAPrefetchLeavesDamageForTheReadToMeet"},
+	},
 }
 
 var cachedValues = catcher{"internal/core/storage/segments", "TestNoChangeLeavesAnOldValueInTheCache"}

@@ -32,6 +32,7 @@ type task struct {
 	apart   bool    // it has one tenant's reads
 	// bulky is the size of the last answer, if that was bulky.
 	bulky atomic.Int64
+	disk  diskWait
 }
 
 // startReads makes a batch's first reads in its caller's turn, if there is one and no other reads wait.
@@ -51,8 +52,10 @@ func (b *batch) startReads(turn *gate.Turn, passes []pass) {
 	served := b.served
 	if len(t.passes) == 0 || turn != nil && turn.TryReading() {
 		t.read()
-		served()
-		served = func() {}
+		if t.disk.pending == nil {
+			served()
+			served = func() {}
+		}
 	}
 	t.start(served)
 }
@@ -79,7 +82,8 @@ func (t *task) start(then func()) {
 	s.memory.Charge(held)
 	go func() {
 		defer s.memory.Release(held)
-		for turn := s.gate.NewTurn(t.gone); len(t.passes) > 0; then = func() {} {
+		for turn := s.gate.NewTurn(t.gone); len(t.passes) > 0; {
+			t.awaitDisk()
 			// The next answer is likely to be as large as the last, and is not made until there is room for it.
 			if next := (quota.Holding{Account: t.account, Bytes: t.copies * int(t.bulky.Load())}); next.Bytes > 0 {
 				s.await(t.gone, t.account, t.arrived.Add(quota.BurstTimeout), func() bool { return s.memory.Fits(next) })
@@ -87,7 +91,10 @@ func (t *task) start(then func()) {
 			turn.Begin(gate.Reading, t.account) // If the caller has gone, the reads are only refused.
 			t.read()
 			turn.End()
-			then()
+			if t.disk.pending == nil {
+				then()
+				then = func() {}
+			}
 		}
 	}()
 }
@@ -109,10 +116,15 @@ func (t *task) read() {
 		return
 	}
 	defer t.server.store.RUnlock()
+	pending := t.prefetch()
+	if pending {
+		return
+	}
 	t.server.config.Backend.Read(t.caller.Name, func(read func(*pb.Request) bool) {
 		now := t.server.now()
 		for until, more := now.Add(turnTime), true; more && len(t.passes) > 0 && now < until; {
 			first, began := t.passes[0], now
+			t.disk.covered--
 			request, account := first.request, first.held.Account
 			if t.passes = t.passes[1:]; request.Expired(now.Sub(t.arrived)) {
 				t.refuse(first, errGone)
@@ -121,6 +133,7 @@ func (t *task) read() {
 			first.request = nil
 			t.bulky.Store(0)
 			more, now = read(request), t.server.now()
+			more = more && t.disk.covered != 0 // The rest need another prefetch.
 			switch bulky := t.bulky.Load(); {
 			case t.apart:
 				more = more && bulky == 0

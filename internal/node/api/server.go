@@ -125,6 +125,8 @@ type Server struct {
 	drain    context.CancelFunc
 	stopped  context.Context // ends when Shutdown will wait no longer
 	stop     context.CancelFunc
+
+	awaitedBytes atomic.Int64 // see prefetch.go
 }
 
 const (

@@ -4,46 +4,21 @@ import (
 	"errors"
 	"os"
 	"runtime"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"tidewell.dev/homeport/internal/system/aio"
 	"tidewell.dev/homeport/internal/system/quiet"
 )
 
-// queue is a context of Linux's asynchronous I/O, for one request at a time. Unlike io_uring, it is
-// allowed in containers.
+// queue makes one asynchronous write at a time.
 type queue struct {
-	context uintptr
+	context aio.Context
 	eventFD uint32
 	ended   *quiet.Stream
-	request *request
+	request aio.Request
 	count   [8]byte
 }
-
-// request and outcome are struct iocb and struct io_event of linux/aio_abi.h, on a little-endian machine.
-type request struct {
-	_              uint64
-	_, rwFlags     uint32
-	opcode         uint16
-	_              int16
-	fd             uint32
-	buffer, length uint64
-	offset         int64
-	_              uint64
-	flags, eventFD uint32
-}
-
-type outcome struct {
-	_, _   uint64
-	result int64
-	_      int64
-}
-
-const (
-	opcodeWrite = 1
-	flagEventFD = 1
-)
 
 func newQueue() (*queue, error) {
 	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
@@ -51,11 +26,11 @@ func newQueue() (*queue, error) {
 		return nil, err
 	}
 	events := os.NewFile(uintptr(fd), "disk")
-	q := &queue{eventFD: uint32(fd), ended: quiet.NewStream(events), request: &request{}}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
-		return nil, errors.Join(errno, events.Close())
+	context, err := aio.New(1)
+	if err != nil {
+		return nil, errors.Join(err, events.Close())
 	}
-	return q, nil
+	return &queue{context: context, eventFD: uint32(fd), ended: quiet.NewStream(events)}, nil
 }
 
 // write reports false, and no error, for a write that the kernel could not start without waiting,
@@ -64,11 +39,9 @@ func (q *queue) write(to *os.File, blocks []byte, offset int64) (written bool, e
 	var pin runtime.Pinner
 	pin.Pin(&blocks[0])
 	defer pin.Unpin()
-	*q.request = request{
-		opcode: opcodeWrite, rwFlags: unix.RWF_NOWAIT, flags: flagEventFD, eventFD: q.eventFD,
-		fd: uint32(to.Fd()), buffer: uint64(uintptr(unsafe.Pointer(&blocks[0]))), length: uint64(len(blocks)), offset: offset,
-	}
-	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.request))); errno != 0 {
+	q.request = aio.NewRequest(aio.Write, to.Fd(), blocks, offset)
+	q.request.Signal(q.eventFD)
+	if q.context.Submit(&q.request) == 0 {
 		return false, nil
 	}
 	result, err := q.await()
@@ -86,14 +59,11 @@ func (q *queue) await() (result int64, err error) {
 	if _, err := q.ended.Read(q.count[:]); err != nil {
 		return 0, err
 	}
+	var outcome [1]aio.Outcome
 	for {
-		var o outcome
-		switch _, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 1, 1, uintptr(unsafe.Pointer(&o)), 0, 0); errno {
-		case 0:
-			return o.result, nil
-		case unix.EINTR:
-		default:
-			return 0, errno
+		ready, err := q.context.Outcomes(outcome[:])
+		if len(ready) > 0 || err != nil {
+			return outcome[0].Result, err
 		}
 	}
 }

@@ -85,3 +85,5 @@ func (FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	block := blockBytes(&disk)
 	return vfs.DiskUsage{AvailBytes: block * disk.Bavail, TotalBytes: block * disk.Blocks, UsedBytes: block * (disk.Blocks - disk.Bfree)}, nil
 }
+
+func (FS) Gatherer() vfs.Gatherer { return nil }

@@ -1,8 +1,10 @@
 // Package pagecache reads what the kernel has cached of a file, without telling Go's scheduler. Package quiet
-// says why that is worth doing. Nearly every get is one such read.
+// says why that is worth doing. Nearly every get is one such read. What the kernel lacks is read
+// from the disk in batches (gather.go).
 package pagecache
 
 import (
+	"errors"
 	"sync/atomic"
 	"syscall"
 
@@ -20,7 +22,8 @@ func New(fs osfs.FS) vfs.FS { return &fileSystem{FS: fs} }
 type fileSystem struct {
 	osfs.FS
 	// unable says that this file system or this kernel cannot promise not to block.
-	unable atomic.Bool
+	unable   atomic.Bool
+	gatherer gatherer
 }
 
 func (fs *fileSystem) OpenForRandomReads(name string) (vfs.File, error) {
@@ -33,18 +36,31 @@ func (fs *fileSystem) OpenForRandomReads(name string) (vfs.File, error) {
 
 type file struct {
 	vfs.File
-	fs *fileSystem
-	fd uintptr
+	fs     *fileSystem
+	fd     uintptr
+	direct directFile
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
-	if len(p) > 0 && len(p) <= mostBytes && !f.fs.unable.Load() {
-		switch n, errno := readCached(f.fd, p, offset); {
-		case errno == 0 && n == len(p):
-			return n, nil
-		case errno == syscall.EOPNOTSUPP || errno == syscall.ENOSYS:
-			f.fs.unable.Store(true)
-		}
+	if f.readCached(p, offset) {
+		return len(p), nil
 	}
 	return f.File.ReadAt(p, offset)
 }
+
+// readCached reports whether the kernel's cache had all the bytes. If not, the kernel has begun to read them.
+func (f *file) readCached(p []byte, offset int64) bool {
+	if len(p) == 0 || len(p) > mostBytes || f.fs.unable.Load() {
+		return false
+	}
+	n, errno := readCached(f.fd, p, offset)
+	if errno == syscall.EOPNOTSUPP || errno == syscall.ENOSYS {
+		f.fs.unable.Store(true)
+		return false
+	}
+	hit := errno == 0 && n == len(p)
+	f.fs.gatherer.note(hit)
+	return hit
+}
+
+func (f *file) Close() error { return errors.Join(f.closeDirect(), f.File.Close()) }

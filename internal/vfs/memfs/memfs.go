@@ -81,6 +81,8 @@ func (a adapter) OpenForRandomReads(name string) (vfs.File, error) { return a.Op
 func (a adapter) OpenDir(name string) (vfs.File, error)            { return adapt(a.FS.OpenDir(name)) }
 func (a adapter) Stat(name string) (fs.FileInfo, error)            { return a.FS.Stat(name) }
 
+func (adapter) Gatherer() vfs.Gatherer { return nil }
+
 func (a adapter) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := a.FS.GetDiskUsage(path)
 	return vfs.DiskUsage(usage), err

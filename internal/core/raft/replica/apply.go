@@ -114,6 +114,7 @@ func (ap *applier) nextJob() *applyJob {
 
 func (h *Host) runJobs(jobs []*applyJob) {
 	h.m.Compute(h.whileOpen(func() {
+		h.prefetch(jobs)
 		for _, job := range jobs {
 			job.run()
 		}

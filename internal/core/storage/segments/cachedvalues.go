@@ -56,12 +56,27 @@ func (v *version) appendCached(to, key []byte) []byte {
 	return to
 }
 
-// cacheValue keeps what the version has for a key.
+// keepCached reports whether a read of a key that is made soon will probably find it in the cache.
+func (v *version) keepCached(key []byte) bool {
+	return v.mayHaveCached(key) && v.space.store.values.Keep(v.cacheKey(key))
+}
+
+// cacheValue offers the cache what the version has for a key. stageValue does so for a read that is yet to come.
 func (v *version) cacheValue(key, value []byte) {
-	if cached := &v.space.cachedSections[sectionSlot(key)]; !cached.Load() {
+	v.space.noteCached(key)
+	v.space.store.values.Add(v.cacheKey(key), value, &v.caching)
+}
+
+func (v *version) stageValue(key, value []byte) {
+	v.space.noteCached(key)
+	v.space.store.values.Stage(v.cacheKey(key), value, &v.caching)
+}
+
+func (s *Space) noteCached(key []byte) {
+	cached := &s.cachedSections[sectionSlot(key)]
+	if !cached.Load() {
 		cached.Store(true)
 	}
-	v.space.store.values.Add(v.cacheKey(key), value, &v.caching)
 }
 
 // inheritCache makes the cache agree with a version, given the one before and the pairs that were set, if any.

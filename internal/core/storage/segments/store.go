@@ -33,6 +33,9 @@ type Store struct {
 	// marks is for mark.go.
 	marks func(key, value []byte) (marked, decides bool)
 
+	// gatherer may be nil.
+	gatherer vfs.Gatherer
+
 	cache   cache
 	values  *valuecache.Cache
 	written atomic.Uint64
@@ -78,7 +81,7 @@ func tuningFor(c engine.Config) tuning {
 func Open(c engine.Config) (*Store, error) {
 	st := &Store{fs: c.FS, dir: c.Dir, log: c.Log, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall, spaces: map[engine.SpaceID]*Space{}}
 	st.labelled, st.secret = c.Labelled, c.Secret
-	st.marks = c.Marks
+	st.marks, st.gatherer = c.Marks, c.FS.Gatherer()
 	st.values = valuecache.New(c.MemoryBytes/valueShare, c.Secret)
 	st.cache.room = c.MemoryBytes - c.MemoryBytes/valueShare
 	if st.newJob == nil {

@@ -1,0 +1,14 @@
+package router
+
+import (
+	"tidewell.dev/homeport/internal/core/storage"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// PrefetchRead adds what a read will need of a local replica, if there is one. Safe from any goroutine.
+func (r *Router) PrefetchRead(p *storage.Prefetch, request *pb.Request) {
+	s := r.local.shards[r.local.shardOf(request.Tenant())].Load()
+	if s != nil {
+		s.PrefetchRead(p, request)
+	}
+}

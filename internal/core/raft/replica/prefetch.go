@@ -1,0 +1,50 @@
+package replica
+
+import "tidewell.dev/homeport/internal/core/storage"
+
+// Prefetcher is a StateMachine that can tell from a proposal what applying it will read.
+type Prefetcher interface {
+	// PrefetchProposal runs on a worker, and changes nothing.
+	PrefetchProposal(p *storage.Prefetch, proposal []byte)
+}
+
+// prefetchedBytes is how far a prefetch looks into a job's entries. A job seldom gets further in its time.
+const prefetchedBytes = 256 << 10
+
+// prefetch waits for the disk once for some jobs, which would otherwise wait for it at each command. It blocks.
+func (h *Host) prefetch(jobs []*applyJob) {
+	p := h.store.NewPrefetch()
+	if p == nil {
+		return
+	}
+	for _, job := range jobs {
+		job.prefetch(p)
+	}
+	reads, _ := p.Begin()
+	if reads > 0 {
+		p.Finish()
+	}
+}
+
+func (j *applyJob) prefetch(p *storage.Prefetch) {
+	state, can := j.group.state.(Prefetcher)
+	if !can {
+		return
+	}
+	seen := 0
+	for _, e := range j.offered {
+		if seen >= prefetchedBytes || p.Full() {
+			return
+		}
+		data := e.GetData()
+		seen += len(data)
+		if holdsProposals(data) {
+			for d := (decoder{rest: data[1:]}); len(d.rest) > 0; {
+				state.PrefetchProposal(p, d.bytes())
+			}
+		}
+	}
+}
+
+// NewPrefetch is the store's. Safe from any goroutine.
+func (h *Host) NewPrefetch() *storage.Prefetch { return h.store.NewPrefetch() }

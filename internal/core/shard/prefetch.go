@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// PrefetchRead adds the records that a read will need. Safe from any goroutine.
+func (s *Shard) PrefetchRead(p *storage.Prefetch, request *pb.Request) {
+	switch body := request.Body.(type) {
+	case *pb.Request_Get:
+		s.prefetchRecord(p, body.Get.Tenant, body.Get.Key)
+	case *pb.Request_GetMany:
+		for _, key := range body.GetMany.Keys {
+			s.prefetchRecord(p, body.GetMany.Tenant, key)
+		}
+	case *pb.Request_List:
+		s.prefetchPage(p, body.List)
+	}
+}
+
+// PrefetchProposal implements replica.Prefetcher. A commit reads each record that it names.
+func (s *Shard) PrefetchProposal(p *storage.Prefetch, proposal []byte) {
+	var command shardpb.Command
+	_ = command.UnmarshalVTUnsafe(proposal) // Applying it will say what is wrong.
+	commit := command.GetCommit()
+	for _, op := range commit.GetOps() {
+		s.prefetchRecord(p, commit.Tenant, op.GetKey())
+	}
+}
+
+func (s *Shard) prefetchRecord(p *storage.Prefetch, tenant, key string) {
+	s.group.Store().PrefetchKey(p, s.shownBank().record(tenant, key))
+}
+
+// prefetchPage takes one record more than the page does, since a list looks at the first of the next.
+func (s *Shard) prefetchPage(p *storage.Prefetch, q *pb.ListRequest) {
+	first, end := spanOf(q)
+	bank, records := s.shownBank(), limits.Page(q.Limit)+1
+	s.group.Store().PrefetchRange(p, bank.record(q.Tenant, first), bank.record(q.Tenant, end), records, q.Reverse)
+}
+
+// shownBank also works before the shard has been loaded.
+func (s *Shard) shownBank() keys { return keys{prefix: s.prefix, bank: s.behind.Load().keys.bank} }

@@ -1,0 +1,83 @@
+package pagecache
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"tidewell.dev/homeport/internal/vfs"
+)
+
+// Most of what a read of the disk costs a processor is in telling the disk, sleeping and being woken. Reads that
+// go together share that. They cost half as much again if they go around the kernel's cache, which would allocate
+// a page for each, and later reclaim it. journal/decisions/reads-from-the-disk.md has the figures.
+
+const (
+	// calmReads is how many reads in a row must find their bytes in the cache before reads no longer count as missing it.
+	calmReads = 256
+	// If no more than fewReads wait for the disk, there is nothing to share. They go through the cache, which so fills
+	// again if the files fit in it.
+	fewReads = 2
+)
+
+// gatherer implements vfs.Gatherer.
+type gatherer struct {
+	untilCalm atomic.Int32
+	waiting   atomic.Int32 // reads
+	queue     queue
+}
+
+func (fs *fileSystem) Gatherer() vfs.Gatherer { return &fs.gatherer }
+
+func (g *gatherer) Missing() bool { return g.untilCalm.Load() > 0 }
+
+// note writes nothing while all reads hit, since every thread would write the same memory.
+func (g *gatherer) note(hit bool) {
+	if !hit {
+		g.untilCalm.Store(calmReads)
+	} else if g.Missing() {
+		g.untilCalm.Add(-1)
+	}
+}
+
+func (g *gatherer) ReadCached(r *vfs.Read) {
+	f, ours := r.File.(*file)
+	switch {
+	case !ours:
+	case !r.Keep && f.knownUncached(r.Offset, len(r.Data)):
+		g.note(false)
+	default:
+		r.Done = f.readCached(r.Data, r.Offset)
+	}
+}
+
+func (g *gatherer) ReadAll(reads []vfs.Read) {
+	var cold []*vfs.Read
+	for i, r := range reads {
+		if !r.Done && !r.Keep {
+			cold = append(cold, &reads[i])
+		}
+	}
+	waiting := g.waiting.Add(int32(len(cold)))
+	defer g.waiting.Add(-int32(len(cold)))
+	if waiting > fewReads {
+		var ended sync.WaitGroup
+		g.queue.add(cold, &ended)
+		ended.Wait()
+	}
+	readThroughCache(reads)
+}
+
+// readThroughCache starts all the reads that are not done before it waits for any.
+func readThroughCache(reads []vfs.Read) {
+	for i, r := range reads {
+		if f, ours := r.File.(*file); ours && !r.Done {
+			reads[i].Done = f.readCached(r.Data, r.Offset)
+		}
+	}
+	for i, r := range reads {
+		if !r.Done {
+			n, _ := r.File.ReadAt(r.Data, r.Offset) // see vfs.Gatherer
+			reads[i].Done = n == len(r.Data)
+		}
+	}
+}
