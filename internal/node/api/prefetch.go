@@ -15,7 +15,7 @@ type Prefetcher interface {
 // A task waits for the disk between two turns, since the gate has too few slots to keep a disk busy. But once the disk
 // has a long queue, further tasks wait in their turns. They then pay for the time, and the gate shares the disk out.
 const (
-	mostAwaitedBytes = 8 << 20
+	mostAwaitedBytes = 4 << 20
 	// A read of the disk counts as at least diskReadBytes.
 	diskReadBytes = 4 << 10
 )

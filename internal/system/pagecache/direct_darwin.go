@@ -12,6 +12,6 @@ type (
 	queue      struct{}
 )
 
-func (*file) knownUncached(int64, int) bool     { return false }
-func (*file) closeDirect() error                { return nil }
-func (*queue) add([]*vfs.Read, *sync.WaitGroup) {}
+func (*file) knownUncached(int64, int) bool           { return false }
+func (*file) closeDirect() error                      { return nil }
+func (*queue) add([]*vfs.Read, bool, *sync.WaitGroup) {}

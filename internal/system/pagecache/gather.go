@@ -50,7 +50,7 @@ func (g *gatherer) ReadCached(r *vfs.Read) {
 	}
 }
 
-func (g *gatherer) ReadAll(reads []vfs.Read) {
+func (g *gatherer) ReadAll(reads []vfs.Read, urgent bool) {
 	var cold []*vfs.Read
 	for i, r := range reads {
 		if !r.Done && !r.Keep {
@@ -61,7 +61,7 @@ func (g *gatherer) ReadAll(reads []vfs.Read) {
 	defer g.waiting.Add(-int32(len(cold)))
 	if waiting > fewReads {
 		var ended sync.WaitGroup
-		g.queue.add(cold, &ended)
+		g.queue.add(cold, urgent, &ended)
 		ended.Wait()
 	}
 	readThroughCache(reads)

@@ -42,7 +42,7 @@ func TestGatheredReadsGetTheirOwnBytesOrPassTheEnd(t *testing.T) {
 					fs.Gatherer().ReadCached(&reads[i])
 				}
 			}
-			fs.Gatherer().ReadAll(reads)
+			fs.Gatherer().ReadAll(reads, count == 50)
 			for _, r := range reads {
 				rest := contents[r.Offset:]
 				if r.Done != (len(r.Data) <= len(rest)) || r.Done && !bytes.HasPrefix(rest, r.Data) {

@@ -20,6 +20,9 @@ const (
 	submittedAtOnce = 64
 	// A round is a little longer than a fast disk takes for a batch, so most reads end in their first.
 	round = 500 * time.Microsecond
+	// A sync of the Raft log waits behind the reads that are at the disk. So fewer are sent, down to leastDepth,
+	// while most take more than slowRounds.
+	slowRounds, leastDepth = 4, 8
 )
 
 // queue reads around the kernel's cache for all of a process. While it has work, one goroutine wakes once a round,
@@ -37,6 +40,8 @@ type queue struct {
 	// These belong to the goroutine.
 	slots    [slots]slot
 	free     []*slot
+	depth    int // how many slots may be in use
+	rounds   int
 	outcomes [slots]aio.Outcome
 }
 
@@ -51,6 +56,7 @@ type directRead struct {
 type slot struct {
 	directRead
 	id      uint64
+	began   int // in which round
 	memory  []byte
 	request aio.Request
 }
@@ -69,6 +75,7 @@ func (q *queue) open() {
 	if err != nil {
 		return
 	}
+	q.depth = submittedAtOnce
 	for i := range q.slots {
 		q.slots[i] = slot{id: uint64(i), memory: q.memory[i*slotBytes:][:slotBytes]}
 		q.free = append(q.free, &q.slots[i])
@@ -76,7 +83,7 @@ func (q *queue) open() {
 }
 
 // add takes those of some reads that it can make, and counts each in a group until it has ended.
-func (q *queue) add(reads []*vfs.Read, ended *sync.WaitGroup) {
+func (q *queue) add(reads []*vfs.Read, urgent bool, ended *sync.WaitGroup) {
 	q.once.Do(q.open)
 	if q.memory == nil {
 		return
@@ -93,7 +100,11 @@ func (q *queue) add(reads []*vfs.Read, ended *sync.WaitGroup) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, r := range taken {
-		q.waiting.PushBack(r)
+		if urgent {
+			q.waiting.PushFront(r)
+		} else {
+			q.waiting.PushBack(r)
+		}
 	}
 	if !q.running {
 		q.running = true
@@ -123,10 +134,21 @@ func (q *queue) run() {
 			return
 		}
 		q.sleeper.Sleep(round)
+		q.rounds++
 		ready, _ := q.context.Outcomes(q.outcomes[:]) // It fails only for a context that does not exist.
 		for _, outcome := range ready {
+			q.adjustDepth(q.rounds - q.slots[outcome.ID].began)
 			q.end(outcome)
 		}
+	}
+}
+
+// adjustDepth takes how many rounds a read took.
+func (q *queue) adjustDepth(rounds int) {
+	if rounds > slowRounds {
+		q.depth = max(q.depth-1, leastDepth)
+	} else {
+		q.depth = min(q.depth+1, slots)
 	}
 }
 
@@ -141,13 +163,13 @@ func (q *queue) stop() bool {
 func (q *queue) fillSlots() (batch []*aio.Request) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	batch = make([]*aio.Request, min(q.waiting.Len(), len(q.free), submittedAtOnce))
+	batch = make([]*aio.Request, min(q.waiting.Len(), max(0, q.depth-(slots-len(q.free))), submittedAtOnce))
 	for i := range batch {
 		s := q.free[len(q.free)-1]
 		q.free = q.free[:len(q.free)-1]
 		s.directRead = q.waiting.PopFront()
 		s.request = aio.NewRequest(aio.Read, uintptr(s.fd), s.memory[:s.end-s.start], s.start)
-		s.request.ID = s.id
+		s.request.ID, s.began = s.id, q.rounds
 		batch[i] = &s.request
 	}
 	return batch

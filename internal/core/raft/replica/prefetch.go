@@ -17,6 +17,7 @@ func (h *Host) prefetch(jobs []*applyJob) {
 	if p == nil {
 		return
 	}
+	p.Urgent = true
 	for _, job := range jobs {
 		job.prefetch(p)
 	}

@@ -21,6 +21,9 @@ const (
 //
 // It is used by one goroutine at a time. After the keys have been added, it ends with Begin or else with Finish.
 type Prefetch struct {
+	// Urgent puts its reads before others at the disk.
+	Urgent bool
+
 	store  *Store
 	pinned []*version
 	keys   []byte // those of all that follows, side by side
@@ -201,14 +204,14 @@ func (p *Prefetch) Begin() (reads, bytes int) {
 
 // Finish waits for the disk: once for the index and the values that are located, and once more for any others.
 func (p *Prefetch) Finish() {
-	p.store.gatherer.ReadAll(p.reads)
+	p.store.gatherer.ReadAll(p.reads, p.Urgent)
 	p.keepRead()
 	if len(p.blocked) > 0 {
 		for _, l := range p.blocked {
 			p.lookUp(l)
 		}
 		p.planReads()
-		p.store.gatherer.ReadAll(p.reads)
+		p.store.gatherer.ReadAll(p.reads, p.Urgent)
 		p.keepRead()
 	}
 	p.close()
@@ -274,7 +277,7 @@ func (p *Prefetch) close() {
 	p.pinned, p.blocked = emptied(p.pinned), emptied(p.blocked)
 	p.keys, p.data = p.keys[:0], p.data[:0]
 	p.asked, p.bytes = 0, 0
-	p.store = nil
+	p.store, p.Urgent = nil, false
 	prefetches.Put(p)
 }
 

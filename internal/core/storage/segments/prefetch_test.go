@@ -19,7 +19,7 @@ func (d *coldDisk) Gatherer() vfs.Gatherer { return d }
 func (*coldDisk) Missing() bool            { return true }
 func (*coldDisk) ReadCached(*vfs.Read)     {}
 
-func (d *coldDisk) ReadAll(reads []vfs.Read) {
+func (d *coldDisk) ReadAll(reads []vfs.Read, _ bool) {
 	d.waits++
 	for i, r := range reads {
 		n, _ := r.File.ReadAt(r.Data, r.Offset)
@@ -28,7 +28,8 @@ func (d *coldDisk) ReadAll(reads []vfs.Read) {
 }
 
 // coldSubject has so many records, and none of them in memory.
-func coldSubject(t *testing.T, files *memfs.FS, records int) (*subject, *coldDisk) {
+func coldSubject(t *testing.T, records int) (*subject, *coldDisk) {
+	files := memfs.New()
 	s, disk := newSubject(t, 1, files), &coldDisk{}
 	disk.FS = countingReads(files, &disk.reads)
 	s.fill(records)
@@ -50,7 +51,7 @@ func (s *subject) beginPrefetch(records int) *Prefetch {
 
 func TestReadsThatWerePrefetchedDoNotTouchTheDisk(t *testing.T) {
 	const records, each = 2000, 100
-	s, disk := coldSubject(t, memfs.New(), records)
+	s, disk := coldSubject(t, records)
 	for first := 0; first < records; first += each {
 		listed := engine.Range{Start: []byte(record(first + 50)), End: []byte(record(first + 70))}
 		p := s.store.NewPrefetch()
@@ -78,7 +79,7 @@ func TestReadsThatWerePrefetchedDoNotTouchTheDisk(t *testing.T) {
 }
 
 func TestAPrefetchThatACheckpointOvertakesBringsNothingBack(t *testing.T) {
-	s, _ := coldSubject(t, memfs.New(), 20)
+	s, _ := coldSubject(t, 20)
 	p := s.beginPrefetch(20)
 	s.fill(20)
 	p.Finish()
@@ -87,7 +88,7 @@ func TestAPrefetchThatACheckpointOvertakesBringsNothingBack(t *testing.T) {
 
 func TestAPrefetchLeavesDamageForTheReadToMeet(t *testing.T) {
 	files := memfs.New()
-	s, _ := coldSubject(t, files, 0)
+	s := newSubject(t, 1, &coldDisk{FS: files})
 	key := record(0)
 	s.save(Edit{Pairs: map[string][]byte{key: s.value(100), "kez": s.value(9000)}})
 	s.must(files.Spoil(s.space.segmentPath(1), func(data []byte) { data[50] ^= 1 }))
