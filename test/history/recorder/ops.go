@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/json"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -43,10 +45,10 @@ func fillOp(op *pb.Op, data []byte) error {
 		IfNoneMatch                          string `json:"if_none_match"`
 	}
 	err := json.Unmarshal(data, &o)
-	*op = pb.Op{
+	proto.Merge(op, &pb.Op{
 		Key: cmp.Or(o.Put, o.Delete, o.Add, o.Merge, o.Check), Value: o.Value, Merge: o.Merge != "", Check: o.Check != "",
 		If: o.If, IfMatch: unquote(o.IfMatch), IfAbsent: o.IfNoneMatch != "",
-	}
+	})
 	if o.Add != "" {
 		op.Add = &pb.Add{Path: o.Path, By: o.By, Min: o.Min, Max: o.Max}
 	}
