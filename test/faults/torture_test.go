@@ -27,6 +27,9 @@ var (
 // what the kept seeds mean.
 const roundLength = 45 * time.Second
 
+// The seeds from firstStockSeed on, which `make torture` takes from the clock, also send orders against stock.
+const firstStockSeed = 1_799_400_000
+
 func TestTorture(t *testing.T) {
 	t.Parallel()
 	modes := map[string][]string{"witness": {"witness"}, "two-sites": {"two-sites"}, "both": {"witness", "two-sites"}}[*tortureMode]
@@ -65,7 +68,8 @@ func tortureRound(t *testing.T, mode string, seed uint64) {
 		if seed%5 >= 3 {
 			options.Nodes, options.Settings = 4, []string{"replace-after=5s"}
 		}
-		r := &torture{run: startWith(t, options, recorder.Load{Seed: seed, Reconcile: true}), twoSites: options.NoWitness}
+		load := recorder.Load{Seed: seed, Reconcile: true, Stock: seed >= firstStockSeed}
+		r := &torture{run: startWith(t, options, load), twoSites: options.NoWitness}
 		defer func() {
 			if t.Failed() {
 				t.Logf("to repeat it: make torture MODE=%s SEED=%d DURATION=%v", mode, seed, roundLength)
