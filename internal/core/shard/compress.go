@@ -125,9 +125,11 @@ func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 		done(refused(refusal))
 		return
 	}
-	command := &shardpb.Command{Lost: lost, MayRecount: s.mayRecount(p.request.Tenant, lost), Scope: p.Scope}
+	command := &s.commitHeader
+	*command = shardpb.Command{Lost: lost, MayRecount: s.mayRecount(p.request.Tenant, lost), Scope: p.Scope}
 	if _, t := s.tenants.Load().cached(p.request.Tenant); p.Scope == nil && t != nil && t.exists() {
-		command.ProposedFor = &pb.TenantScope{FirstHome: t.firstHome, Creation: t.creation}
+		s.proposedFor = pb.TenantScope{FirstHome: t.firstHome, Creation: t.creation}
+		command.ProposedFor = &s.proposedFor
 	}
 	s.propose(command, p.encoded, done)
 }

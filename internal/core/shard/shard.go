@@ -63,6 +63,10 @@ type Shard struct {
 	pending      map[uint64]func(Result)
 	proposer     uint64 // random, and the high bits of the ID of each of this replica's proposals
 	lastProposal uint64
+	// A proposal is made in these, which spares the loop three allocations for each.
+	proposalRoom [4 << 10]byte
+	commitHeader shardpb.Command
+	proposedFor  pb.TenantScope
 
 	// As with a tenant's rows, the store is always between these two views.
 	behind, ahead atomic.Pointer[view]
@@ -196,12 +200,21 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 	if len(s.state.TokenKey) == 0 { // Replicas must agree on the key, so it comes to them in a command.
 		c.TokenKey = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.m.Random()), s.m.Random())
 	}
-	if err := s.group.Propose(codec.Encode(c), rest); err != nil {
+	if err := s.replicate(c, rest); err != nil {
 		done(refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d cannot take a write just now (%v); try again", s.ID, err)))
 		return
 	}
 	s.clock.proposed(c, now)
 	s.pending[c.Id] = done
+}
+
+// replicate hands a command to the group, which copies it.
+func (s *Shard) replicate(c *shardpb.Command, rest []byte) error {
+	encoded := codec.Append(s.proposalRoom[:0], c)
+	if c.GetBatch() != nil { // It has been on the link for far longer than it will wait here.
+		return s.group.ProposeUnhurried(encoded)
+	}
+	return s.group.Propose(encoded, rest)
 }
 
 func refused(e *pb.Error) Result { return Result{Response: e.Response()} }

@@ -88,7 +88,7 @@ type Host struct {
 	turnaround turnaround
 	rounds     *machine.Throttle
 	proposing  []*Group // in the next round
-	proposed   proposalCount
+	lingering  []*Group // for a later one
 	respite    respite
 	readBacks  readBackQueue
 

@@ -25,6 +25,7 @@ type leadership struct {
 	forks map[string]heardFork
 
 	proposals []byte // this round's, as one entry's data
+	hurried   bool   // it has had an ordinary proposal since the last unhurried one
 	unapplied int    // bytes
 	stopwatch stopwatch
 	barriers  []barrier

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -15,6 +16,8 @@ const (
 	// keptBufferBytes bounds the buffers that are used again. A new one is memory that the processor has not cached,
 	// and to grow it from nothing in every round costs a leader that is catching up more than to encrypt it.
 	keptBufferBytes = 512 << 10
+	// commitNewsWait is the least that news of a commit waits for a round to ride with.
+	commitNewsWait = time.Millisecond
 )
 
 // emptied returns a buffer to be used again, unless it is too large to keep.
@@ -43,7 +46,7 @@ func (p *peer) send(e envelope) {
 	}
 	var due machine.Instant
 	if e.message.GetType() == raftpb.MsgApp && len(e.message.Entries) == 0 {
-		due = p.host.m.Now().Add(p.host.roundTime()) // news of a commit rides with the next round, if there is one
+		due = p.host.m.Now().Add(max(commitNewsWait, p.host.roundTime()))
 	}
 	if len(p.batch) == 0 {
 		p.batch = binary.BigEndian.AppendUint64(p.batch, p.bootID)

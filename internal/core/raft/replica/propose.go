@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/machine"
 )
 
 // Why a proposal or a barrier is refused.
@@ -34,6 +33,25 @@ const (
 // Propose appends a copy of some data, given in parts, to the group's log. An error means that it did not. The state
 // machine recognises its own proposals when it applies them.
 func (g *Group) Propose(parts ...[]byte) error {
+	err := g.gather(parts...)
+	if err == nil {
+		g.lead.hurried = true
+		g.pipeline.joinRound()
+	}
+	return err
+}
+
+// ProposeUnhurried is Propose for what may wait a few milliseconds, if that saves work.
+func (g *Group) ProposeUnhurried(data []byte) error {
+	err := g.gather(data)
+	if err == nil {
+		g.pipeline.linger()
+	}
+	return err
+}
+
+// gather adds a proposal to the group's next entry.
+func (g *Group) gather(parts ...[]byte) error {
 	l, size := g.lead, 0
 	for _, part := range parts {
 		size += len(part)
@@ -53,8 +71,6 @@ func (g *Group) Propose(parts ...[]byte) error {
 	before := len(l.proposals)
 	if before == 0 {
 		l.proposals = append(l.proposals, kindProposals)
-		l.stopwatch.proposed = g.host.m.Now()
-		g.pipeline.joinRound()
 	}
 	l.proposals = appendNumbers(l.proposals, uint64(size))
 	for _, part := range parts {
@@ -62,7 +78,6 @@ func (g *Group) Propose(parts ...[]byte) error {
 	}
 	l.unapplied += len(l.proposals) - before
 	g.wake()
-	g.host.proposed.thisPeriod++
 	g.host.proposedBytes.Add(int64(size))
 	return nil
 }
@@ -72,7 +87,6 @@ func (pl *pipeline) submitProposals() {
 	if len(l.proposals) == 0 {
 		return
 	}
-	pl.host.m.Observe(machine.StageRound, pl.host.m.Now().Sub(l.stopwatch.proposed))
 	// Raft copies the data. It refuses only if it has just lost the lead, which Status will show.
 	_ = pl.node.Propose(l.proposals)
 	pl.touch()

@@ -1,44 +1,78 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+)
 
 // A sync and a packet cost a small machine far more than the writes in them do. So a busy node
 // submits the proposals of all the groups that it leads together, in rounds. A round is one sync on
 // each machine, and one packet to each follower and back. An idle node starts one at once.
+//
+// Rounds come as often as syncs come back. A node that is short of time is slow to notice that, and so has fewer.
 const (
-	shortestRound = time.Millisecond
-	// A node that is given busyProposals in a speedPeriod, 1,500 a second, has rounds of at least busyRound. A fast
-	// machine would otherwise spend its speed on a thousand rounds a second, with three writes in each.
-	busyRound     = 2 * time.Millisecond
-	busyProposals = 375
-	// Rounds lengthen to this as the node slows down, since it is then short of what they cost.
-	longestRound = 3 * time.Millisecond
+	shortestRound = 500 * time.Microsecond
+	longestRound  = 3 * time.Millisecond
 )
 
-// proposalCount counts proposals by speedPeriod.
-type proposalCount struct{ thisPeriod, lastPeriod int }
+// An entry of the log costs each replica more than a small proposal in it does. So a proposal that nobody here
+// waits for may linger, to share the entry of one that somebody does. It lingers only if that is likely.
+const (
+	lingerTime         = 5 * time.Millisecond
+	mostLingeringBytes = 8 << 10
+)
 
 func (h *Host) roundTime() time.Duration {
-	least := shortestRound
-	if h.proposed.lastPeriod >= busyProposals {
-		least = busyRound
-	}
-	return min(max(least, 5*h.turnaround.mean/2), longestRound)
+	return min(max(shortestRound, h.turnaround.mean), longestRound)
 }
 
-// joinRound sees that the group's proposals are submitted.
+// joinRound sees that the group's proposals are submitted in the next round.
 func (pl *pipeline) joinRound() {
+	if pl.inRound {
+		return
+	}
 	h := pl.host
+	pl.inRound = true
+	pl.joinedAt = h.m.Now()
 	h.proposing = append(h.proposing, pl.Group)
 	h.rounds.Gap = h.roundTime()
 	h.rounds.Kick()
 }
 
+// linger sees that the group's proposals are submitted within lingerTime and a round.
+func (pl *pipeline) linger() {
+	h, l := pl.host, pl.lead
+	hadCompany := l.hurried
+	l.hurried = false
+	switch {
+	case !hadCompany || len(l.proposals) > mostLingeringBytes:
+		pl.joinRound()
+	case !pl.inRound:
+		if len(h.lingering) == 0 {
+			h.m.After(lingerTime, h.endLingering)
+		}
+		h.lingering = append(h.lingering, pl.Group)
+	}
+}
+
+func (h *Host) endLingering() {
+	for _, g := range h.lingering {
+		if g.lead != nil && len(g.lead.proposals) > 0 {
+			g.pipeline.joinRound()
+		}
+	}
+	h.lingering = h.lingering[:0]
+}
+
 func (h *Host) round() {
 	for _, g := range h.proposing {
+		g.pipeline.inRound = false
 		if !h.closed && g.lead != nil {
+			h.m.Observe(machine.StageRound, h.m.Now().Sub(g.pipeline.joinedAt))
 			g.pipeline.submitProposals()
 		}
 	}
 	h.proposing = h.proposing[:0]
+	h.turn() // at once, or callers' events would come between
 }

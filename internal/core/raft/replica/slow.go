@@ -110,7 +110,6 @@ func (h *Host) watchSpeed() {
 	}
 	outpaced := h.outpaced()
 	h.turnaround.endPeriod()
-	h.proposed = proposalCount{lastPeriod: h.proposed.thisPeriod}
 	switch {
 	case !outpaced:
 		r.slowFor = 0

@@ -10,9 +10,8 @@ import (
 
 // stopwatch times a leader's entries through the stages of a write, for the metrics. Nothing is decided by it.
 type stopwatch struct {
-	proposed  machine.Instant // the first proposal of this round
-	entries   []timedEntry    // appended and not yet applied, oldest first
-	committed int             // how many of them
+	entries   []timedEntry // appended and not yet applied, oldest first
+	committed int          // how many of them
 }
 
 // timedEntry says when an entry began its present stage.

@@ -3,6 +3,8 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/machine"
 )
 
 // pipeline takes a replica's proposals, barriers and messages through a turn: into the log, and out to its peers.
@@ -12,6 +14,9 @@ type pipeline struct {
 	wrote   uint64   // the sync that covers its last write
 	acked   position // the last acknowledgement given: the leader's term, and an index
 	touched bool
+
+	inRound  bool // it is among the host's proposing
+	joinedAt machine.Instant
 }
 
 // touch has the group take part in the next turn. The directory goes first, since the region's lease hangs on it.
