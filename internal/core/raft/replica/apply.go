@@ -25,6 +25,10 @@ const (
 	// has this much to apply, or if its group's last one took this long.
 	ownWorkerBytes = 32 << 10
 	ownWorkerTime  = time.Millisecond
+	// No job of a worker's is answered until its last has ended. So the jobs that share one are those that lately took
+	// about this long together, and the rest go to other cores. Nobody but a few readers waits for a follower.
+	leaderSharedTime   = 150 * time.Microsecond
+	followerSharedTime = 500 * time.Microsecond
 )
 
 // applyJob applies some of one group's committed entries, as one batch.
@@ -59,6 +63,7 @@ type applier struct {
 // startApplying starts a job for each group that has entries to apply, and may.
 func (h *Host) startApplying() {
 	var shared []*applyJob
+	var sharedTime time.Duration
 	waiting := h.unapplied
 	h.unapplied = nil
 	for _, g := range waiting {
@@ -72,6 +77,11 @@ func (h *Host) startApplying() {
 			h.runJobs([]*applyJob{job})
 		default:
 			shared = append(shared, job)
+			sharedTime += g.applier.lastJobTook
+		}
+		if sharedTime >= followerSharedTime || sharedTime >= leaderSharedTime && g.lead != nil {
+			h.runJobs(shared)
+			shared, sharedTime = nil, 0
 		}
 	}
 	if len(shared) > 0 {
