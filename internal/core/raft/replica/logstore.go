@@ -46,7 +46,7 @@ type logStore struct {
 
 	segments []*segment   // oldest first, numbered without gaps
 	waiting  []write      // for the next sync
-	buffer   []byte       // of a write that is done, for the next
+	buffers  [][]byte     // of writes that are done, for the next; one is filled while another is synced
 	labelled []byte       // the data of the entry that is being written
 	retired  []*segment   // to become spares after the next sync in which no head keeps them
 	written  location     // every record before it can be read from its file
@@ -158,7 +158,7 @@ func (s *logStore) writeEntryAs(kind uint64, id GroupID, e *raftpb.Entry, termBe
 
 func (s *logStore) writeHead(l *raftLog) {
 	s.kept[l.id] = l.head.Kept
-	s.record(recordHead, l.id, func(b []byte) []byte { return append(b, codec.Encode(l.head)...) })
+	s.record(recordHead, l.id, func(b []byte) []byte { return codec.Append(b, l.head) })
 }
 
 // writePadding puts the next record in another sector than the last, unless segments are too small to afford that.
@@ -178,12 +178,19 @@ func (s *logStore) record(kind uint64, id GroupID, fields func([]byte) []byte) l
 		last = s.startSegment(last.number+1, last)
 	}
 	if n := len(s.waiting); n == 0 || s.waiting[n-1].segment != last {
-		s.waiting = append(s.waiting, write{segment: last, offset: last.size, data: s.buffer})
-		s.buffer = nil
+		s.waiting = append(s.waiting, write{segment: last, offset: last.size, data: s.takeBuffer()})
 	}
 	at := s.appendRecord(&s.waiting[len(s.waiting)-1], kind, id, fields)
 	s.fresh += int(at.size)
 	return at
+}
+
+func (s *logStore) takeBuffer() (buffer []byte) {
+	if n := len(s.buffers); n > 0 {
+		buffer = s.buffers[n-1]
+		s.buffers = slices.Delete(s.buffers, n-1, n)
+	}
+	return buffer
 }
 
 func (s *logStore) appendRecord(w *write, kind uint64, id GroupID, fields func([]byte) []byte) location {
@@ -254,8 +261,9 @@ func (s *logStore) seal() (work func() error, done func()) {
 		return true
 	})
 	done = func() {
-		if s.written = end; len(writes) > 0 {
-			s.buffer = emptied(writes[0].data)
+		s.written = end
+		if len(writes) > 0 {
+			s.buffers = append(s.buffers, emptied(writes[0].data))
 		}
 	}
 	return func() error {
