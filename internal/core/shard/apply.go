@@ -66,6 +66,7 @@ func (s *Shard) change(b storage.Batch) *change {
 
 func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 	c := s.change(b)
+	defer s.applier.decoder.forget()
 	for e := range entries {
 		end := c.shardState.Outbox.End
 		switch {
@@ -134,6 +135,8 @@ func (s *Shard) Applied(b storage.Batch) {
 // applier hands each command to the part that judges it. A part calls only those that are listed above it. The parts
 // last from one batch to the next, and are given the change to work on. Like the workspace, they belong to the worker.
 type applier struct {
+	decoder commandDecoder
+
 	// The parts that store.
 	logs   logStore
 	undos  undoLog
@@ -173,8 +176,9 @@ func (ap *applier) reset() {
 }
 
 func (ap *applier) command(c *change, data []byte) {
-	var command shardpb.Command
-	if c.check(command.UnmarshalVTUnsafe(data)); c.err != nil {
+	command, err := ap.decoder.decode(data)
+	c.check(err)
+	if c.err != nil {
 		return
 	}
 	c.unixMs, c.defaultMaxBytes = command.UnixMs, command.DefaultMaxBytes
@@ -194,11 +198,11 @@ func (ap *applier) command(c *change, data []byte) {
 		ap.undos.deliver(c, d.Term, d.Offset)
 	}
 	if !c.awaited {
-		ap.execute(c, &command)
+		ap.execute(c, command)
 		return
 	}
 	began, fetched, written := c.shard.m.Now(), c.fetched, c.written
-	r := ap.execute(c, &command)
+	r := ap.execute(c, command)
 	r.Term, r.Took = ownership.Term(c.shardState.Term), c.shard.m.Now().Sub(began)
 	r.ReadBytes, r.WrittenBytes = c.fetched-fetched, c.written-written
 	c.results = append(c.results, result{command.Id, r})
@@ -302,7 +306,7 @@ func (ap *applier) finish(c *change) {
 
 func (c *change) storeRows() {
 	for _, t := range c.drafts {
-		if key := c.named(schema.Tenants, t.name); t.draft.exists() {
+		if key := append(c.scratchKey(schema.Tenants), t.name...); t.draft.exists() {
 			c.set(key, t.draft.appendTo(c.scratch()))
 		} else {
 			c.delete(key)
@@ -314,6 +318,9 @@ func (c *change) storeState() { c.set(c.stateKey(), codec.Encode(c.state)) }
 
 // scratch returns room in which to encode one value for set, which copies it.
 func (c *change) scratch() []byte { return c.room[:0] }
+
+// scratchKey begins a key of a table in room of its own, for set or delete.
+func (c *change) scratchKey(t schema.Table) []byte { return c.appendStart(c.keyRoom[:0], t) }
 
 func (c *change) set(key, value []byte) {
 	if c.trial != nil {

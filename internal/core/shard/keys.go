@@ -27,7 +27,11 @@ type keys struct {
 const secondBank = 0x80
 
 func (k keys) start(t schema.Table, room int) []byte {
-	return append(append(make([]byte, 0, len(k.prefix)+1+room), k.prefix...), k.bank|byte(t))
+	return k.appendStart(make([]byte, 0, len(k.prefix)+1+room), t)
+}
+
+func (k keys) appendStart(b []byte, t schema.Table) []byte {
+	return append(append(b, k.prefix...), k.bank|byte(t))
 }
 
 // span returns the range of all the bank's tables.

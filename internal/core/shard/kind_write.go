@@ -138,7 +138,7 @@ func (writeKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdict, 
 
 // setRecord stores a record, or deletes it if stored is empty.
 func (c *change) setRecord(tenant, name string, stored []byte) {
-	if key := c.record(tenant, name); len(stored) == 0 {
+	if key := c.appendRecord(c.keyRoom[:0], tenant, name); len(stored) == 0 {
 		c.delete(key)
 	} else {
 		c.set(key, stored)

@@ -30,7 +30,12 @@ func (o *outboxWriter) append(c *change, e *shardpb.Entry) (offset uint64) {
 		e.Incarnation, e.Term, e.TokenKey = c.shardState.Incarnation, c.shardState.Term, c.state.TokenKey
 	}
 	c.nameSettings(e)
-	raw := codec.Encode(e)
+	var raw []byte
+	if c.leading {
+		raw = codec.Encode(e)
+	} else {
+		raw = codec.Append(c.entryRoom[:0], e)
+	}
 	offset = o.logs.extend(c, c.here, e, raw)
 	o.effects.enact(c, c.here, offset, e)
 	if c.leading {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -26,7 +25,11 @@ const runBytes = 16 << 10
 type series []byte
 
 func (s series) key(offset uint64) []byte {
-	return binary.BigEndian.AppendUint64(slices.Clip(s), offset)
+	return s.appendKey(make([]byte, 0, len(s)+8), offset)
+}
+
+func (s series) appendKey(b []byte, offset uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(b, s...), offset)
 }
 
 // run is a stored run, taken apart.
@@ -178,7 +181,7 @@ func (l *logStore) add(c *change, t *tail, offset uint64, item []byte) {
 
 func (l *logStore) storeRun(c *change, t *tail) {
 	if len(t.bytes) > 0 {
-		c.set(t.series.key(t.last), t.bytes)
+		c.set(t.series.appendKey(c.keyRoom[:0], t.last), t.bytes)
 	}
 	if t.bytes = t.bytes[:0]; cap(t.bytes) > 2*runBytes {
 		t.bytes = nil

@@ -22,7 +22,9 @@ type workspace struct {
 	// handoverBytes is the sum over the tenants. Creations are judged by it, so it follows each command, wherever a batch ends.
 	handoverBytes int
 
-	room [2 << 10]byte // see scratch
+	room      [2 << 10]byte // see scratch
+	keyRoom   [256]byte     // see scratchKey
+	entryRoom [2 << 10]byte // for an entry of the outbox, which only a leader keeps
 
 	bloomFilter *bloomFilter // of idempotency records
 
