@@ -141,6 +141,9 @@ func (s *Shard) Current(now machine.Instant) bool { return s.group.Current(now) 
 // Isolated reports whether this node is cut off from all of the shard's other nodes.
 func (s *Shard) Isolated() bool { return s.group.Isolated() }
 
+// Alone reports whether it hears none of them just now, which may be only a hiccup.
+func (s *Shard) Alone() bool { return s.group.Alone() }
+
 // MovedAway reports whether the shard is placed on other nodes. The replica's state then says nothing of its node or its region.
 func (s *Shard) MovedAway() bool { return s.group.MovedAway() }
 

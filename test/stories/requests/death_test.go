@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -52,6 +53,48 @@ func TestALeaderThatStopsCostsItsTenantsLittleTime(t *testing.T) {
 				if wait > limit {
 					t.Errorf("a write through %s took %v", name, wait)
 				}
+			}
+		})
+	}
+}
+
+// Clients can still reach the node, and repeat what it refuses at another.
+func TestANodeThatIsUnpluggedDoesNotHoldItsClientsWrites(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			c := NewClusterOf(t, 3, func(config *core.Config) { config.Shards = 1 })
+			c.Create("east", East)
+			c.Run(10 * time.Second)
+			unplugged, others := c.LeaderOf(East, "east")
+			if role == "follower" {
+				unplugged = others[1]
+			}
+			at := unplugged.Machine.Self().Peer
+			c.Blocked = func(from, to machine.Peer) bool { return from == at || to == at }
+
+			var longest time.Duration
+			unanswered := 0
+			var try func(n *Node, request *pb.Request, began time.Duration)
+			try = func(n *Node, request *pb.Request, began time.Duration) {
+				n.Core.Submit("test", []*pb.Request{request}, func(r *pb.Response) {
+					longest = max(longest, c.Now()-began)
+					if r.GetError() != nil {
+						c.After(20*time.Millisecond, func() { try(others[0], request, began) })
+					} else {
+						unanswered--
+					}
+				})
+			}
+			for i := range 60 {
+				unanswered++
+				try(unplugged, Put("east", "a", "1", fmt.Sprint("key", i)), c.Now())
+				c.Run(50 * time.Millisecond)
+			}
+			c.Run(4 * time.Second)
+			Equal(c, "the writes with no answer", unanswered, 0)
+			if longest > 1200*time.Millisecond {
+				t.Errorf("a write took %v", longest)
 			}
 		})
 	}

@@ -40,7 +40,7 @@ func (r *relay) pass(j *job, local *shard.Shard, why *pb.Response) {
 	to, ok := r.nextHop(j, local)
 	j.hops++
 	if !ok {
-		r.jobs.pause(j)
+		r.awaitLeader(j, local)
 		return
 	}
 	if j.GetRequest() == nil || j.isOrder() { // Only an admin can cause these.
@@ -54,6 +54,23 @@ func (r *relay) pass(j *job, local *shard.Shard, why *pb.Response) {
 			r.jobs.inTurn(j, r.jobs.advance)
 		}
 	})
+}
+
+// aloneWait is how long a write waits at a node that hears none of its shard's others. It outlasts their election.
+const aloneWait = time.Second
+
+// awaitLeader holds a job that has nowhere to go just now. A node that is cut off would not hear of the next leader,
+// so it refuses a write early, and the client finds another node.
+func (r *relay) awaitLeader(j *job, local *shard.Shard) {
+	topology := r.directory.Near()
+	hasOthers := local != nil && topology != nil && len(topology.Shards[j.Group]) > 1
+	alone := hasOthers && j.isWrite() && local.Status().Ready && local.Alone()
+	if alone && (local.Isolated() || r.m.Now().Sub(j.began) >= aloneWait) {
+		r.jobs.refuse(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+			"node %s hears none of the other nodes of shard %d; try another node", r.m.Self().Name, j.Group))
+		return
+	}
+	r.jobs.pause(j)
 }
 
 func (r *relay) ask(j *job, local *shard.Shard, to machine.Peer) {

@@ -59,10 +59,15 @@ func (g *Group) Current(now machine.Instant) bool { return int64(now) < g.prover
 
 // Isolated reports whether this node has heard no other that the group is placed on for longer than a busy node is ever silent.
 // One that is really cut off stays current for longer than that, so nobody waits for the verdict.
-func (g *Group) Isolated() bool {
+func (g *Group) Isolated() bool { return g.aloneFor(longestHiccup) }
+
+// Alone reports whether this node hears none of them just now.
+func (g *Group) Alone() bool { return g.aloneFor(0) }
+
+func (g *Group) aloneFor(d ticks) bool {
 	return !slices.ContainsFunc(g.placement, func(node string) bool {
 		p := g.host.peers[raftID(node)]
-		return p != nil && (p.heard || p.lastHeard != 0 && g.host.now-p.lastHeard <= longestHiccup)
+		return p != nil && (p.heard || p.lastHeard != 0 && g.host.now-p.lastHeard <= d)
 	})
 }
 
