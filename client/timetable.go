@@ -48,7 +48,7 @@ func (n *node) schedule(k *call) {
 	switch {
 	case n.alone(replicas):
 	case k.traits.writes:
-		due = n.writes.book(now, usualGap)
+		due = n.writes.book(now, writeGap(replicas))
 	default:
 		due = n.firstOf(replicas).reads.book(now, n.readGap())
 	}
@@ -58,6 +58,16 @@ func (n *node) schedule(k *call) {
 	n.writing = k.traits.writes || n.writing && !first
 	n.boarding.Store(true)
 	n.signal()
+}
+
+// writeGap is a quarter of the gap between reads, since a write's wait matters most. The followers serve the reads,
+// so it is they who know how many clients their cell has.
+func writeGap(replicas []*node) time.Duration {
+	gap := usualGap
+	for _, n := range replicas {
+		gap = max(gap, time.Duration(n.askedGap.Load()))
+	}
+	return gap / 4
 }
 
 // readGap is the client's own choice, unless the node has so many clients that it asks for more.
