@@ -19,6 +19,7 @@ import (
 
 // cluster is a local cluster of one cell a region, with its records loaded.
 type cluster struct {
+	dir    string
 	layout *clusterfile.Layout
 	http   *http.Client
 	config bench.Config
@@ -36,7 +37,7 @@ func withCluster(ctx context.Context, threads int, use func(*cluster) error) (er
 	if err := start(dir, threads); err != nil {
 		return err
 	}
-	c := &cluster{config: bench.Config{Timeout: 5 * time.Minute, Progress: io.Discard}}
+	c := &cluster{dir: dir, config: bench.Config{Timeout: 5 * time.Minute, Progress: io.Discard}}
 	disconnect, err := c.connect(filepath.Join(dir, "cluster.json"))
 	if err != nil {
 		return err

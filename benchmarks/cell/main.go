@@ -18,6 +18,7 @@ const usage = `Usage: benchmarks/cell/run [flags] TRIAL...
   write     the CPU for an update on all six copies, just under the highest rate that is served
   get       the same for a get
   list      the same for a list of 20
+  replay    a bulk replay of stranded writes under the peak: its rate, and the write latency beside the usual
   threads   the most writes a second with 2 threads a node and with 8, and what is served in an overload
   orders    orders of 40 lines from both coasts to one merchant, each one commit of adds
   rewrites  the same orders, each of which reads its stock and writes it back

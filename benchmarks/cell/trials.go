@@ -15,6 +15,7 @@ var trials = map[string]func(context.Context) (string, error){
 	"threads": scaleThreads,
 
 	"orders":   wayToOrder(orderByAdds).trial,
+	"replay":   replayInBulk,
 	"rewrites": wayToOrder(orderByRewrites).trial,
 }
 
