@@ -15,7 +15,7 @@ import (
 )
 
 // BenchmarkBacklog reports the processor time that one replica takes for a write of a cut, at each stage of its fate, with its
-// Raft log and its checkpoints. Half of the writes are received late. The others are stranded, undone and filed.
+// Raft log and its checkpoints. Half of the writes are received late. The others are stranded, undone, filed and replayed.
 // A profile has each stage under the label "stage".
 func BenchmarkBacklog(b *testing.B) {
 	const tenants, records, writes = 400, 1000, 400_000
@@ -46,6 +46,13 @@ func BenchmarkBacklog(b *testing.B) {
 		if filed := west.State().StrandedOpen; filed < writes/2-1000 || filed != east.State().StrandedOpen {
 			b.Fatalf("%d writes were filed", filed)
 		}
+		west.drain(east, west.ShardState().Outbox.End)
+		stage("summarize", writes/2, west, west.summarizeAll)
+		stage("replay", writes/2, west, west.replayAll)
+		stage("mirror-replay", writes/2, east, func() { west.drain(east, west.ShardState().Outbox.End) })
+		if open := east.State().StrandedOpen; open > 0 {
+			b.Fatalf("%d writes are still open", open)
+		}
 	}
 }
 
@@ -67,5 +74,21 @@ func (l *lone) drain(to *lone, through uint64) {
 		if e := to.receive(l.ReadBatch(to.ShardState().Inbox.End+1, 16<<10)); e != nil {
 			l.t.Fatal(e)
 		}
+	}
+}
+
+func (l *lone) summarizeAll() {
+	l.TrialBytes = 64 << 20
+	for q, more := new(pb.SummarizeStrandedRequest), true; more; more = q.Cursor != "" {
+		page, _ := l.Read(&pb.Request{Body: &pb.Request_SummarizeStranded{SummarizeStranded: q}})
+		q.Cursor = page.GetSummarizeStranded().Next
+	}
+}
+
+func (l *lone) replayAll() {
+	replay := &shardpb.ReplayClean{Step: &pb.ReplayStep{Order: 1}, Actor: "admin", Items: 64}
+	for more := true; more; more = replay.Step.From != nil {
+		command := &shardpb.Command{Body: &shardpb.Command_ReplayClean{ReplayClean: replay}}
+		replay.Step.From = l.do(command).GetReplayedStep().Next
 	}
 }
