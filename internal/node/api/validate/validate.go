@@ -109,13 +109,16 @@ func validLossIDs(ids []string) *pb.Error {
 	if len(ids) > limits.PageItems {
 		return TooManyLosses()
 	}
-	refusal := That(len(ids) > 0, "name at least one loss to clear")
+	return cmp.Or(That(len(ids) > 0, "name at least one loss to clear"), validIDs(ids))
+}
+
+func validIDs(ids []string) *pb.Error {
 	for _, id := range ids {
-		if refusal == nil {
-			refusal = validID(id)
+		if refusal := validID(id); refusal != nil {
+			return refusal
 		}
 	}
-	return refusal
+	return nil
 }
 
 func validCommit(r *pb.CommitRequest) *pb.Error {
@@ -142,14 +145,11 @@ func validCommit(r *pb.CommitRequest) *pb.Error {
 	return refusal
 }
 
-func validResolves(ids []string) (refusal *pb.Error) {
+func validResolves(ids []string) *pb.Error {
 	if len(ids) > limits.CommitResolves {
 		return TooManyResolves()
 	}
-	for _, id := range ids {
-		refusal = cmp.Or(refusal, validID(id))
-	}
-	return refusal
+	return validIDs(ids)
 }
 
 // StrongETag refuses a weak ETag, which by RFC 9110 never matches. To read again and retry would not help.
