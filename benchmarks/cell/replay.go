@@ -179,14 +179,15 @@ func timeSummary(ctx context.Context, east *client.Client) error {
 }
 
 func (c *cluster) replayUnderLoad(ctx context.Context, east *client.Client) (string, error) {
-	usual, err := c.offer(ctx, peak, *scale*peakRate, *seconds, nil)
+	phases := []string{peak.phase(*scale*peakRate, 3), peak.phase(*scale*peakRate, *seconds)}
+	usual, err := c.offer(ctx, phases, nil)
 	if err != nil {
 		return "", err
 	}
 	var took time.Duration
 	var nodes []nodeUsage
 	var beside errgroup.Group
-	during, err := c.offer(ctx, peak, *scale*peakRate, *seconds, func() {
+	during, err := c.offer(ctx, phases, func() {
 		beside.Go(func() (err error) {
 			took, err = timeReplay(ctx, east)
 			return err
@@ -199,7 +200,7 @@ func (c *cluster) replayUnderLoad(ctx context.Context, east *client.Client) (str
 	if err := errors.Join(err, beside.Wait()); err != nil {
 		return "", err
 	}
-	was, is := usual.Phases[0], during.Phases[0]
+	was, is := usual.Phases[1], during.Phases[1]
 	printUsage(nodes, is)
 	perSecond := float64(*stranded) / took.Seconds()
 	micros := 1e6 * (is.ServerCoresBusy - was.ServerCoresBusy) * max(is.Seconds, took.Seconds()) / float64(*stranded)
