@@ -16,7 +16,10 @@ func (w *writer) admitReplayStep(j *job, s *shard.Shard) {
 	turns.Await(func() {
 		if !j.answered() && w.mayReplay(j, s) {
 			turns.Begin(cost)
-			w.propose(j, s, func(shard.Result) { turns.End(cost) })
+			w.propose(j, s, func(result shard.Result) {
+				turns.Applied(cost, result.Took)
+				turns.End(cost)
+			})
 		}
 	})
 }
