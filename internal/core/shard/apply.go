@@ -323,6 +323,7 @@ func (c *change) scratch() []byte { return c.room[:0] }
 func (c *change) scratchKey(t schema.Table) []byte { return c.appendStart(c.keyRoom[:0], t) }
 
 func (c *change) set(key, value []byte) {
+	c.memo.forget()
 	if c.trial != nil {
 		c.trial.set(key, value)
 		return
@@ -331,6 +332,7 @@ func (c *change) set(key, value []byte) {
 }
 
 func (c *change) delete(key []byte) {
+	c.memo.forget()
 	if c.trial != nil {
 		c.trial.delete(key)
 		return
@@ -339,6 +341,7 @@ func (c *change) delete(key []byte) {
 }
 
 func (c *change) deleteRange(start, end []byte) {
+	c.memo.forget()
 	if c.trial != nil {
 		c.trial.deleteRange(start, end)
 		return

@@ -46,6 +46,8 @@ func (rs *resolver) replayClean(c *change, r *shardpb.ReplayClean) *pb.ReplayedS
 	made := &pb.ReplayedStep{OwnerOf: strings.Clone(r.Step.GetOwnerOf())}
 	replay := &shardpb.Resolve{Request: &pb.ResolveRequest{}, Actor: r.Actor, Order: r.Step.GetOrder()}
 	names, next := c.itemsOfStep(r)
+	c.memo = newMemo()
+	defer func() { c.memo = nil }()
 	// Every replica must stop at the same item. So this counts nothing that depends on a cache, or on an undo.
 	itemBytes, mayHaveRead := 0, uint64(0)
 	for _, name := range names {

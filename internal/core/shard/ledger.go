@@ -267,6 +267,7 @@ func (l *ledger) enactResolution(c *change, r *shardpb.Resolution, unixMs int64)
 	deferred := l.deferResolution(c, r.Item, r, unixMs)
 	if item := l.restate(c, r, unixMs); (item != nil || deferred) && r.RemadeBy != 0 {
 		c.set(c.remake(tenantOfItem(r.Item), r.RemadeBy, r.Item), nil)
+		c.memo.noteRemake(r.RemadeBy)
 	}
 }
 

@@ -214,6 +214,14 @@ func (s *source) namesakesOf(tenant, key string) []*shardpb.Item {
 	return s.itemsNamed(namesakes.Items)
 }
 
+// otherNamesakes leaves out the item itself, which is nearly always the only one.
+func (s *source) otherNamesakes(item *shardpb.Item) []*shardpb.Item {
+	var namesakes shardpb.Namesakes
+	s.load(s.namesakes(hashKey(item.Write.Tenant, replayKey(item))), &namesakes)
+	own := nameOf(item)
+	return s.itemsNamed(slices.DeleteFunc(namesakes.Items, func(name []byte) bool { return bytes.Equal(name, own) }))
+}
+
 // itemsNamed leaves out those that the ledger lacks.
 func (s *source) itemsNamed(names [][]byte) (items []*shardpb.Item) {
 	for _, name := range names {
@@ -369,7 +377,7 @@ func (s *source) discardedOriginal(item *shardpb.Item) *shardpb.Item {
 // hasDiscardedReplay reports whether a stranded replay of an item was discarded. The item is open only if it was missing then.
 func (s *source) hasDiscardedReplay(item *shardpb.Item) bool {
 	defer func(met bool) { s.metHidden = met }(s.metHidden) // One that is missing now is no reason to refuse the replay.
-	return slices.ContainsFunc(s.namesakesOf(item.Write.Tenant, replayKey(item)), func(again *shardpb.Item) bool {
+	return slices.ContainsFunc(s.otherNamesakes(item), func(again *shardpb.Item) bool {
 		return again.State == discarded && len(again.ReplayOf) > 0 && bytes.Equal(nameOf(s.original(again)), nameOf(s.original(item)))
 	})
 }

@@ -17,6 +17,7 @@ type source struct {
 	judgingListed bool
 	// metHidden says that a read has taken an item that has a note for missing.
 	metHidden bool
+	memo      *memo
 	err       error
 	fetched   int // bytes, by get
 	charged   int // the part of those that stands for working commits out (asked.go)
@@ -38,7 +39,7 @@ func (s *source) get(key []byte) []byte {
 	if s.hides(key) {
 		return nil
 	}
-	value, err := s.from.Get(key)
+	value, err := s.getMemoized(key)
 	s.check(err)
 	s.fetched += len(value)
 	return value

@@ -148,8 +148,7 @@ func isReplay(e *shardpb.Entry) bool {
 	return slices.ContainsFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return r.State == replayed })
 }
 
-// lastDelete returns the seq of the newest tombstone of a record, or zero.
-func (s *source) lastDelete(tenant, key string) (seq uint64) {
+func (s *source) scanTombstones(tenant, key string) (seq uint64) {
 	s.scan(s.tombstone(tenant, key, ^uint64(0)), s.tombstone(tenant, key, 0), func(key, _ []byte) bool {
 		seq = ^binary.BigEndian.Uint64(key[len(key)-8:])
 		return false
@@ -158,15 +157,17 @@ func (s *source) lastDelete(tenant, key string) (seq uint64) {
 }
 
 // remadeBy returns the items that a tenant's write was the replay or the retry of.
-func (s *source) remadeBy(tenant string, seq uint64) (items []*shardpb.Item) {
+func (s *source) remadeBy(tenant string, seq uint64) []*shardpb.Item {
+	return s.itemsNamed(s.namesRemadeBy(tenant, seq))
+}
+
+func (s *source) scanRemakes(tenant string, seq uint64) (names [][]byte) {
 	start := s.remake(tenant, seq, nil)
 	s.scan(start, s.remake(tenant, seq+1, nil), func(key, _ []byte) bool {
-		if item := (&shardpb.Item{}); s.load(s.item(key[len(start):]), item) {
-			items = append(items, item)
-		}
+		names = append(names, bytes.Clone(key[len(start):]))
 		return true
 	})
-	return items
+	return names
 }
 
 func findFork(w *shardpb.Watch, item *shardpb.Item) *shardpb.Fork {
