@@ -5,6 +5,7 @@
 **Where no witness can tell,** a long restart listed a possible loss, but raised no epoch, so an epoch and a `seq` were given out twice. The lease record now says that the region awaits an epoch bump (`lease/doubted_restart.go`).
 Until the other region has agreed to that, the region takes no lease from anyone and concedes nothing. A witness hears of a history only once its restart is judged, or a second leader would be told that the witness knew it.
 The tests are `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasLostItsFile` and those of `doubted_restart_test.go`. It costs such a restart about 6 s, and in a cut the heal or a word.
+At first a needless doubt, which had cost only an alarm, stopped a survivor: its restarted leader went by its calendar, though a voter had stayed up. And a word that came before the restart was judged had to be repeated.
 
 **What is left** takes a false `former_machines_off`, as every form does, and is a limit of that word. Former machines that never stop see only a cut, so no wait of theirs can help.
 A witness on an old copy of its file says that it knows them. And the raise does not pass the generation of a dated takeover that only the successor knew: epochs then fall, and a possible loss is listed.

@@ -76,7 +76,7 @@ var successionMutants = []mutant{
 	},
 	{
 		"succession: raise no epoch after a long restart that no witness knows of",
-		[]edit{{"region/lease/doubted_restart.go", "c.AwaitsEpochBump = true", ""}},
+		[]edit{{"region/lease/doubted_restart.go", "c.AwaitsEpochBump = k.wordGiven == 0", ""}},
 		catcher{"test/stories/copies", "TestFormerMachinesUseNoEpochAgain"},
 	},
 	{
@@ -86,7 +86,7 @@ var successionMutants = []mutant{
 	},
 	{
 		"succession: let the other region rule a successor out, however long it has heard nothing",
-		[]edit{{"region/lease/brief_restart.go", "-running < successorNeeds", "-running < time.Hour"}},
+		[]edit{{"region/lease/brief_restart.go", ") < successorNeeds", ") < time.Hour"}},
 		catcher{"test/stories/copies", "TestBetweenTwoSitesTwoFormerMachinesWaitForTheWord"},
 	},
 }

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -77,4 +78,51 @@ func TestBetweenTwoSitesTwoFormerMachinesWaitForTheWord(t *testing.T) {
 	demandNoLease(c, 20*time.Second, former)
 	c.Recover()
 	Equal(c, "that the first write has a higher epoch", c.EpochOfAWrite(East, "acme") > lost.Epoch, true)
+}
+
+// By their calendars the two were down for a minute. The node that stayed up knows that the region was not.
+func TestASurvivorWhoseProcessesRestartOnOtherCalendarsNeedsNobody(t *testing.T) {
+	c := NewClusterWithATenantEach(t)
+	c.AwaitWitness()
+	c.Kill(West)
+	c.EpochOfAWrite(East, "zenith")
+	c.Calendar = c.Calendar.Add(time.Minute)
+	restarted := c.Nodes[East][:2]
+	for _, n := range restarted {
+		n.Crash()
+	}
+	c.Run(3850 * time.Millisecond)
+	for _, n := range restarted {
+		c.StartNode(East, n, n.Disk)
+	}
+	c.Run(10 * time.Second)
+	c.EpochOfAWrite(East, "acme")
+	Equal(c, "the possible losses", len(c.Losses(East)), 0)
+}
+
+// The restart cannot be judged until the word ends the wait for the witness.
+func TestOneWordEndsTheWaitOfADoubtedRestart(t *testing.T) {
+	c := NewClusterWithATenantEach(t)
+	c.AwaitWitness()
+	c.Kill(West)
+	c.EpochOfAWrite(East, "zenith")
+	c.Witness.Kill()
+	c.StopFor(10*time.Second, c.Crash, East)
+	c.Run(5 * time.Second)
+	c.Must(East, Vouch("region"))
+	c.EpochOfAWrite(East, "acme")
+	c.Eventually("a possible loss is listed", func() bool { return len(c.Losses(East)) > 0 })
+}
+
+func TestBetweenTwoSitesAnyMachineMayRebootDuringABriefRestart(t *testing.T) {
+	t.Parallel()
+	for rebooted := range 3 {
+		t.Run(fmt.Sprint(rebooted), func(t *testing.T) {
+			c := NewClusterWithATenantEach(t, TwoSites)
+			c.Nodes[East][rebooted].Kill()
+			c.StopFor(2*time.Second, c.Crash, East)
+			c.DemandEveryTenantWritable()
+			Equal(c, "the possible losses", len(c.Losses(East)), 0)
+		})
+	}
 }

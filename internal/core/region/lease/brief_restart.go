@@ -40,8 +40,9 @@ func (v *view) remoteSilentFor(now machine.Instant) *int64 {
 
 // noteOwnSilence takes the pong to a ping of the process that started then.
 func (l *link) noteOwnSilence(started machine.Instant, pong *leasepb.Envelope) {
-	running := machine.Instant(pong.GetPong().GetInstant()).Sub(started)
-	if pong.RemoteSilentFor != nil && stretch(time.Duration(*pong.RemoteSilentFor))-running < successorNeeds {
-		l.startedInTime = true
+	if pong.RemoteSilentFor == nil || l.startedInTime {
+		return
 	}
+	l.lastLed = machine.Instant(pong.GetPong().GetInstant()).Add(-stretch(time.Duration(pong.GetRemoteSilentFor())))
+	l.startedInTime = started.Sub(l.lastLed) < successorNeeds
 }

@@ -37,7 +37,11 @@ func (s *Service) markUptime(now machine.Instant) {
 // lastRestart runs as a leadership begins. A calendar that has gone back hides nothing.
 func (s *Service) lastRestart() lastRestart {
 	r, now := lastRestart{provedRestart: s.directory.ProvedRestart()}, s.m.Wall()
-	if from, kept := s.directory.UptimeMark(); kept && now.Sub(from).Abs() >= successorNeeds {
+	from, kept := s.directory.UptimeMark()
+	if from.UnixMilli() == 0 && s.view.link.startedInTime { // This machine has rebooted, and has no mark.
+		from = now.Add(s.view.link.lastLed.Sub(s.m.Now()))
+	}
+	if kept && now.Sub(from).Abs() >= successorNeeds {
 		r.downtime = &leasepb.Downtime{Restart: r.provedRestart, FromUnixMs: from.UnixMilli(), ToUnixMs: now.UnixMilli()}
 	}
 	return r
@@ -67,11 +71,13 @@ func (k *keeper) judgeRestart(now machine.Instant, c *leasepb.LeaseRecord) *amen
 		return nil
 	}
 	c.JudgedRestart = k.provedRestart
-	if k.waiting() || k.witnessKnew || k.downtime == nil {
+	// Until now only a word can have made the region present, or a voter that stayed up, which outweighs a calendar.
+	stayedUp := k.share.present(now) && k.wordGiven == 0
+	if k.waiting() || k.witnessKnew || k.downtime == nil || stayedUp {
 		return &amendment{leaseRecord: c}
 	}
 	c.DoubtedDowntime = k.downtime
-	c.AwaitsEpochBump = true
+	c.AwaitsEpochBump = k.wordGiven == 0
 	return &amendment{leaseRecord: c, what: "no witness can tell whether the region ran elsewhere while it was down"}
 }
 

@@ -30,6 +30,8 @@ type link struct {
 	remoteUpAt machine.Instant
 	// startedInTime says that this process started too soon for a hidden successor. See brief_restart.go.
 	startedInTime bool
+	// lastLed is then no later than the other region last heard this one's directory.
+	lastLed machine.Instant
 }
 
 func (l *link) witnessAnswers(now machine.Instant) bool {
