@@ -434,6 +434,11 @@ var mutants = []mutant{
 
 	// P2 One writer
 	{
+		"skip the lease check for a write that has waited to be admitted",
+		[]edit{{"frontdoor/router/admit.go", "c.checked = false", ""}},
+		catcher{"test/stories/requests", "TestAWriteThatWaitsUntilTheLeaseHasEndedIsNotProposed"},
+	},
+	{
 		"skip the lease check before the commit",
 		[]edit{{"frontdoor/router/fence.go", "return f.leaseCovers(s, standing) &&", "return"}},
 		catcher{"test/stories/requests", "TestARegionWithoutALeaseAppliesNothing"},

@@ -93,3 +93,27 @@ func TestAWriteIsNotAcknowledgedUnderALaterLease(t *testing.T) {
 	Equal(c, "the answer", answer.GetError().GetCode(), pb.Code_CODE_FENCED)
 	Equal(c, "outcome unknown", answer.GetError().GetOutcomeUnknown(), true)
 }
+
+// Each of these passes the fence as it arrives, and most then wait to be admitted until the lease has ended.
+func TestAWriteThatWaitsUntilTheLeaseHasEndedIsNotProposed(t *testing.T) {
+	c := NewCluster(t, ManualFailover)
+	c.Create("acme", East)
+	leader, _ := c.LeaderOf(East, "acme")
+	c.Isolate(East)
+	c.Run(2900 * time.Millisecond)
+	c.SlowDisks(East)
+	responses, await := c.SendAll(leader, slices.Repeat([]*pb.Request{Put("acme", "a", "1", "")}, 10000)...)
+	c.Run(time.Millisecond)
+	Equal(c, "that they came under the lease", leader.Core.Vitals().HoldsLease, true)
+	await()
+	var proposed, fenced uint64
+	for _, r := range responses {
+		if r.GetCommit() != nil || r.GetError().GetOutcomeUnknown() {
+			proposed++
+		} else if r.GetError().GetCode() == pb.Code_CODE_FENCED {
+			fenced++
+		}
+	}
+	Equal(c, "that the fence stopped some", fenced > 0, true)
+	Equal(c, "seq", c.Tenant(East, "acme").Seq, proposed)
+}

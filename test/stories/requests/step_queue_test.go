@@ -3,6 +3,7 @@ package requests
 import (
 	"testing"
 
+	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
@@ -27,5 +28,26 @@ func TestARequestDoesNotWaitBehindAnotherCallersFlood(t *testing.T) {
 	c.Eventually("every request is answered", func() bool { return ahead >= 0 && answered == batches*limits.BatchRequests })
 	if t.Logf("%d of the flood's %d requests went first", ahead, answered); ahead > limits.BatchRequests {
 		t.Error("the bystander waited for more than one batch of the flood")
+	}
+}
+
+// Commits take no turns at the loop. Admission lets a later one pass, even under the flood's own credential.
+func TestACommitDoesNotWaitBehindAnotherTenantsFlood(t *testing.T) {
+	c := NewClusterOf(t, 3, func(config *core.Config) { config.Shards = 1 })
+	c.Create("flood", East)
+	c.Create("bystander", East)
+	n, _ := c.LeaderOf(East, "flood")
+	const writes = 2000
+	answered, ahead := 0, -1
+	for range writes {
+		n.Core.Submit("shop", []*pb.Request{Put("flood", "a", "1", "")}, func(*pb.Response) { answered++ })
+	}
+	n.Core.Submit("shop", []*pb.Request{Put("bystander", "a", "1", "")}, func(r *pb.Response) {
+		Equal(c, "the bystander's refusal", r.GetError(), nil)
+		ahead = answered
+	})
+	c.Eventually("every write is answered", func() bool { return ahead >= 0 && answered == writes })
+	if ahead > writes/4 {
+		t.Errorf("%d of the flood's %d writes went first", ahead, writes)
 	}
 }
