@@ -30,8 +30,12 @@ func emptied(buffer []byte) []byte {
 
 // link gathers all shards' messages to one peer into batches.
 type link struct {
-	batch   []byte
-	due     machine.Instant // when the batch must go, or zero for the end of this turn
+	batch []byte // goes at the end of this turn
+	// news has the appends with no entries, which mostly tell of a commit. They ride with the next batch, unless a
+	// later append of their group says it all. If no batch comes, they go once they are due.
+	news    []envelope
+	newsOf  map[GroupID]int
+	due     machine.Instant
 	timerAt machine.Instant // of the earliest timer that is set, or zero
 }
 
@@ -44,24 +48,51 @@ func (p *peer) send(e envelope) {
 		p.host.m.Send(p.address, machine.TopicLeaseRaft, appendEnvelope(binary.BigEndian.AppendUint64(nil, p.bootID), e))
 		return
 	}
-	var due machine.Instant
-	if e.message.GetType() == raftpb.MsgApp && len(e.message.Entries) == 0 {
-		due = p.host.m.Now().Add(max(commitNewsWait, p.host.roundTime()))
+	earlier := p.takeNews(e.group)
+	appends := e.message.GetType() == raftpb.MsgApp
+	if appends && len(e.message.Entries) == 0 {
+		p.keepNews(e)
+		return
 	}
-	if len(p.batch) == 0 {
-		p.batch = binary.BigEndian.AppendUint64(p.batch, p.bootID)
-		p.due = due
+	if !appends && earlier.message != nil {
+		p.add(earlier) // A group's messages stay in order.
 	}
-	p.due = min(p.due, due)
-	p.batch = appendEnvelope(p.batch, e)
+	p.add(e)
 	if len(p.batch) >= batchBytes {
 		p.flush()
 	}
 }
 
+func (p *peer) add(e envelope) {
+	if len(p.batch) == 0 {
+		p.batch = binary.BigEndian.AppendUint64(p.batch, p.bootID)
+	}
+	p.batch = appendEnvelope(p.batch, e)
+}
+
+func (p *peer) keepNews(e envelope) {
+	if len(p.news) == 0 {
+		p.due = p.host.m.Now().Add(max(commitNewsWait, p.host.roundTime()))
+	}
+	if p.newsOf == nil {
+		p.newsOf = map[GroupID]int{}
+	}
+	p.newsOf[e.group] = len(p.news)
+	p.news = append(p.news, e)
+}
+
+// takeNews returns an envelope with no message if the group has none waiting.
+func (p *peer) takeNews(id GroupID) (e envelope) {
+	if i, kept := p.newsOf[id]; kept {
+		e = p.news[i]
+		p.news[i].message = nil
+	}
+	return e
+}
+
 // flushWhenDue runs at the end of each turn.
 func (p *peer) flushWhenDue() {
-	if len(p.batch) == 0 || p.due == 0 {
+	if len(p.batch) > 0 || len(p.news) == 0 {
 		p.flush()
 		return
 	}
@@ -80,6 +111,13 @@ func (p *peer) flushWhenDue() {
 }
 
 func (p *peer) flush() {
+	for _, e := range p.news {
+		if e.message != nil {
+			p.add(e)
+		}
+	}
+	clear(p.newsOf)
+	p.news = p.news[:0]
 	if len(p.batch) > 0 {
 		p.host.m.Send(p.address, machine.TopicRaft, bytes.Clone(p.batch))
 		p.batch = emptied(p.batch)
