@@ -11,10 +11,14 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 )
 
 func main() {
+	// Each sample of the allocation profile walks a stack. At Go's own rate that is 1 to 2% of a busy node.
+	runtime.MemProfileRate = 4 << 20
+
 	// The first signal asks the command to stop; a second ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
