@@ -6,7 +6,6 @@ package validate
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
 	"math"
 	"net"
 	"strings"
@@ -16,6 +15,7 @@ import (
 	"tidewell.dev/homeport/internal/edit"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/auth"
+	"tidewell.dev/homeport/internal/rawjson"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -165,7 +165,7 @@ func validDocument(op *pb.Op) *pb.Error {
 	switch {
 	case len(op.Value) > limits.RecordBytes:
 		return TooLarge("the document of %.256q has %d bytes, and a record may have %d", op.Key, len(op.Value), limits.RecordBytes)
-	case len(op.Value) > 0 && !(json.Valid(op.Value) && utf8.Valid(op.Value)):
+	case len(op.Value) > 0 && !(rawjson.Valid(op.Value) && utf8.Valid(op.Value)):
 		return Invalid("the document of %.256q is not JSON in UTF-8", op.Key)
 	}
 	return nil
