@@ -244,7 +244,8 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 	deliver(a.Response)
 }
 
-// ask gives a lone request to the backend, ends the turn, and waits for the answer unless the call ends first.
+// ask gives a lone request to the backend, and waits for the answer unless the call ends first. It ends the turn unless
+// the answer is ready to deliver, so a local read queues at the gate only once.
 func (s *Server) ask(ctx context.Context, l lone, p pass) (_ answer, answered bool) {
 	replies := make(chan answer, 1)
 	b := s.newBatch(ctx.Done(), l.caller, []pass{p}, loneCopies, func(a answer) {
@@ -257,6 +258,13 @@ func (s *Server) ask(ctx context.Context, l lone, p pass) (_ answer, answered bo
 		b.unfrozenPeriod = l.unfrozenPeriod
 	}
 	b.submit(l.turn)
+	if len(replies) > 0 {
+		a := <-replies
+		if a.lacked > 0 {
+			l.turn.End()
+		}
+		return a, true
+	}
 	l.turn.End()
 	select {
 	case a := <-replies:
