@@ -7,7 +7,7 @@
 // All of that is done in turns, which package gate gives out. A turn begins beneath the protocols, when bytes are read from a
 // socket (connection.go), and the memory that gRPC and net/http hold is counted there too (connections.go). A new connection is a
 // stranger's until it has shown a token (probation.go), and waits for room among the others (lobby.go).
-// In a gateway, package lean serves the plainest HTTP requests in place of net/http, on the same connections and with the same handler.
+// Package lean serves the plainest HTTP requests in place of net/http, on the same connections and with the same handler.
 //
 // It holds no data and decides nothing about it. Its invariants:
 //
@@ -114,7 +114,7 @@ type Server struct {
 	store sync.RWMutex
 
 	http *http.Server
-	// front takes the HTTP port's connections: it is http itself, or in a gateway a lean server before that.
+	// front takes the HTTP port's connections, and passes on to http those that are not plain.
 	front interface {
 		Serve(net.Listener) error
 		Shutdown(context.Context) error
@@ -158,9 +158,7 @@ func New(config Config) *Server {
 	s.activeStreams.processors = processors
 	s.thaw.start(s.draining)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
-	if s.front = s.http; config.Upstream != nil {
-		s.front = lean.New(s.http, "/v1/tenants/")
-	}
+	s.front = lean.New(s.http, "/v1/tenants/")
 	s.registerQuotas(config.Registry)
 	return s
 }
