@@ -52,7 +52,7 @@ func (c *cluster) timeCommand(ctx context.Context, data *dataset, input []byte, 
 func sameRecords(exported, imported []byte) error {
 	records := func(text []byte) [][]byte {
 		isTenant := func(line []byte) bool { return !bytes.Contains(line, []byte(`,"key":`)) }
-		return slices.DeleteFunc(slices.Collect(bytes.Lines(text)), isTenant)
+		return slices.DeleteFunc(slices.SortedFunc(bytes.Lines(text), bytes.Compare), isTenant)
 	}
 	if !slices.EqualFunc(records(exported), records(imported), bytes.Equal) {
 		return errors.New("the cluster does not hold what was imported")

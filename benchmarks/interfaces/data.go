@@ -10,6 +10,7 @@ import (
 type dataset struct {
 	name                   string
 	tenants, keys, ofBytes int
+	mixed                  bool // its lines go by key, and then by tenant
 	made                   [][]byte
 }
 
@@ -17,6 +18,7 @@ var (
 	orders      = &dataset{name: "orders", tenants: 200, keys: 1500, ofBytes: 400}
 	catalogues  = &dataset{name: "catalogues", tenants: 20, keys: 100, ofBytes: 50_000}
 	oneTenant   = &dataset{name: "one-tenant", tenants: 1, keys: 150_000, ofBytes: 400}
+	mixedLines  = &dataset{name: "mixed-lines", tenants: 100, keys: 300, ofBytes: 400, mixed: true}
 	tinyTenants = &dataset{name: "tiny-tenants", tenants: 2000, keys: 3, ofBytes: 400}
 )
 
@@ -36,12 +38,16 @@ func (d *dataset) documents() [][]byte {
 	return d.made
 }
 
-// lines returns the input of an import. An export gives the same lines for the records, in the same order.
+// lines returns the input of an import. An export gives the same lines for the records.
 func (d *dataset) lines() (text []byte) {
-	for record, document := range d.documents() {
+	for record := range d.records() {
+		if d.mixed {
+			record = record%d.tenants*d.keys + record/d.tenants
+		}
 		if record%d.keys == 0 {
 			text = fmt.Appendf(text, `{"tenant":%q,"home":"east"}`+"\n", d.tenant(record))
 		}
+		document := d.documents()[record]
 		text = fmt.Appendf(text, `{"tenant":%q,"key":%q,"value":%s}`+"\n", d.tenant(record), d.key(record), document)
 	}
 	return text

@@ -55,7 +55,7 @@ func measureAll(ctx context.Context, binaries []string) error {
 }
 
 func measure(ctx context.Context, binary string) error {
-	for _, data := range []*dataset{orders, catalogues, oneTenant, tinyTenants} {
+	for _, data := range []*dataset{orders, catalogues, oneTenant, mixedLines, tinyTenants} {
 		if err := measureCommands(ctx, binary, data); err != nil {
 			return fmt.Errorf("%s: %w", data.name, err)
 		}

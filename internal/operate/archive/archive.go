@@ -20,9 +20,6 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// tenantsAtOnce are read or written side by side, and so are in memory together.
-const tenantsAtOnce = 32
-
 // Cluster is where tenants come from or go to.
 type Cluster struct {
 	Client *client.Client

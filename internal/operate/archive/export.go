@@ -31,24 +31,25 @@ func (c Cluster) Export(ctx context.Context, w io.Writer, names []string) (total
 		return totals, err
 	}
 	type exported struct {
-		lines   []byte
-		records int
+		lines           []byte
+		records, weight int
 	}
 	// Tenants are read ahead, and written in turn.
 	working, ctx := errgroup.WithContext(ctx)
-	turns := make(chan chan exported, tenantsAtOnce)
+	turns, held := make(chan chan exported, tenantsAtOnce), newWindow(heldBytes)
 	working.Go(func() error {
 		defer close(turns)
 		for _, name := range slices.Sorted(maps.Keys(sources)) {
 			from, turn := sources[name], make(chan exported, 1)
-			if !send(ctx, turns, turn) {
+			weight := weightOfTenant(from.tenant)
+			if held.enter(ctx, weight) != nil || !send(ctx, turns, turn) {
 				return ctx.Err()
 			}
 			working.Go(func() error {
 				defer close(turn)
 				s, err := from.reader.Including(ctx, from.tenant)
 				if err == nil {
-					turn <- exported{appendTenant(nil, from.tenant.Home, s), len(s.Records)}
+					turn <- exported{appendTenant(nil, from.tenant.Home, s), len(s.Records), weight}
 				}
 				return err
 			})
@@ -64,6 +65,7 @@ func (c Cluster) Export(ctx context.Context, w io.Writer, names []string) (total
 			if _, err := w.Write(tenant.lines); err != nil {
 				return err
 			}
+			held.leave(tenant.weight)
 			totals.Tenants, totals.Records = totals.Tenants+1, totals.Records+tenant.records
 			c.Progress(totals)
 		}

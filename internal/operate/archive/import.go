@@ -8,6 +8,8 @@ import (
 	"io"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -22,8 +24,8 @@ type batch struct {
 	create *line
 	ops    []*pb.Op
 	size   int
-	// first and last are the numbers of its lines.
-	first, last int
+	// It has so many lines, and these are the numbers of the first and the last.
+	lines, first, last int
 }
 
 func (b *batch) failed(err error) error {
@@ -37,40 +39,89 @@ func (b *batch) full() bool { return len(b.ops) == limits.CommitOps || b.size >=
 
 func (b *batch) add(op *pb.Op) { b.ops, b.size = append(b.ops, op), b.size+len(op.Value) }
 
+func (b *batch) weight() int { return b.size + recordBytes*b.lines }
+
+func (b *batch) hasRoomFor(next *batch) bool {
+	return next.create == nil && len(b.ops)+len(next.ops) <= limits.CommitOps && b.size+next.size <= commitBytes
+}
+
+func (b *batch) join(next *batch) {
+	b.ops = append(b.ops, next.ops...)
+	b.size += next.size
+	b.lines += next.lines
+	b.last = next.last
+}
+
 // Import creates the tenants and puts the records that the lines give, and deletes nothing. A tenant's
 // lines take effect in their order. It streams, so after an error the lines before the one that it names have been imported.
 func (c Cluster) Import(ctx context.Context, r io.Reader) (Totals, error) {
-	done := counter{progress: c.Progress}
-	var made receipts
-	var stop firstFailure
-	var working sync.WaitGroup
-	lanes := make([]chan *batch, tenantsAtOnce)
-	for i := range lanes {
-		lanes[i] = make(chan *batch, 4)
-		working.Go(func() {
-			for b := range lanes[i] {
-				if !stop.precedes(b) {
-					stop.note(b, c.importBatch(ctx, b, &done, &made))
-				}
-			}
-		})
-	}
+	im := &importer{writer: c.newWriter(), queues: map[string][]*batch{}}
+	im.working.SetLimit(tenantsAtOnce)
 	admitted := map[string]bool{}
 	err := split(r, func(b *batch) bool {
 		if !admitted[b.tenant] {
-			stop.note(b, c.admit(ctx, b))
+			im.stop.note(b, c.admit(ctx, b))
 			admitted[b.tenant] = true
 		}
-		return !stop.precedes(b) && send(ctx, lanes[pb.ShardOf(b.tenant, len(lanes))], b)
+		if im.stop.precedes(b) || im.held.enter(ctx, b.weight()) != nil {
+			return false
+		}
+		im.enqueue(ctx, b)
+		return true
 	})
-	for _, lane := range lanes {
-		close(lane)
+	_ = im.working.Wait() // Failures are noted in im.stop.
+	if err = cmp.Or(im.stop.err, err); err == nil {
+		err = errors.Join(c.confirm(ctx, &im.made)...)
 	}
-	working.Wait()
-	if err = cmp.Or(stop.err, err); err == nil {
-		err = errors.Join(c.confirm(ctx, &made)...)
+	return im.done.totals, err
+}
+
+// importer has a goroutine for each tenant that has batches waiting.
+type importer struct {
+	*writer
+	stop    firstFailure
+	working errgroup.Group
+
+	mu     sync.Mutex
+	queues map[string][]*batch // has a tenant for as long as its goroutine runs
+}
+
+func (im *importer) enqueue(ctx context.Context, b *batch) {
+	tenant := b.tenant
+	im.mu.Lock()
+	queue, running := im.queues[tenant]
+	im.queues[tenant] = append(queue, b)
+	im.mu.Unlock()
+	if running {
+		return
 	}
-	return done.totals, err
+	im.working.Go(func() error {
+		for b := im.dequeue(tenant); b != nil; b = im.dequeue(tenant) {
+			if !im.stop.precedes(b) {
+				im.stop.note(b, im.importBatch(ctx, b))
+			}
+			im.held.leave(b.weight())
+		}
+		return nil
+	})
+}
+
+// dequeue joins as many of a tenant's batches as one commit has room for. Where tenants' lines are mixed, each has only one.
+func (im *importer) dequeue(tenant string) *batch {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	queue := im.queues[tenant]
+	if len(queue) == 0 {
+		delete(im.queues, tenant)
+		return nil
+	}
+	b, taken := queue[0], 1
+	for ; taken < len(queue) && b.hasRoomFor(queue[taken]) && !im.stop.precedes(queue[taken]); taken++ {
+		b.join(queue[taken])
+	}
+	clear(queue[:taken])
+	im.queues[tenant] = queue[taken:]
+	return b
 }
 
 // firstFailure keeps the failure that comes first in the input. Batches before it go on, and no later one begins.
@@ -130,6 +181,7 @@ func split(r io.Reader, take func(*batch) bool) error {
 			}
 			b = &batch{tenant: l.Tenant, first: l.number}
 		}
+		b.lines++
 		b.last = l.number
 		if l.Key == "" {
 			b.create = l
@@ -140,33 +192,31 @@ func split(r io.Reader, take func(*batch) bool) error {
 	return flush()
 }
 
-func (c Cluster) importBatch(ctx context.Context, b *batch, done *counter, made *receipts) error {
+func (im *importer) importBatch(ctx context.Context, b *batch) error {
 	if b.create != nil {
-		if err := c.ensure(ctx, b.create); err != nil {
+		if err := im.ensure(ctx, b.create); err != nil {
 			return err
 		}
-		made.keep(b.tenant, nil)
-		done.add(Totals{Tenants: 1})
+		im.made.keep(b.tenant, nil)
+		im.done.add(Totals{Tenants: 1})
 	}
 	if len(b.ops) == 0 {
 		return nil
 	}
-	return c.put(ctx, b.tenant, b.ops, done, made)
+	return im.put(ctx, b.tenant, b.ops)
 }
 
 // put commits the operations, in halves if need be: only the cluster knows how much they replace.
-func (c Cluster) put(ctx context.Context, tenant string, ops []*pb.Op, done *counter, made *receipts) error {
-	saved, err := c.Client.Commit(ctx, tenant, ops)
-	switch half := len(ops) / 2; {
-	case err == nil:
-		made.keep(tenant, saved)
-		done.add(Totals{Records: len(ops)})
-	case errors.Is(err, client.ErrTooLarge) && half > 0:
-		if err = c.put(ctx, tenant, ops[:half], done, made); err == nil {
-			err = c.put(ctx, tenant, ops[half:], done, made)
-		}
+func (im *importer) put(ctx context.Context, tenant string, ops []*pb.Op) error {
+	_, err := im.commit(ctx, tenant, ops)
+	half := len(ops) / 2
+	if !errors.Is(err, client.ErrTooLarge) || half == 0 {
+		return err
 	}
-	return err
+	if err := im.put(ctx, tenant, ops[:half]); err != nil {
+		return err
+	}
+	return im.put(ctx, tenant, ops[half:])
 }
 
 // ensure creates a tenant above the epoch that its line gives. One that exists keeps its home and epoch.

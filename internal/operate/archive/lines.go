@@ -3,6 +3,7 @@ package archive
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/operate/snapshot"
+	"tidewell.dev/homeport/internal/rawjson"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -39,7 +41,7 @@ type line struct {
 }
 
 // member returns where a member of a line's object is decoded to, or nil if lines have none of that name.
-func (l *line) member(name json.Token) any {
+func (l *line) member(name string) any {
 	switch name {
 	case "tenant":
 		return &l.Tenant
@@ -79,45 +81,105 @@ func (l *line) creatable() error {
 // appendTenant needs to escape no name, since names have only plain characters.
 func appendTenant(b []byte, home pb.Region, s *snapshot.Snapshot) []byte {
 	b = fmt.Appendf(b, `{"tenant":"%s","home":"%s","epoch":%d,"seq":%d}`+"\n", s.Tenant, home.Name(), s.Epoch, s.Seq)
+	opening, size := `{"tenant":"`+s.Tenant+`","key":"`, 0
+	for key, document := range s.Records {
+		size += len(opening) + len(key) + len(`","value":`) + len(document) + len("}\n")
+	}
+	b = slices.Grow(b, size)
 	for _, key := range slices.Sorted(maps.Keys(s.Records)) {
-		member, document := "value", s.Records[key]
-		if bytes.ContainsAny(document, "\r\n") || len(bytes.TrimSpace(document)) < len(document) {
-			member = "text"
+		member, document := `","value":`, s.Records[key]
+		if !fitsALine(document) {
+			member = `","text":`
 			document, _ = json.Marshal(string(document))
 		}
-		b = fmt.Appendf(b, `{"tenant":"%s","key":"%s","%s":%s}`+"\n", s.Tenant, key, member, document)
+		b = append(append(b, opening...), key...)
+		b = append(append(b, member...), document...)
+		b = append(b, "}\n"...)
 	}
 	return b
 }
 
-// decode reads a line's object one member at a time. encoding/json allows 10,000 levels of nesting,
-// and so does the server in a document. Decoded whole, the line around such a document would have 10,001.
+func fitsALine(document []byte) bool {
+	return bytes.IndexByte(document, '\n') < 0 && bytes.IndexByte(document, '\r') < 0 &&
+		len(bytes.TrimSpace(document)) == len(document)
+}
+
+// decode reads a line's object one member at a time. The server allows 10,000 levels of nesting in a document.
+// Decoded whole, the line around such a document would have one too many.
 func (l *line) decode(text []byte) error {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	if first, _ := decoder.Token(); first != json.Delim('{') {
+	rest, isObject := cutMark(text, "{")
+	if !isObject {
 		return errors.New("it is not a JSON object")
 	}
-	for seen := make([]json.Token, 0, 4); decoder.More(); {
-		name, err := decoder.Token()
+	_, isEmpty := cutMark(rest, "}")
+	seen := make([]string, 0, 4)
+	for more := !isEmpty; more; rest, more = cutMark(rest, ",") {
+		name, after, err := l.decodeMember(rest)
 		if err != nil {
 			return err
-		}
-		into := l.member(name)
-		if into == nil {
-			return fmt.Errorf("it has the unknown member %.50q", name)
 		}
 		if slices.Contains(seen, name) {
 			return fmt.Errorf("it has %q twice", name)
 		}
-		seen = append(seen, name)
-		if err := decoder.Decode(into); err != nil {
-			return fmt.Errorf("%q: %w", name, err)
-		}
+		seen, rest = append(seen, name), after
 	}
-	if last, _ := decoder.Token(); last != json.Delim('}') || len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0 {
+	rest, ends := cutMark(rest, "}")
+	if !ends || len(bytes.TrimSpace(rest)) > 0 {
 		return errors.New("it does not end with its object")
 	}
 	return nil
+}
+
+// decodeMember reads the one that text begins with.
+func (l *line) decodeMember(text []byte) (name string, rest []byte, _ error) {
+	quoted, rest, _ := rawjson.Cut(text)
+	name, err := unquote(quoted)
+	rest, hasValue := cutMark(rest, ":")
+	if err != nil || !hasValue {
+		return "", nil, fmt.Errorf("it needs a name in quotes and a colon at %.30q", text)
+	}
+	into := l.member(name)
+	if into == nil {
+		return "", nil, fmt.Errorf("it has the unknown member %.50q", name)
+	}
+	rest, err = decodeValue(rest, into)
+	if err != nil {
+		return "", nil, fmt.Errorf("%q: %w", name, err)
+	}
+	return name, rest, nil
+}
+
+// decodeValue reads the one that text begins with, and shares no memory with it.
+func decodeValue(text []byte, into any) (rest []byte, err error) {
+	value, rest, wellFormed := rawjson.Cut(text)
+	if !wellFormed {
+		why := json.NewDecoder(bytes.NewReader(text)).Decode(new(json.RawMessage))
+		return nil, cmp.Or(why, errors.New("it is not JSON"))
+	}
+	switch into := into.(type) {
+	case *json.RawMessage:
+		*into = bytes.Clone(value)
+	case *string:
+		*into, err = unquote(value)
+	default:
+		err = json.Unmarshal(value, into)
+	}
+	return rest, err
+}
+
+// unquote decodes a well-formed value that should be a string.
+func unquote(value []byte) (string, error) {
+	if len(value) > 0 && value[0] == '"' && bytes.IndexByte(value, '\\') < 0 {
+		return string(value[1 : len(value)-1]), nil
+	}
+	var text string
+	err := json.Unmarshal(value, &text)
+	return text, err
+}
+
+// cutMark takes any space, and then a mark of punctuation if that is next.
+func cutMark(text []byte, mark string) (rest []byte, found bool) {
+	return bytes.CutPrefix(bytes.TrimLeft(text, " \t\r\n"), []byte(mark))
 }
 
 // parseLine accepts only what the server's own validation accepts. It leaves a record's document in

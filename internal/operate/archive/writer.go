@@ -1,0 +1,45 @@
+package archive
+
+import (
+	"context"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// writer is what the tenants of one import or restore share. It is safe from any goroutine.
+type writer struct {
+	Cluster
+	held, sent window
+	done       counter
+	made       receipts
+}
+
+func (c Cluster) newWriter() *writer {
+	return &writer{Cluster: c, held: newWindow(heldBytes), sent: newWindow(sentBytes), done: counter{progress: c.Progress}}
+}
+
+// commit makes one, counts it and keeps its receipt.
+func (w *writer) commit(ctx context.Context, tenant string, ops []*pb.Op) (*pb.CommitResponse, error) {
+	var changed Totals
+	bytes := 0
+	for _, op := range ops {
+		bytes += len(op.Key) + len(op.Value)
+		if op.Value == nil {
+			changed.Deleted++
+		} else {
+			changed.Records++
+		}
+	}
+	bytes = max(bytes, len(ops)*recordBytes)
+	if err := w.sent.enter(ctx, bytes); err != nil {
+		return nil, err
+	}
+	defer w.sent.leave(bytes)
+	saved, err := w.Client.Commit(ctx, tenant, ops)
+	if err != nil {
+		return nil, err
+	}
+	w.made.keep(tenant, saved)
+	w.done.add(changed)
+	return saved, nil
+}
