@@ -65,6 +65,8 @@ type Gate struct {
 	queues             [kinds]queue
 	backlog            quota.Backlog // of reads
 	watching           bool
+	// seated is the turns that have been given a slot since the lock was taken.
+	seated []*Turn
 }
 
 type queue struct {
@@ -126,8 +128,10 @@ type Turn struct {
 	beginning sync.Mutex
 	granted   chan struct{}
 
+	// running changes only under the gate's lock. Most calls of Begin and End have nothing to do, and need not take that.
+	running atomic.Bool
+
 	// These are guarded by the gate's lock.
-	running bool
 	// abandoned is set once its caller has gone. It may still be in a queue, and is dropped when it comes up.
 	abandoned bool
 	kind      Kind
@@ -177,6 +181,9 @@ func (t *Turn) Begin(kind Kind, account quota.Account) bool {
 		return false
 	default:
 	}
+	if t.running.Load() {
+		return true
+	}
 	if t.tryBegin(kind, account) {
 		if !t.gate.wide && t.gate.crowded() {
 			runtime.Gosched()
@@ -213,9 +220,6 @@ func (t *Turn) tryBegin(kind Kind, account quota.Account) bool {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if t.running {
-		return true
-	}
 	t.kind, t.account = kind, account
 	if q := &g.queues[kind]; len(g.holders) < g.slots && q.holding < q.most { // Then nobody of this kind waits.
 		g.seat(t)
@@ -237,7 +241,7 @@ func (t *Turn) ChargeTo(account quota.Account) {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if t.running {
+	if t.running.Load() {
 		g.charge(t)
 		t.account = account
 	}
@@ -247,7 +251,7 @@ func (t *Turn) ChargeTo(account quota.Account) {
 func (t *Turn) TryReading() bool {
 	g := t.gate
 	g.mu.Lock()
-	defer g.mu.Unlock()
+	defer g.unlockAndWake()
 	switch reads := &g.queues[Reading]; {
 	case reads.waiting > 0 || !slices.Contains(g.holders, t) || t.kind != Reading && reads.holding == reads.most:
 		return false
@@ -262,11 +266,14 @@ func (t *Turn) TryReading() bool {
 
 // End charges for the turn and frees its slot. It does nothing if the turn has not begun.
 func (t *Turn) End() {
+	if !t.running.Load() {
+		return
+	}
 	g := t.gate
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	if t.running {
-		t.running = false
+	defer g.unlockAndWake()
+	if t.running.Load() {
+		t.running.Store(false)
 		g.charge(t)
 		g.unseat(t)
 		g.dispatch()
@@ -283,7 +290,8 @@ func (g *Gate) charge(t *Turn) {
 }
 
 func (g *Gate) seat(t *Turn) {
-	t.running, t.began, g.holders = true, g.now(), append(g.holders, t)
+	t.running.Store(true)
+	t.began, g.holders = g.now(), append(g.holders, t)
 	g.queues[t.kind].holding++
 }
 
@@ -309,8 +317,19 @@ func (g *Gate) dispatch() {
 		t, _ := next.Pop(next.Next())
 		if next.waiting--; !t.abandoned {
 			g.seat(t)
-			t.granted <- struct{}{}
+			g.seated = append(g.seated, t)
 		}
+	}
+}
+
+// unlockAndWake must follow dispatch. To wake a goroutine may take a system call, which every caller would wait for.
+func (g *Gate) unlockAndWake() {
+	seated := append(make([]*Turn, 0, 2), g.seated...)
+	clear(g.seated)
+	g.seated = g.seated[:0]
+	g.mu.Unlock()
+	for _, t := range seated {
+		t.granted <- struct{}{}
 	}
 }
 
@@ -327,7 +346,7 @@ func (g *Gate) watch() {
 		longest = stuckTurn
 	}
 	g.mu.Lock()
-	defer g.mu.Unlock()
+	defer g.unlockAndWake()
 	now, stuck := g.now(), 0
 	for _, t := range slices.Clone(g.holders) {
 		switch took := now.Sub(t.began); {
