@@ -34,6 +34,10 @@ type Call struct {
 	Gone <-chan struct{}
 	// Lapsed is for the client of a gateway, and is asked before each attempt at a change. Once it is true, the call has reached its Expiry.
 	Lapsed func() bool
+	// Borrows lends Done the response to a read: it and all its bytes and strings are overwritten once Done returns.
+	// It is off, since that is easy to get wrong. Set it if Done only looks at the answer, to spare every allocation and
+	// copy for it. See journal/decisions/cheaper-reads.md for the gain.
+	Borrows bool
 	// Done runs exactly once, perhaps before Send returns. It must not block.
 	Done func(Result)
 }
@@ -69,6 +73,8 @@ type call struct {
 	tenant    string
 	traits    traits
 	once      bool
+	isGet     bool
+	borrows   bool
 	needsLink bool // it succeeds only while the regions can reach each other
 	both      bool // and no takeover can change that
 	hasToken  bool // it reads at or after one
@@ -121,6 +127,7 @@ func (c *Client) Send(spec Call) {
 	k := &call{
 		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
 		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone, lapsed: spec.Lapsed,
+		isGet: request.GetGet() != nil, borrows: spec.Borrows && !request.Writes(),
 		started: now, deadline: now.Add(timeout), region: c.region(name),
 	}
 	if k.expiry = k.deadline; !spec.Expiry.IsZero() && spec.Expiry.Before(k.deadline) {

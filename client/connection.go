@@ -22,6 +22,8 @@ type connection struct {
 	secured net.Conn
 	reader  *bufio.Reader
 	frame   []byte
+	// responses are those of the batch that was last received, as they lie in its frame.
+	responses [][]byte
 }
 
 // dial returns a connection that lasts until ctx ends, once the node has answered a ping on it. Calls wait for
@@ -34,6 +36,7 @@ func (r *region) dial(ctx context.Context, address string) (_ *connection, answe
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	c := &connection{cork: &frames.Cork{Conn: raw}}
 	c.secured = c.cork
+	buffered := bufferBytes
 	if security := r.cluster.config.TLS; security != nil {
 		security = security.Clone()
 		security.NextProtos = []string{frames.Protocol}
@@ -41,8 +44,9 @@ func (r *region) dial(ctx context.Context, address string) (_ *connection, answe
 			security.ServerName, _, _ = net.SplitHostPort(address) // which has just been dialled
 		}
 		c.secured = tls.Client(c.cork, security)
+		buffered = frames.HeaderBytes // TLS has a buffer of its own.
 	}
-	c.reader = bufio.NewReaderSize(c.secured, bufferBytes)
+	c.reader = bufio.NewReaderSize(c.secured, buffered)
 
 	header, ping := frames.Wrap([]byte(r.cluster.hello()), false), frames.Wrap(nil, false)
 	if _, err := fmt.Fprintf(c.secured, "%s%s%s", frames.Preface, header, ping); err != nil {
@@ -58,8 +62,10 @@ func (c *connection) send(batch []byte) error {
 	return err
 }
 
-// receive returns the next batch. If the node has ended the stream, the error is the *pb.Error that it gave.
+// receive returns the next batch, but for its responses. If the node has ended the stream, the error is the *pb.Error
+// that it gave.
 func (c *connection) receive() (*pb.ResponseBatch, error) {
+	clear(c.responses)
 	if cap(c.frame) > bufferBytes {
 		c.frame = nil
 	}
@@ -77,6 +83,7 @@ func (c *connection) receive() (*pb.ResponseBatch, error) {
 		}
 		return nil, refusal
 	}
-	batch := &pb.ResponseBatch{}
-	return batch, batch.UnmarshalVT(c.frame)
+	var batch *pb.ResponseBatch
+	batch, c.responses, err = splitBatch(c.frame, c.responses[:0])
+	return batch, err
 }

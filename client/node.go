@@ -96,11 +96,10 @@ func (n *node) release(k *call) {
 }
 
 // heard delivers a batch of responses. Those to calls that were taken back are dropped.
-func (n *node) heard(batch *pb.ResponseBatch) {
+func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 	n.quiet.Store(0)
 	n.askedGap.Store(int64(time.Duration(batch.ReadGapUs) * time.Microsecond))
 	n.noteBehind(batch.Behind)
-	responses := batch.Responses
 	calls := make([]*call, len(responses))
 	n.mu.Lock()
 	if n.clock.asked {
@@ -108,23 +107,41 @@ func (n *node) heard(batch *pb.ResponseBatch) {
 	}
 	n.clock.observe(batch.Clock)
 	for i, response := range responses {
-		if k := n.sent[response.Id]; k != nil {
-			delete(n.sent, response.Id)
+		id := idOf(response)
+		if k := n.sent[id]; k != nil {
+			delete(n.sent, id)
 			n.release(k)
 			calls[i] = k
-			if k.traits.writes && response.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
-				n.idleTicks = 0
-			}
 		}
 	}
 	n.mu.Unlock()
 	if i := slices.IndexFunc(calls, func(k *call) bool { return k != nil && k.traits.prompt }); i >= 0 {
 		n.speed.observe(clock() - calls[i].left)
 	}
+	n.deliver(calls, responses)
+}
+
+// deliver gives each response to its call, unless that is nil.
+func (n *node) deliver(calls []*call, responses [][]byte) {
+	var lent record
+	judged := false
 	for i, k := range calls {
-		if k != nil {
-			k.answered(responses[i])
+		if k == nil {
+			continue
 		}
+		response, err := k.decode(responses[i], &lent)
+		if err != nil {
+			k.noteStray()
+			k.refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the answer of %s cannot be read: %v", n.address, err))
+			continue
+		}
+		if !judged && k.traits.writes && response.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
+			judged = true
+			n.mu.Lock()
+			n.idleTicks = 0
+			n.mu.Unlock()
+		}
+		k.answered(response)
 	}
 }
 

@@ -111,13 +111,14 @@ func (n *node) receive(c *connection) error {
 		if err != nil {
 			return err
 		}
-		n.heard(batch)
+		n.heard(batch, c.responses...)
 	}
 }
 
 // send writes each batch when it is due, until the stream fails.
 func (n *node) send(ctx context.Context, c *connection) {
 	timer := time.NewTimer(0)
+	var spare []byte
 	for {
 		select {
 		case <-ctx.Done():
@@ -125,10 +126,13 @@ func (n *node) send(ctx context.Context, c *connection) {
 		case <-n.wake:
 		case <-timer.C:
 		}
-		frame, wait := n.nextBatch()
-		for ; frame != nil; frame, wait = n.nextBatch() {
+		frame, wait := n.nextBatch(spare)
+		for ; frame != nil; frame, wait = n.nextBatch(spare) {
 			if c.send(frame) != nil {
 				return
+			}
+			if cap(frame) <= bufferBytes {
+				spare = frame
 			}
 		}
 		if wait > 0 {
@@ -139,7 +143,7 @@ func (n *node) send(ctx context.Context, c *connection) {
 
 // nextBatch moves calls from the queue to the sent and encodes them as a RequestBatch, behind room for a header.
 // The batch is empty for a ping. The frame is nil if there is nothing to send, or nothing until after the wait.
-func (n *node) nextBatch() (frame []byte, wait time.Duration) {
+func (n *node) nextBatch(spare []byte) (frame []byte, wait time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.ping {
@@ -169,7 +173,7 @@ func (n *node) nextBatch() (frame []byte, wait time.Duration) {
 	if n.heralded = size > frames.SmallBytes && n.queue[0].token != "" && !n.heralded; n.heralded {
 		return herald(n.queue[0].token), 0
 	}
-	frame = make([]byte, frames.HeaderBytes, frames.HeaderBytes+size)
+	frame = slices.Grow(spare[:0], frames.HeaderBytes+size)[:frames.HeaderBytes]
 	for _, k := range n.queue[:count] {
 		n.lastID++
 		n.sent[n.lastID] = k
@@ -192,7 +196,7 @@ func (n *node) nextBatch() (frame []byte, wait time.Duration) {
 
 const (
 	requestsField   = 1 // of a RequestBatch
-	idField         = 1 // of a Request
+	idField         = 1 // of a Request, and of a Response
 	timeoutField    = 13
 	expiryField     = 11
 	requestOverhead = 33

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"strings"
 	"sync"
 
 	"tidewell.dev/homeport/client"
@@ -162,7 +163,7 @@ func (rd *read) checkGet(result client.Result) {
 		t.mu.Unlock()
 	}
 	if rd.then != nil {
-		rd.then(new(seen), result.Response.GetGet().GetEtag())
+		rd.then(new(seen), strings.Clone(result.Response.GetGet().GetEtag()))
 	}
 }
 

@@ -30,7 +30,7 @@ func lies() []lie {
 	return []lie{
 		{name: "a stale document", evidence: "showed the", answer: func(r *pb.Request, result *client.Result) {
 			if got := result.Response.GetGet(); got != nil {
-				first, _ := firstSeen.LoadOrStore(r.Tenant()+r.GetGet().Key, got.Value)
+				first, _ := firstSeen.LoadOrStore(r.Tenant()+r.GetGet().Key, slices.Clone(got.Value))
 				got.Value = first.([]byte)
 			}
 		}},
