@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"strconv"
 	"strings"
+	unsafe "unsafe"
 )
 
 // The two regions.
@@ -55,6 +56,7 @@ func ParseLogName(name string) (origin Region, shard uint32, ok bool) {
 // ShardOf returns a tenant's shard, the same in both regions: the CRC-32 (IEEE) of its name, which
 // every language has, mixed by a multiplication and scaled to the number of shards.
 func ShardOf(tenant string, shards int) uint32 {
-	mixed := crc32.ChecksumIEEE([]byte(tenant)) * 0x9e3779b1
+	name := unsafe.Slice(unsafe.StringData(tenant), len(tenant)) // A copy would be made on the heap.
+	mixed := crc32.ChecksumIEEE(name) * 0x9e3779b1
 	return uint32(uint64(mixed) * uint64(shards) >> 32)
 }

@@ -50,7 +50,8 @@ func spanOf(q *pb.ListRequest) (first, end string) {
 }
 
 func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
-	list, room := &pb.ListResponse{}, newPage(q.Limit)
+	room := newPage(q.Limit)
+	list := &pb.ListResponse{Items: make([]*pb.Record, 0, min(room.items, sharedRecords))}
 	skip := len(r.record(q.Tenant, ""))
 	scan := r.from.Scan
 	if q.Reverse {
@@ -62,7 +63,7 @@ func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
 			list.Next = string(key[skip:])
 			return false
 		}
-		list.Items = append(list.Items, r.describeRecord(q.Tenant, string(key[skip:]), r.shown(key, stored)))
+		list.Items = append(list.Items, r.describeRecord(q.Tenant, r.text(key[skip:]), r.shown(key, stored)))
 		return true
 	}))
 	return list
@@ -106,6 +107,9 @@ func shownSize(key, stored []byte) int {
 }
 
 func (r *reading) describeRecord(tenant, name string, rec record) *pb.Record {
-	etag := r.position(rec.origin, rec.offset).ETag()
-	return &pb.Record{Key: name, Value: r.document(tenant, rec.compressed), Etag: etag}
+	described := r.newRecord()
+	described.Key = name
+	described.Value = r.document(tenant, rec.compressed)
+	described.Etag = r.etagOf(r.position(rec.origin, rec.offset))
+	return described
 }

@@ -250,7 +250,7 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 	}
 	f := &r.found
 	f.get = pb.GetResponse{
-		Value: r.document(q.Tenant, rec.compressed), Etag: r.position(rec.origin, rec.offset).ETag(),
+		Value: r.document(q.Tenant, rec.compressed), Etag: r.etagOf(r.position(rec.origin, rec.offset)),
 		Token: token, Epoch: shown.epoch, Seq: shown.seq,
 	}
 	f.response, f.body.Get = pb.Response{Body: &f.body}, &f.get
@@ -258,7 +258,7 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 }
 
 func (r *reading) token(tenant string, shown *row) string {
-	return r.position(shown.lastOrigin, shown.lastOffset).Token(tenant)
+	return r.tokenOf(r.position(shown.lastOrigin, shown.lastOffset), tenant)
 }
 
 // atOneMoment has a read see the store stand still.

@@ -80,6 +80,7 @@ func (s *Shard) Read(request *pb.Request) (*pb.Response, Answer) { return new(Re
 // reading is one read of a shard, off the loop.
 type reading struct {
 	source
+	responseMemory
 	shard *Shard
 	// view is no newer than anything that the store shows.
 	view   *view
@@ -102,6 +103,7 @@ func (s *Shard) look(read func(*reading)) bool { return new(reading).look(s, rea
 func (r *reading) look(s *Shard, read func(*reading)) bool {
 	r.shard, r.view, r.answer, r.documents = s, s.behind.Load(), Final, r.documents[:0]
 	r.remote = false
+	r.beginRead()
 	r.source = source{keys: r.view.keys, from: s.group.Store(), dictionaries: r.view.dictionaries}
 	if !r.view.ready {
 		return false

@@ -41,6 +41,9 @@ const (
 	macBytes      = 8
 	checksumBytes = 4
 	tokenBytes    = 1 + 8 + 2*binary.MaxVarintLen64 + macBytes + checksumBytes
+
+	// SpelledBytes is room for any token or ETag.
+	SpelledBytes = 2 * tokenBytes
 )
 
 // Strict, so that a position has one spelling.
@@ -48,19 +51,29 @@ var spelling = base64.RawURLEncoding.Strict()
 
 // ETag returns the ETag of the records that the entry put.
 func (p Position) ETag() string {
+	return string(p.AppendETag(make([]byte, 0, SpelledBytes)))
+}
+
+// AppendETag is ETag in the caller's memory.
+func (p Position) AppendETag(to []byte) []byte {
 	var b [tokenBytes]byte
-	return spell(p.appendName(b[:0]))
+	return spelling.AppendEncode(to, p.appendName(b[:0]))
 }
 
 // Token returns the position as a client of the tenant holds it. It ends in a MAC, which no client can
 // make, and a checksum, by which even a replica that lacks the key can tell damage. Both cover the
 // tenant's name, so another tenant's token is as invalid as a damaged one.
 func (p Position) Token(tenant string) string {
+	return string(p.AppendToken(make([]byte, 0, SpelledBytes), tenant))
+}
+
+// AppendToken is Token in the caller's memory.
+func (p Position) AppendToken(to []byte, tenant string) []byte {
 	var buffer [tokenBytes]byte
 	// A term's low bits are mostly zero; rotated, it takes a byte or two.
 	b := binary.AppendUvarint(p.appendName(buffer[:0]), bits.RotateLeft64(uint64(p.Term), -numberShift+1))
 	b = binary.BigEndian.AppendUint64(b, p.Key.mac(tenant, b))
-	return spell(binary.BigEndian.AppendUint32(b, checksum(tenant, b)))
+	return spelling.AppendEncode(to, binary.BigEndian.AppendUint32(b, checksum(tenant, b)))
 }
 
 // ParseToken returns the position that a token claims. Log.Authenticate says whether to believe it.
@@ -108,7 +121,7 @@ func (l *Log) Authenticate(tenant, token string, claimed Position) Authenticity 
 			continue
 		}
 		claimed.Key = KeyOf(span.TokenKey)
-		if subtle.ConstantTimeCompare([]byte(claimed.Token(tenant)), []byte(token)) == 1 {
+		if subtle.ConstantTimeCompare(claimed.AppendToken(make([]byte, 0, SpelledBytes), tenant), []byte(token)) == 1 {
 			return Genuine
 		}
 	}
@@ -132,9 +145,4 @@ func (p Position) appendName(b []byte) []byte {
 
 func checksum(tenant string, b []byte) uint32 {
 	return uint32(xxh3.HashSeed(b, xxh3.HashString(tenant)))
-}
-
-func spell(b []byte) string {
-	var text [2 * tokenBytes]byte
-	return string(spelling.AppendEncode(text[:0], b))
 }

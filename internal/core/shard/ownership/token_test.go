@@ -62,7 +62,7 @@ func TestAMACIsGoodForOneTenantAndPosition(t *testing.T) {
 	for tenant, offset := range map[string]byte{"bolt": 5, "acme": 6} {
 		b, _ := spelling.DecodeString(Position{pb.East, 7, 5, FirstTerm, key}.Token("acme"))
 		b, b[9] = b[:len(b)-checksumBytes], offset
-		token := spell(binary.BigEndian.AppendUint32(b, checksum(tenant, b)))
+		token := spelling.EncodeToString(binary.BigEndian.AppendUint32(b, checksum(tenant, b)))
 		if p, ok := ParseToken(tenant, token); !ok || log.Authenticate(tenant, token, p) != Forged {
 			t.Errorf("acme's MAC for entry 5 passes for %s's entry %d", tenant, offset)
 		}
