@@ -1,7 +1,6 @@
 package api
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -17,7 +16,8 @@ import (
 // parcel is a message on its way out. A ResponseBatch is encoded as its answers come, while their bytes
 // are still in the processor's cache, and so that the backend may use their memory again.
 type parcel struct {
-	encoded []byte // behind room for a frame's header
+	memory  *[]byte
+	encoded []byte // in that memory, behind room for a frame's header
 	body    []byte // encoded without that room
 	answers int
 	// held is what the answers' quota accounts are charged, until the parcel is handed over.
@@ -30,11 +30,12 @@ type parcel struct {
 // holder is a connection, or one of its calls.
 type holder interface{ hold(bytes int) }
 
-var spareParcels = sync.Pool{New: func() any { return &parcel{encoded: make([]byte, 0, smallAnswer)} }}
+var spareParcels = sync.Pool{New: func() any { return new(parcel) }}
 
 func newParcel(to *connection) *parcel {
 	p := spareParcels.Get().(*parcel)
-	p.to, p.encoded = to, p.encoded[:frames.HeaderBytes]
+	p.to, p.memory = to, takeBuffer(smallAnswer)
+	p.encoded = (*p.memory)[:frames.HeaderBytes]
 	return p
 }
 
@@ -62,7 +63,18 @@ func (p *parcel) from(region pb.Region) *parcel {
 	return p
 }
 
+// grow makes room for so many more bytes.
+func (p *parcel) grow(bytes int) {
+	if needed := len(p.encoded) + bytes; needed > cap(p.encoded) {
+		outgrown := p.memory
+		p.memory = takeBuffer(needed)
+		p.encoded = append((*p.memory)[:0], p.encoded...)
+		returnBuffer(outgrown)
+	}
+}
+
 func (p *parcel) add(a answer) {
+	p.grow(protowire.SizeTag(responsesField) + protowire.SizeBytes(a.size))
 	p.encoded = protowire.AppendVarint(protowire.AppendTag(p.encoded, responsesField, protowire.BytesType), uint64(a.size))
 	p.encode(a.Response, a.size)
 	p.answers++
@@ -79,7 +91,8 @@ type message interface {
 }
 
 func (p *parcel) encode(m message, size int) {
-	p.encoded = slices.Grow(p.encoded, size)[:len(p.encoded)+size]
+	p.grow(size)
+	p.encoded = p.encoded[:len(p.encoded)+size]
 	_, _ = m.MarshalToSizedBufferVT(p.encoded) // It writes backward from the end, and cannot fail.
 }
 
@@ -108,10 +121,9 @@ func (p *parcel) buffer(call *grpcCall) mem.Buffer {
 // Put is part of mem.BufferPool.
 func (p *parcel) Put(*[]byte) {
 	p.to.hold(-p.unpaid)
-	if cap(p.encoded) <= writeBufferBytes {
-		*p = parcel{encoded: p.encoded[:0], held: p.held[:0]}
-		spareParcels.Put(p)
-	}
+	returnBuffer(p.memory)
+	*p = parcel{held: p.held[:0]}
+	spareParcels.Put(p)
 }
 
 // Get is part of mem.BufferPool, and is not used for a buffer that was given to mem.NewBuffer.

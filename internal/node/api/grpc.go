@@ -34,12 +34,14 @@ const (
 	readBufferBytes      = 8 << 10
 	writeBufferBytes     = 64 << 10
 	streamsPerConnection = 256
+	// So many goroutines serve one call after another, and any further call gets its own. A new one must grow its stack.
+	callWorkers = 128
 )
 
 func (s *Server) newGRPC() *grpc.Server {
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec.Proto{}), grpc.InTapHandle(s.tap), grpc.StreamInterceptor(countStream),
-		experimental.BufferPool(framePool()),
+		experimental.BufferPool(framePool()), grpc.NumStreamWorkers(callWorkers),
 		grpc.MaxRecvMsgSize(limits.BatchBytes), grpc.MaxHeaderListSize(limits.HeaderBytes),
 		grpc.MaxConcurrentStreams(streamsPerConnection), grpc.ConnectionTimeout(limits.HeaderTime),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),

@@ -78,6 +78,21 @@ func appendMessage(b []byte, message protoreflect.Message) []byte {
 	if o, is := message.Interface().(*pb.Op); is {
 		return appendOp(b, o)
 	}
+	if r, is := message.Interface().(*pb.Record); is && len(r.Value) > 0 {
+		return appendRecord(b, r)
+	}
+	return appendMembers(b, message)
+}
+
+// appendRecord does what appendMembers would, without reflection. A page has up to a thousand.
+func appendRecord(b []byte, r *pb.Record) []byte {
+	b = appendString(append(b, `{"key":`...), r.Key)
+	b = append(append(b, `,"value":`...), r.Value...)
+	b = appendString(append(b, `,"etag":`...), quoteETag(r.Etag))
+	return append(b, '}')
+}
+
+func appendMembers(b []byte, message protoreflect.Message) []byte {
 	b = append(b, '{')
 	for _, m := range membersOf(message.Descriptor()) {
 		empty := (m.optional || m.nullable) && !message.Has(m.field)

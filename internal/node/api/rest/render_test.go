@@ -91,3 +91,10 @@ func TestEveryCodeHasAStatus(t *testing.T) {
 		t.Error("some code has no status")
 	}
 }
+
+func TestARecordIsRenderedAsItsDescriptionSays(t *testing.T) {
+	r := &pb.Record{Key: "order-1", Value: []byte(`{"a": 1}`), Etag: "e"}
+	if got, want := JSON(r), appendMembers(nil, r.ProtoReflect()); string(got) != string(want) {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

@@ -153,7 +153,7 @@ func (o *Outline) Head() *pb.Request {
 // A change with an unknown field is refused, since that may be a guard of a later release. A read's unknown fields are
 // dropped. They would otherwise be carried, at any size, to wherever the request goes.
 func (o *Outline) Decode() (*pb.Request, *pb.Error) {
-	request := &pb.Request{}
+	request := o.blank()
 	var err error
 	if o.unknown {
 		err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(o.encoded, request)
@@ -167,6 +167,20 @@ func (o *Outline) Decode() (*pb.Request, *pb.Error) {
 		return &pb.Request{Id: o.ID}, Invalid("the request has a field that this node does not know, and could not obey; see homeport.proto")
 	}
 	return request, nil
+}
+
+// blank returns a request to decode into. A get, which is nine requests in ten, is made in one piece.
+func (o *Outline) blank() *pb.Request {
+	if o.body.number != getField {
+		return &pb.Request{}
+	}
+	whole := &struct {
+		request pb.Request
+		body    pb.Request_Get
+		get     pb.GetRequest
+	}{}
+	whole.request.Body, whole.body.Get = &whole.body, &whole.get
+	return &whole.request
 }
 
 // field is one field on the wire, with its value if that is bytes or a varint.

@@ -39,6 +39,7 @@ var (
 	requestDescriptor = (&pb.Request{}).ProtoReflect().Descriptor()
 	requestShape      = shapeOf(requestDescriptor)
 	idField           = requestDescriptor.Fields().ByName("id").Number()
+	getField          = requestDescriptor.Fields().ByName("get").Number()
 	bearerField       = requestDescriptor.Fields().ByName("bearer").Number()
 )
 

@@ -222,10 +222,23 @@ func validPrefix(prefix string) *pb.Error {
 	return That(nameLike(prefix), "a prefix must be the start of a key, of A-Za-z0-9._:-")
 }
 
+var inNames = func() (allowed [256]bool) {
+	for _, c := range "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._:-" {
+		allowed[c] = true
+	}
+	return allowed
+}()
+
 func nameLike(s string) bool {
-	return len(s) <= limits.NameLength && !strings.ContainsFunc(s, func(c rune) bool {
-		return !('a' <= c && c <= 'z' || '0' <= c && c <= '9' || 'A' <= c && c <= 'Z' || c == '-' || c == '.' || c == '_' || c == ':')
-	})
+	if len(s) > limits.NameLength {
+		return false
+	}
+	for i := range len(s) {
+		if !inNames[s[i]] {
+			return false
+		}
+	}
+	return true
 }
 
 // Region refuses anything but East or West. What names the field.
