@@ -262,6 +262,8 @@ func (s *Server) ask(ctx context.Context, l lone, p pass) (_ answer, answered bo
 		a := <-replies
 		if a.lacked > 0 {
 			l.turn.End()
+		} else {
+			l.turn.StopReading()
 		}
 		return a, true
 	}

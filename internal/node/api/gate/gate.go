@@ -256,12 +256,27 @@ func (t *Turn) TryReading() bool {
 	case reads.waiting > 0 || !slices.Contains(g.holders, t) || t.kind != Reading && reads.holding == reads.most:
 		return false
 	case t.kind != Reading:
-		g.queues[t.kind].holding--
-		reads.holding++
-		t.kind = Reading
-		g.dispatch()
+		g.change(t, Reading)
 	}
 	return true
+}
+
+// StopReading goes on with a turn as Serving, if it is Reading.
+func (t *Turn) StopReading() {
+	g := t.gate
+	g.mu.Lock()
+	defer g.unlockAndWake()
+	if t.kind == Reading && t.running.Load() {
+		g.change(t, Serving)
+	}
+}
+
+// change has a turn keep its slot for another kind of work.
+func (g *Gate) change(t *Turn, kind Kind) {
+	g.queues[t.kind].holding--
+	g.queues[kind].holding++
+	t.kind = kind
+	g.dispatch()
 }
 
 // End charges for the turn and frees its slot. It does nothing if the turn has not begun.
