@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -68,6 +70,7 @@ type call struct {
 	cluster   *cluster
 	done      func(Result)
 	encoded   []byte
+	small     [192]byte   // has room for encoded, if the request is a usual read
 	poll      *pb.Request // the request, if it waits for a log's next entry
 	token     string
 	tenant    string
@@ -104,6 +107,8 @@ type call struct {
 	stalledIn *region // where the last of them was
 }
 
+var spareCalls = sync.Pool{New: func() any { return new(call) }}
+
 // Send starts a call and returns at once. It needs no goroutine or timer of its own, so a process
 // can make several hundred thousand a second. It neither adds tokens to reads nor remembers them.
 func (c *Client) Send(spec Call) {
@@ -124,7 +129,8 @@ func (c *Client) Send(spec Call) {
 		timeout = min(timeout, time.Duration(spec.Request.TimeoutMs)*time.Millisecond)
 	}
 	name := cmp.Or(c.pin, spec.Prefer, c.config.Local)
-	k := &call{
+	k := spareCalls.Get().(*call)
+	*k = call{
 		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
 		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone, lapsed: spec.Lapsed,
 		isGet: request.GetGet() != nil, borrows: spec.Borrows && !request.Writes(),
@@ -161,7 +167,7 @@ func (c *Client) Send(spec Call) {
 
 func (k *call) encode(request *pb.Request) error {
 	size := request.SizeVT()
-	k.encoded = make([]byte, size, size+len(k.token)+requestOverhead)
+	k.encoded = slices.Grow(k.small[:0], size+len(k.token)+requestOverhead)[:size]
 	_, err := request.MarshalToSizedBufferVT(k.encoded)
 	if k.token != "" {
 		k.encoded = appendBearer(k.encoded, k.token)
@@ -298,6 +304,17 @@ func (k *call) answered(response *pb.Response) {
 		result.Unconfirmed, result.AnsweredBy = response.Unconfirmed, response.AnsweredBy
 		k.end(result)
 	}
+}
+
+// endsWith reports whether nothing will point at the call once it has taken this response. A call that was ever
+// refused may be known to a timer or a waiting room, and so may a write.
+func (k *call) endsWith(response *pb.Response) bool {
+	return response.GetError() == nil && !k.traits.writes && k.attempts == 1 && k.earlier == nil
+}
+
+func (k *call) recycle() {
+	*k = call{}
+	spareCalls.Put(k)
 }
 
 func (k *call) fail(refusal *pb.Error) { k.end(k.failure(refusal)) }

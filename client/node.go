@@ -141,7 +141,11 @@ func (n *node) deliver(calls []*call, responses [][]byte) {
 			n.idleTicks = 0
 			n.mu.Unlock()
 		}
+		ends := k.endsWith(response)
 		k.answered(response)
+		if ends {
+			k.recycle()
+		}
 	}
 }
 
