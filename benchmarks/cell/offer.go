@@ -46,6 +46,9 @@ func (c *cluster) offer(ctx context.Context, phases []string, meanwhile func()) 
 		begin() // the meter is first read as the first phase begins
 		return c.config.Meter(ctx)
 	}
+	running, ended := context.WithCancel(ctx)
+	defer ended()
+	go config.LeaveRoom(running)
 	raw, err := bench.Run(ctx, config)
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -18,7 +16,6 @@ import (
 	"tidewell.dev/homeport/internal/bench"
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
-	"tidewell.dev/homeport/internal/system/memory"
 	"tidewell.dev/homeport/internal/system/userfile"
 )
 
@@ -88,14 +85,12 @@ func (f *benchFlags) run(command *cobra.Command) error {
 		}
 		defer leave()
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(300) // little of what it allocates lives long
-	}
+	go config.LeaveRoom(command.Context())
 	if f.loadOnly {
 		return bench.Load(command.Context(), config)
 	}
 	if f.via != "nodes" && config.Parts > 1 {
-		shareMachine(command.Context(), config.HighestRate())
+		shareMachine(config.HighestRate())
 	}
 	raw, err := bench.Run(command.Context(), config)
 	if err != nil {
@@ -104,16 +99,14 @@ func (f *benchFlags) run(command *cobra.Command) error {
 	return f.output.deliver(command, raw)
 }
 
-// shareMachine suits a generator to running beside many others and their gateways. GOMAXPROCS and GOGC, if set, prevail.
+// shareMachine suits a generator to running beside many others and their gateways. GOMAXPROCS, if set, prevails.
 //
-// Go would wake a spare thread for each request of a quiet part, only to have it spin. And such a part's heap is so small
-// that it would be collected several times a second.
-func shareMachine(ctx context.Context, rate float64) {
-	const leastThreads, ratePerThread, garbageBytes = 2, 4000, 64 << 20
+// Go would wake a spare thread for each request of a quiet part, only to have it spin.
+func shareMachine(rate float64) {
+	const leastThreads, ratePerThread = 2, 4000
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), leastThreads+int(rate/ratePerThread)))
 	}
-	go memory.LeaveRoom(ctx, garbageBytes)
 }
 
 func (f *benchFlags) config() (bench.Config, error) {

@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"context"
 	"time"
 
 	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/system/memory"
 )
 
 // plan is a phase as this part runs it.
@@ -76,4 +78,11 @@ func (c *Config) HighestRate() (highest float64) {
 		highest = max(highest, mine*(phase.WritesPerS+phase.ReadsPerS))
 	}
 	return highest
+}
+
+// LeaveRoom has the process collect its garbage about every ten seconds, until ctx ends. While it collects, its requests
+// leave late, and that counts against the servers.
+func (c *Config) LeaveRoom(ctx context.Context) {
+	const leastBytes, bytesPerRate = 64 << 20, 4 << 10
+	memory.LeaveRoom(ctx, min(leastBytes+memory.Bytes(c.HighestRate()*bytesPerRate), memory.Share(8)))
 }
