@@ -233,7 +233,7 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 		return e.Response()
 	}
 	r.key = r.appendRecord(r.key[:0], q.Tenant, q.Key)
-	stored := r.get(r.key)
+	stored := r.borrow(r.key)
 	if stored == nil && t.ahead.Load() != shown {
 		// It may have been deleted since that row. Read both again, at one moment.
 		r.atOneMoment(func() { stored, shown = r.get(r.key), r.storedRow(q.Tenant) })
@@ -249,12 +249,23 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 		return (&pb.Error{Code: pb.Code_CODE_NOT_FOUND, Detail: "there is no record with that key", Token: token, Epoch: shown.epoch, Seq: shown.seq}).Response()
 	}
 	f := &r.found
+	f.document = r.appendDecompressed(f.document[:0], q.Tenant, rec.compressed)
 	f.get = pb.GetResponse{
-		Value: r.document(q.Tenant, rec.compressed), Etag: r.etagOf(r.position(rec.origin, rec.offset)),
+		Value: f.document, Etag: r.etagOf(r.position(rec.origin, rec.offset)),
 		Token: token, Epoch: shown.epoch, Seq: shown.seq,
 	}
 	f.response, f.body.Get = pb.Response{Body: &f.body}, &f.get
 	return &f.response
+}
+
+// borrow returns a record as the store now has it, or nil, in memory that the next read overwrites.
+func (r *reading) borrow(key []byte) []byte {
+	stored, err := r.shard.group.Store().AppendGet(r.found.stored[:0], key)
+	r.check(err)
+	if stored != nil {
+		r.found.stored = stored
+	}
+	return stored
 }
 
 func (r *reading) token(tenant string, shown *row) string {

@@ -91,9 +91,10 @@ type reading struct {
 	// What the next read overwrites.
 	key, documents []byte
 	found          struct {
-		response pb.Response
-		body     pb.Response_Get
-		get      pb.GetResponse
+		stored, document []byte
+		response         pb.Response
+		body             pb.Response_Get
+		get              pb.GetResponse
 	}
 }
 
