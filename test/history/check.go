@@ -51,6 +51,7 @@ func Check(h *History) *Report {
 		t := c.tenants[name]
 		t.checkWrites()
 		t.checkLedger()
+		t.checkResolves()
 		t.checkStock()
 		t.checkCreation()
 		t.checkFencing()
@@ -101,6 +102,8 @@ func (c *checker) sortByTenant() {
 		if name := call.Tenant(); name != "" {
 			t := c.tenant(name)
 			t.calls = append(t.calls, call)
+		} else if call.replaysInBulk() {
+			c.noteBulkReplay(call, tenantOfItem)
 		} else if resolve := call.Request.GetResolve(); resolve != nil {
 			if t := tenantOfItem[resolve.Id]; t != nil {
 				t.resolves[resolve.Id] = append(t.resolves[resolve.Id], call)

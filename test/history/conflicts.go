@@ -201,6 +201,8 @@ func (t *tenant) mayConflict(w *write, conflict pb.StrandedConflict, key string)
 		return t.hasCreation(pb.StrandedState_STRANDED_STATE_DISCARDED)
 	case pb.StrandedConflict_STRANDED_CONFLICT_UNKNOWN:
 		return t.rivalMayFollow(0)
+	case pb.StrandedConflict_STRANDED_CONFLICT_GUARD: // That of a record is judged in stock.go.
+		return key != "" || t.mayBeExcluded(w.item)
 	case pb.StrandedConflict_STRANDED_CONFLICT_KEY:
 		return slices.ContainsFunc(t.intents, func(in *intent) bool { return in != w.intent && in.key == w.item.IdempotencyKey })
 	}

@@ -28,7 +28,7 @@ func (t *tenant) checkStrandedCreation(item *pb.StrandedWrite) {
 		}
 		return call.Request.GetCreateTenant().GetHome() == item.Home && possible
 	}
-	replays := func(call *Call) bool { return !call.Request.GetResolve().Discard && !call.NotApplied() }
+	replays := func(call *Call) bool { return !call.Request.GetResolve().GetDiscard() && !call.NotApplied() }
 	discardedAlike := func(other *pb.StrandedWrite) bool { return other.Home == item.Home && t.mayBeDiscarded(other) }
 	if !slices.ContainsFunc(t.calls, creates) {
 		t.violate(ruleLedger, "the ledger has a creation that no client sent", item)

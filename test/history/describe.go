@@ -67,12 +67,14 @@ func describeRequest(r *pb.Request) string {
 	case *pb.Request_Commit:
 		c := body.Commit
 		return "commit " + c.Tenant + " " + describeOps(c.Ops) +
-			optional("key", c.IdempotencyKey) + optional("epoch", c.Epoch) + optional("both", c.Both)
+			optional("key", c.IdempotencyKey) + optional("epoch", c.Epoch) + optional("both", c.Both) +
+			optional("resolves", strings.Join(c.Resolves, " "))
 	case *pb.Request_Get:
 		return "get " + body.Get.Tenant + "/" + body.Get.Key + optional("after", body.Get.After)
 	case *pb.Request_List:
 		l := body.List
-		return "list " + l.Tenant + optional("prefix", l.Prefix) + optional("cursor", l.Cursor) + optional("after", l.After)
+		return "list " + l.Tenant + optional("prefix", l.Prefix) + optional("cursor", l.Cursor) + optional("after", l.After) +
+			optional("start", l.Start) + optional("end", l.End) + optional("reverse", l.Reverse)
 	}
 	return clip(r.String(), describedMessageBytes)
 }

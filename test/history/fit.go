@@ -2,6 +2,8 @@ package history
 
 import (
 	"strings"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // fit looks on the lines for a position above the floors that the read shows. It returns how much
@@ -31,7 +33,7 @@ func (r *reader) fit(call *Call, lines []*line, floors []floor) (trunkSeq uint64
 
 // firstShown returns the first position of a line, from a given one on, that the read shows.
 func (r *reader) firstShown(call *Call, l *line, from uint64) (uint64, bool) {
-	if page := call.Response.GetList(); page != nil {
+	if page := pageOf(call); page != nil {
 		if w := l.write(page.Seq); page.Seq < from || page.Seq > l.end() || w != nil && w.epoch > page.Epoch {
 			return 0, false
 		}
@@ -56,11 +58,16 @@ func (r *reader) firstShown(call *Call, l *line, from uint64) (uint64, bool) {
 
 // firstDifference compares a page with a line at the page's own position.
 func (r *reader) firstDifference(call *Call, l *line) (key string, differs bool) {
+	if call.Request.GetGetMany() != nil {
+		return firstDifferenceOfMany(call, l)
+	}
 	request, page := call.Request.GetList(), call.Response.GetList()
+	precedes := func(a, b string) bool { return a != b && (a < b) != request.Reverse }
 	listed := map[string]bool{}
 	for i, item := range page.Items {
 		v, sure := l.at(item.Key, page.Seq)
-		if sure && !v.shows(item.Value, item.Etag) || !strings.HasPrefix(item.Key, request.Prefix) || i > 0 && page.Items[i-1].Key >= item.Key {
+		if sure && !v.shows(item.Value, item.Etag) || !inRange(request, item.Key) ||
+			i > 0 && !precedes(page.Items[i-1].Key, item.Key) {
 			return item.Key, true
 		}
 		listed[item.Key] = true
@@ -68,9 +75,9 @@ func (r *reader) firstDifference(call *Call, l *line) (key string, differs bool)
 	n := len(page.Items)
 	for _, key := range r.keys {
 		// Cursors are opaque, so at an open end the page answers only up to its own items.
-		before := request.Cursor != "" && (n == 0 || key < page.Items[0].Key)
-		beyond := page.Next != "" && (n == 0 || key > page.Items[n-1].Key)
-		if listed[key] || before || beyond || !strings.HasPrefix(key, request.Prefix) {
+		before := request.Cursor != "" && (n == 0 || precedes(key, page.Items[0].Key))
+		beyond := page.Next != "" && (n == 0 || precedes(page.Items[n-1].Key, key))
+		if listed[key] || before || beyond || !inRange(request, key) {
 			continue
 		}
 		if v, sure := l.at(key, page.Seq); sure && len(v.value) > 0 {
@@ -80,9 +87,35 @@ func (r *reader) firstDifference(call *Call, l *line) (key string, differs bool)
 	return "", false
 }
 
+func inRange(list *pb.ListRequest, key string) bool {
+	return strings.HasPrefix(key, list.Prefix) && key >= list.Start && (list.End == "" || key < list.End)
+}
+
+func firstDifferenceOfMany(call *Call, l *line) (key string, differs bool) {
+	keys, read := call.Request.GetGetMany().Keys, call.Response.GetGetMany()
+	if len(read.Items) != len(keys) {
+		return keys[0], true
+	}
+	for i, item := range read.Items {
+		v, sure := l.at(keys[i], read.Seq)
+		if item.Key != keys[i] || item.Absent != (len(item.Value) == 0) || sure && !v.shows(item.Value, item.Etag) {
+			return keys[i], true
+		}
+	}
+	return "", false
+}
+
+// pageOf returns the answer to a list, or that to a read of many keys in the same form, or nil.
+func pageOf(call *Call) *pb.ListResponse {
+	if read := call.Response.GetGetMany(); read != nil {
+		return &pb.ListResponse{Items: read.Items, Epoch: read.Epoch, Seq: read.Seq, Token: read.Token}
+	}
+	return call.Response.GetList()
+}
+
 // contradiction returns a read that fits nowhere, and the nearest thing that contradicts it.
 func (r *reader) contradiction(call *Call) []any {
-	if page := call.Response.GetList(); page != nil {
+	if page := pageOf(call); page != nil {
 		if key, differs := r.firstDifference(call, r.trunk); differs {
 			v, _ := r.trunk.at(key, page.Seq)
 			return []any{call, "at that seq, for " + key + ", " + v.String()}

@@ -112,6 +112,8 @@ func (c *Call) Tenant() string {
 		return body.Get.Tenant
 	case *pb.Request_List:
 		return body.List.Tenant
+	case *pb.Request_GetMany:
+		return body.GetMany.Tenant
 	case *pb.Request_CreateTenant:
 		return body.CreateTenant.Tenant
 	case *pb.Request_GetTenant:

@@ -31,7 +31,7 @@ func (in *intent) causes() []*Call {
 }
 
 func (in *intent) forced() bool {
-	return slices.ContainsFunc(in.replays, func(c *Call) bool { return c.Request.GetResolve().Force })
+	return slices.ContainsFunc(in.replays, func(c *Call) bool { return c.Request.GetResolve().GetForce() })
 }
 
 // open reports whether the intent can account for a write that no acknowledgement names.
@@ -144,7 +144,7 @@ func (t *tenant) matchMadeUp(byContent map[string][]*intent) {
 }
 
 func (t *tenant) forcedReplaysOf(item *pb.StrandedWrite) []*Call {
-	return slices.DeleteFunc(t.replaysOf(&write{item: item, ops: opsOf(item)}), func(c *Call) bool { return !c.Request.GetResolve().Force })
+	return slices.DeleteFunc(t.replaysOf(&write{item: item, ops: opsOf(item)}), func(c *Call) bool { return !c.Request.GetResolve().GetForce() })
 }
 
 // onlySurvived reports whether some calls made one write, which survived, and can have made no other.
@@ -220,7 +220,7 @@ func (t *tenant) replaysOf(w *write) []*Call {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(t.resolves[w.item.Id]), func(c *Call) bool {
-		return c.Request.GetResolve().Discard || c.NotApplied()
+		return c.Request.GetResolve().GetDiscard() || c.NotApplied()
 	})
 }
 
@@ -267,7 +267,7 @@ const remoteWriteLifetime = time.Second
 func (t *tenant) checkAsked(w *write, causes, attempts []*Call) {
 	w.sent = forever
 	for _, call := range causes {
-		if call.Region == writerOf(w.epoch) || !t.sentIntoCut(call) {
+		if call.Region == writerOf(w.epoch) || !t.sentIntoCut(call) || call.replaysInBulk() {
 			w.sent = min(w.sent, call.Start)
 		}
 	}

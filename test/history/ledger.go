@@ -83,7 +83,7 @@ func (t *tenant) checkDocuments(w *write) {
 func (t *tenant) checkResolution(w *write) {
 	asked := map[pb.StrandedState]bool{pb.StrandedState_STRANDED_STATE_OPEN: true}
 	for _, call := range t.resolves[w.item.Id] {
-		if !call.Request.GetResolve().Discard {
+		if !call.Request.GetResolve().GetDiscard() {
 			asked[pb.StrandedState_STRANDED_STATE_REPLAYED] = asked[pb.StrandedState_STRANDED_STATE_REPLAYED] || !call.NotApplied()
 		}
 		if told := call.Response.GetResolved(); told != nil && told.State != w.item.State && !t.takeoverMayFollow(w.item, call.Start) {
@@ -94,7 +94,8 @@ func (t *tenant) checkResolution(w *write) {
 	// A retry that was itself stranded, or is unknown, may have superseded it too.
 	unclaimedTwin := func(other *write) bool { return other.intent == nil && contentOf(other.ops) == contentOf(w.ops) }
 	asked[pb.StrandedState_STRANDED_STATE_SUPERSEDED] = w.intent == nil || len(w.intent.writes) > 1 || t.partlyKnown() ||
-		w.intent.open() && slices.ContainsFunc(t.writes, unclaimedTwin)
+		w.intent.open() && slices.ContainsFunc(t.writes, unclaimedTwin) ||
+		w.item.State == pb.StrandedState_STRANDED_STATE_SUPERSEDED && t.mayBeDisplaced(w.item)
 	if !asked[w.item.State] {
 		t.violate(ruleResolution, "an item was resolved though nobody replayed, discarded or retried it", w.item)
 	}
@@ -160,7 +161,7 @@ func mayShareKey(a, b *pb.StrandedWrite) bool {
 
 // mayBeDiscarded reports whether a discard of the item may have been carried out.
 func (t *tenant) mayBeDiscarded(item *pb.StrandedWrite) bool {
-	return slices.ContainsFunc(t.resolves[item.Id], func(call *Call) bool { return call.Request.GetResolve().Discard && !call.NotApplied() })
+	return slices.ContainsFunc(t.resolves[item.Id], func(call *Call) bool { return call.Request.GetResolve().GetDiscard() && !call.NotApplied() })
 }
 
 func hasPut(ops []*pb.Op) bool {

@@ -38,7 +38,7 @@ func (t *tenant) checkReads() {
 	}
 	r.keys = slices.Sorted(maps.Keys(keys))
 	for _, call := range t.calls {
-		if call.Request.GetGet() == nil && call.Request.GetList() == nil {
+		if !call.Request.ReadsRecords() {
 			continue
 		}
 		if call.passedOn() {
@@ -64,11 +64,11 @@ func (t *tenant) checkPassedOn(call *Call) {
 }
 
 func tokenPresented(call *Call) string {
-	return call.Request.GetGet().GetAfter() + call.Request.GetList().GetAfter()
+	return call.Request.GetGet().GetAfter() + call.Request.GetList().GetAfter() + call.Request.GetGetMany().GetAfter()
 }
 
 func tokenReturned(call *Call) string {
-	return call.Response.GetGet().GetToken() + call.Response.GetList().GetToken() + call.Response.GetError().GetToken()
+	return call.Response.GetGet().GetToken() + pageOf(call).GetToken() + call.Response.GetError().GetToken()
 }
 
 // checkRefused judges what a refusal says of the token of a write.

@@ -155,5 +155,5 @@ func recordsRead(call *Call) []*pb.Record {
 	if got := call.Response.GetGet(); got != nil {
 		return []*pb.Record{{Key: call.Request.GetGet().Key, Value: got.Value, Etag: got.Etag}}
 	}
-	return call.Response.GetList().GetItems()
+	return slices.DeleteFunc(slices.Clone(pageOf(call).GetItems()), (*pb.Record).GetAbsent)
 }

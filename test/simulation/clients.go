@@ -31,7 +31,8 @@ func newClients(r *run, seed uint64) *clients {
 	c.market, c.creations = market.New(seed, "shop", r.tenants)
 	c.market.Reconcile, c.market.Pad = true, r.damaging
 	c.market.Alike = r.seed%firstStockSeed >= firstAlikeSeed
-	c.market.Stock = r.seed >= firstStockSeed
+	c.market.Stock = r.seed%firstBulkSeed >= firstStockSeed
+	c.market.Bulk = r.seed >= firstBulkSeed
 	return c
 }
 

@@ -15,6 +15,10 @@ const mostReplays = 20
 // reconcile replays, without force, the open items whose records, but for stock, hold the documents that they found.
 // Only those can undo a later write unnoticed, and the buyers' few replays seldom hit on one.
 func (r *run) reconcile() {
+	if r.seed >= firstBulkSeed {
+		r.reconcileInBulk()
+		return
+	}
 	list := &pb.ListStrandedRequest{State: pb.StrandedState_STRANDED_STATE_OPEN, Kind: pb.KindAny, Limit: 1000}
 	items := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}).Response.GetListStranded().GetItems()
 	items = slices.DeleteFunc(items, func(item *pb.StrandedWrite) bool {

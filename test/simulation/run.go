@@ -42,6 +42,9 @@ const firstAlikeSeed = 10_000_000_000
 // The seeds from firstStockSeed on repeat all of that, with orders that add to, merge into and check records of stock.
 const firstStockSeed = 2 * firstAlikeSeed
 
+// The seeds from firstBulkSeed on repeat all of that, with the market's Bulk traffic, and a bulk replay after each part.
+const firstBulkSeed = 2 * firstStockSeed
+
 // kindOf returns a seed of the same kind that is below firstAlikeSeed.
 func kindOf(seed uint64) uint64 { return seed % firstAlikeSeed }
 

@@ -79,6 +79,16 @@ func TestSeedsWithStock(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsInBulk(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/20, 1) {
+		for _, kind := range []uint64{0, firstDamagingSeed, firstStorySeed, firstStockSeed} {
+			list = append(list, firstBulkSeed+kind+*from+i)
+		}
+	}
+	runAll(t, list)
+}
+
 func TestSeedsWithCopies(t *testing.T) {
 	var list []uint64
 	for i := range *seeds {

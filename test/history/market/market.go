@@ -31,6 +31,8 @@ type Market struct {
 	Alike bool
 	// Stock makes half the writes orders, which add to, merge into and check a few records of stock.
 	Stock bool
+	// Bulk adds reads of many keys and of ranges, bulk replays, and commits that resolve stranded writes.
+	Bulk bool
 
 	rand    *rand.Rand
 	prefix  string
@@ -99,6 +101,8 @@ func (m *Market) Learn(call *history.Call) {
 	case *pb.Response_List:
 		here.epochs[t.name] = body.List.Epoch
 		sample(m.rand, &m.tokens, ticket{t.name, body.List.Token})
+	case *pb.Response_GetMany:
+		sample(m.rand, &m.tokens, ticket{t.name, body.GetMany.Token})
 	case *pb.Response_Tenant:
 		here.epochs[t.name] = body.Tenant.Epoch
 	case *pb.Response_CreateTenant:
@@ -152,9 +156,12 @@ func (m *Market) resolveOne(items []*pb.StrandedWrite) {
 	if len(items) == 0 {
 		return
 	}
-	id := pick(m.rand, items).Id
+	item := pick(m.rand, items)
+	if m.Bulk {
+		m.reconcileInBulk(item)
+	}
 	for _, region := range []pb.Region{pb.East, pb.West} {
-		resolve := &pb.ResolveRequest{Id: id, Discard: m.chance(0.25)}
+		resolve := &pb.ResolveRequest{Id: item.Id, Discard: m.chance(0.25)}
 		resolve.Force = !resolve.Discard && m.chance(0.3)
 		m.queue(region, &pb.Request{Body: &pb.Request_Resolve{Resolve: resolve}})
 	}

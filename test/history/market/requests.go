@@ -33,6 +33,9 @@ func (m *Market) Next(region pb.Region) *pb.Request {
 		return m.open(region)
 	case n < 985 && m.Reconcile:
 		list := &pb.ListStrandedRequest{Tenant: m.tenants[m.skewed(len(m.tenants))].name, Kind: pb.KindAny, Limit: 50}
+		if m.Bulk && m.chance(0.7) {
+			list.Tenant, list.State = "", pb.StrandedState_STRANDED_STATE_OPEN
+		}
 		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}
 	}
 	return &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
@@ -143,6 +146,9 @@ func (m *Market) read() *pb.Request {
 	}
 	if m.Stock && m.chance(0.2) {
 		return get(at.tenant, m.stockKey(), at.token)
+	}
+	if m.Bulk && m.chance(0.4) {
+		return m.wideRead(at)
 	}
 	if m.chance(0.6) {
 		return get(at.tenant, keyName(m.skewed(keysPerTenant)), at.token)

@@ -1,0 +1,93 @@
+package mutants
+
+const ledgerStories = "test/stories/ledger"
+
+var (
+	bulkSeeds   = catcher{"test/simulation", "TestSeedsInBulk"}
+	bulkStory   = catcher{ledgerStories, "TestABulkReplayMakesWhatItsSummaryCalledClean"}
+	onlyOneMade = catcher{ledgerStories, "TestOfAStrandedCommitAndTheWriteThatItResolvesOnlyOneIsMade"}
+	inItsPlace  = catcher{ledgerStories, "TestACommitTakesThePlaceOfTheWritesThatItResolves"}
+	ownItems    = catcher{ledgerStories, "TestATenantsTokenNeitherResolvesNorCountsTheWritesOfItsNamesake"}
+)
+
+// bulkMutants are in bulk replays, in commits that resolve stranded writes, and in reads of several records.
+var bulkMutants = []mutant{
+	{
+		"force the replays of a step",
+		[]edit{{"shard/bulk_replay.go", "&pb.ResolveRequest{}", "&pb.ResolveRequest{Force: true}"}},
+		bulkSeeds,
+	},
+	{
+		"replay in bulk the writes of a tenant that the other region owns",
+		[]edit{{"shard/bulk_replay.go", "c.authority(made.OwnerOf).owner != c.here", "false"}},
+		bulkStory,
+	},
+	{
+		"leave out of the count what a repeated step had replayed",
+		[]edit{{"shard/bulk_replay.go", "item.Order == replay.Order && item.State == replayed", "false"}},
+		catcher{ledgerStories, "TestABulkReplayOutlastsItsLeadersAndCountsEachWriteOnce"},
+	},
+	{
+		"go on with a bulk replay whose replays were stranded",
+		[]edit{{"region/failover/replay.go", "		run.SoFar = nil\n", "		run.SoFar.ExactTerm = 0\n"},
+			{"region/failover/replay.go", "made.ExactTerm != before.ExactTerm", "false"}},
+		catcher{ledgerStories, "TestABulkReplayBeginsAnewIfATakeoverStrandsItsReplays"},
+	},
+	{
+		"have a step miss the replays that it has made itself",
+		[]edit{{"shard/memo.go", "min(m.firstRemake, seq)", "max(m.firstRemake, seq)"}},
+		bulkStory,
+	},
+	{
+		"have a trial's scans miss its own changes",
+		[]edit{{"shard/trial.go", "t.merge(t.changesIn(start, end), beneath", "t.merge(nil, beneath"}},
+		bulkStory,
+	},
+	{
+		"resolve a write that is closed",
+		[]edit{{"shard/resolves.go", "item.State != open || isCreation(item) || foreign(item) || s.judgeRetry(item, now).made", "foreign(item)"}},
+		bulkSeeds,
+	},
+	{
+		"resolve a write of the tenant's namesake",
+		[]edit{{"shard/resolves.go", "r.Resolves, c.scope, c)", "r.Resolves, nil, c)"}},
+		ownItems,
+	},
+	{
+		"count the writes of a tenant's namesake",
+		[]edit{{"shard/summary.go", "r.hasForeignItems(scope, q.Tenant)", "r.hasForeignItems(nil, q.Tenant)"}},
+		ownItems,
+	},
+	{
+		"replay a commit without closing what it resolves",
+		[]edit{{"shard/resolve.go", "Resolves: w.Resolves,", ""}},
+		onlyOneMade,
+	},
+	{
+		"force a commit though what it resolves has been replayed",
+		[]edit{{"shard/kind_write.go", "(r.Request.Force || v.conflict == conflictGuard)", "v.conflict == conflictGuard"}},
+		onlyOneMade,
+	},
+	{
+		"make the retry of a write that a commit has resolved",
+		[]edit{{"shard/resolves.go", "r.Displaced = true", "r.Displaced = false"}},
+		inItsPlace,
+	},
+	{
+		"show records from both sides of a write",
+		[]edit{{"shard/ranges.go", "t.ahead.Load() != shown", "t == nil"}},
+		catcher{shardTests, "TestAReadOfSeveralRecordsThatMeetsAWriteIsMadeAgainAtOneMoment"},
+	},
+	{
+		"list a range with its end",
+		[]edit{{"shard/ranges.go", "min(end, q.End)", `min(end, q.End+"\x00")`}},
+		bulkSeeds,
+	},
+	{
+		"leave out the record at the cursor of a list in reverse",
+		[]edit{{"shard/ranges.go", `q.Cursor+"\x00"`, "q.Cursor"}},
+		catcher{"test/stories/requests", "TestEveryRangeIsListedInBothDirections"},
+	},
+}
+
+func init() { mutants = append(mutants, bulkMutants...) }
