@@ -96,7 +96,9 @@ func driveGRPC(ctx context.Context, c *cluster, to clusterfile.Node, kind reques
 		switch kind.verb {
 		case get:
 			answer, err = stub.Get(calls, request.GetGet())
-		case list:
+		case reads:
+			answer, err = stub.GetMany(calls, request.GetGetMany())
+		case list, reverse:
 			answer, err = stub.List(calls, request.GetList())
 		case put:
 			answer, err = stub.Commit(calls, request.GetCommit())

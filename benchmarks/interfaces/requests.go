@@ -14,9 +14,11 @@ import (
 type verb string
 
 const (
-	get  verb = "get"
-	list verb = "list"
-	put  verb = "put"
+	get     verb = "get"
+	list    verb = "list"
+	put     verb = "put"
+	reverse verb = "reverse"
+	reads   verb = "reads"
 )
 
 // requestKind is what callers ask, of records drawn evenly from a dataset.
@@ -24,7 +26,7 @@ type requestKind struct {
 	name  string
 	verb  verb
 	data  *dataset
-	limit int // of a list
+	limit int // of a list, or the keys of a read of many
 	// callers send side by side. The Go client has goCallers, since it needs no connection or stream for each.
 	callers, goCallers int
 }
@@ -34,6 +36,10 @@ var requestKinds = []requestKind{
 	{name: "get 50 KB", verb: get, data: catalogues, callers: 32, goCallers: 128},
 	{name: "list of 20", verb: list, data: orders, limit: 20, callers: 128, goCallers: 512},
 	{name: "list of 1000", verb: list, data: orders, limit: 1000, callers: 16, goCallers: 16},
+	{name: "reverse 20", verb: reverse, data: orders, limit: 20, callers: 128, goCallers: 512},
+	{name: "reverse 1000", verb: reverse, data: orders, limit: 1000, callers: 16, goCallers: 16},
+	{name: "20 keys", verb: reads, data: orders, limit: 20, callers: 128, goCallers: 512},
+	{name: "1000 keys", verb: reads, data: orders, limit: 1000, callers: 16, goCallers: 16},
 	{name: "put 400 B", verb: put, data: orders, callers: 128, goCallers: 1024},
 	{name: "put 50 KB", verb: put, data: catalogues, callers: 8, goCallers: 8},
 }
@@ -47,10 +53,36 @@ func (k requestKind) request(record int) *pb.Request {
 	case list:
 		page := &pb.ListRequest{Tenant: tenant, Cursor: key, Limit: uint32(k.limit)}
 		return &pb.Request{Body: &pb.Request_List{List: page}}
+	case reverse:
+		page := &pb.ListRequest{Tenant: tenant, End: k.data.key(record + k.limit), Reverse: true, Limit: uint32(k.limit)}
+		return &pb.Request{Body: &pb.Request_List{List: page}}
+	case reads:
+		return &pb.Request{Body: &pb.Request_GetMany{GetMany: &pb.GetManyRequest{Tenant: tenant, Keys: k.keys(record)}}}
 	default:
 		ops := []*pb.Op{{Key: key, Value: k.data.documents()[k.draw()]}}
 		return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant, Ops: ops}}}
 	}
+}
+
+// shown returns the record that is an item of the answer about another. A read of many strides through the tenant.
+func (k requestKind) shown(record, item int) int {
+	const stride = 7919
+	switch k.verb {
+	case reverse:
+		return record + k.limit - 1 - item
+	case reads:
+		return record - record%k.data.keys + (record+item*stride)%k.data.keys
+	default:
+		return record + item
+	}
+}
+
+func (k requestKind) keys(record int) []string {
+	keys := make([]string, k.limit)
+	for i := range keys {
+		keys[i] = k.data.key(k.shown(record, i))
+	}
+	return keys
 }
 
 // draw returns a record that has a whole page after it.
@@ -60,13 +92,16 @@ func (k requestKind) draw() int {
 
 // isRight judges the answer to the request about a record.
 func (k requestKind) isRight(record int, answer any) bool {
-	documents := k.data.documents()[record:]
+	documents := k.data.documents()
 	switch answer := answer.(type) {
 	case *pb.GetResponse:
-		return bytes.Equal(answer.Value, documents[0])
-	case *pb.ListResponse:
-		holds := func(item *pb.Record, document []byte) bool { return bytes.Equal(item.Value, document) }
-		return slices.EqualFunc(answer.Items, documents[:k.limit], holds)
+		return bytes.Equal(answer.Value, documents[record])
+	case interface{ GetItems() []*pb.Record }:
+		right := len(answer.GetItems()) == k.limit
+		for i, item := range answer.GetItems() {
+			right = right && bytes.Equal(item.Value, documents[k.shown(record, i)])
+		}
+		return right
 	case *pb.CommitResponse:
 		return answer.Token != ""
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 
 	"tidewell.dev/homeport/internal/clusterfile"
 )
@@ -21,7 +22,7 @@ const wrkBytes = 8 << 20
 
 func driveHTTP(ctx context.Context, c *cluster, to clusterfile.Node, kind requestKind) (done tally, err error) {
 	var requests []byte
-	for range wrkBytes / kind.data.ofBytes {
+	for len(requests) < wrkBytes {
 		requests = appendForWrk(requests, kind, kind.draw())
 	}
 	script, input := c.path("wrk.lua"), c.path("requests")
@@ -44,9 +45,13 @@ func driveHTTP(ctx context.Context, c *cluster, to clusterfile.Node, kind reques
 	return done, nil
 }
 
-// appendForWrk adds a line with a path, and then the document to put, to be got, or to end the page.
+// appendForWrk adds a line with a path, and then the keys to read, or the document to put, to be got, or to end the page.
 func appendForWrk(b []byte, kind requestKind, record int) []byte {
 	data := kind.data
+	if kind.verb == reads {
+		keys := strings.Join(kind.keys(record), `","`)
+		return fmt.Appendf(b, `/v1/tenants/%s/reads {"keys":["%s"]}`+"\n", data.tenant(record), keys)
+	}
 	b = fmt.Appendf(b, "/v1/tenants/%s/records", data.tenant(record))
 	switch kind.verb {
 	case get:
@@ -54,6 +59,9 @@ func appendForWrk(b []byte, kind requestKind, record int) []byte {
 	case list:
 		last := data.documents()[record+kind.limit-1]
 		return fmt.Appendf(b, "?cursor=%s&limit=%d %s\n", data.key(record), kind.limit, last)
+	case reverse:
+		end := data.key(record + kind.limit)
+		return fmt.Appendf(b, "?end=%s&reverse=true&limit=%d %s\n", end, kind.limit, data.documents()[record])
 	default:
 		return fmt.Appendf(b, "/%s %s\n", data.key(record), data.documents()[kind.draw()])
 	}

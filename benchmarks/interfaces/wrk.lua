@@ -1,8 +1,8 @@
 -- Sends requests drawn from a file, each line of which has a path and a document.
--- Arguments: get, list or put; the file; the bearer token.
+-- Arguments: get, list, reverse, reads or put; the file; the bearer token.
 --
 -- wrk does not say which request an answer belongs to. So a get must show one of the file's documents, a page must end
--- with one, and a put must give a token.
+-- with one, and a put or a read of many keys must give a token.
 local requests, documents, threads, verb = {}, {}, {}, nil
 served, wrong = 0, 0
 
@@ -21,6 +21,8 @@ function init(args)
     documents[document] = true
     if verb == "put" then
       requests[#requests + 1] = wrk.format("PUT", path, headers, document)
+    elseif verb == "reads" then
+      requests[#requests + 1] = wrk.format("POST", path, headers, document)
     else
       requests[#requests + 1] = wrk.format("GET", path, headers)
     end
@@ -32,7 +34,7 @@ function request()
 end
 
 local function isRight(headers, body)
-  if verb == "put" then return headers["Homeport-Token"] end
+  if verb == "put" or verb == "reads" then return headers["Homeport-Token"] end
   if verb == "get" then return documents[body] end
   return documents[body:sub(-1500):match('.*"value":(.*),"etag":') or ""]
 end

@@ -157,3 +157,22 @@ func TestABulkReplayBeginsAnewIfATakeoverStrandsItsReplays(t *testing.T) {
 	c.Thaw(West)
 	wantTheChainMadeOnce(c, West, o)
 }
+
+func TestABulkReplayGoesOnOnceItsOwnerHasBeenReseeded(t *testing.T) {
+	c, o := beginLongReplay(t, East)
+	c.RestartWith(West, nil)
+	c.AwaitOwner("acme", East)
+	wantTheChainMadeOnce(c, East, o)
+}
+
+func TestABulkReplayGivesUpAShardThatHasLostAnItemAndDoesNotStopIt(t *testing.T) {
+	c, _ := WithAnItem(t)
+	c.RestartInTurn(West) // so that no cache has the item
+	c.Checkpoint()
+	c.SpoilEverywhere("x", East, West)
+	o := c.Begin(West, ReplayClean(""))
+	c.Run(2 * time.Minute)
+	Equal(c, "that it says why", strings.Contains(c.Ended(West, o, "failed").Detail, "damaged"), true)
+	Equal(c, "the summary", summary(c, West, ""), "acme 1=0+0")
+	c.Must(West, Put("acme", "after", "1", ""))
+}

@@ -102,3 +102,22 @@ func TestAStrandedRetryOfAResolvedWriteIsNotMade(t *testing.T) {
 	Equal(c, "the ledger", c.Outline(), "superseded, open guard")
 	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, Force(c.Ledger(East)[1].Id))
 }
+
+func TestATenantsTokenNeitherResolvesNorCountsTheWritesOfItsNamesake(t *testing.T) {
+	c := NewCluster(t)
+	name := c.StrandTenant()
+	c.Insist(West, Creation(name, West), "")
+	c.BringBack(East)
+	asNewTenant := c.TokenOf(West, "holder", name)
+	creation, write := c.Ledger(West)[0], c.Ledger(West)[1]
+	resolving := func(item *pb.StrandedWrite) *pb.Request {
+		commit := mergedOrder("", item.Id)
+		commit.GetCommit().Tenant = name
+		return commit
+	}
+	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, asNewTenant(resolving(write)))
+	ask := &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{Tenant: name}}
+	c.Expect(pb.Code_CODE_FORBIDDEN, West, asNewTenant(&pb.Request{Body: ask}))
+	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, resolving(creation))
+	c.Must(West, resolving(write))
+}
