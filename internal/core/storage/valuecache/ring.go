@@ -10,19 +10,36 @@ const headerBytes = 8
 
 // ring holds the entries that were appended last. A position counts all the bytes that it has ever taken.
 type ring struct {
-	memory    []byte // nil if it only counts them
-	size, end uint64
+	// chunks are made as they are reached, and no entry lies in two. A ring with none only counts its entries.
+	chunks     [][]byte
+	chunkBytes uint64
+	size, end  uint64
+}
+
+const mostChunkBytes = 128 << 10
+
+func newRing(bytes int) ring {
+	chunks := bytes/mostChunkBytes + 1
+	each := uint64(bytes / chunks)
+	return ring{chunks: make([][]byte, chunks), chunkBytes: each, size: each * uint64(chunks)}
 }
 
 // age says how far an entry is on its way to being overwritten: it is whole up to an age of one.
 func (r *ring) age(position uint64) float64 { return float64(r.end-position) / float64(r.size) }
 
-func (r *ring) from(position uint64) []byte { return r.memory[position%r.size:] }
+// from returns the rest of the chunk in which a position lies.
+func (r *ring) from(position uint64) []byte {
+	chunk := &r.chunks[position%r.size/r.chunkBytes]
+	if *chunk == nil {
+		*chunk = make([]byte, r.chunkBytes)
+	}
+	return (*chunk)[position%r.chunkBytes:]
+}
 
 // append may be given a value that lies in the ring, even where the new entry will.
 func (r *ring) append(key Key, value []byte) (position uint64) {
 	size := headerBytes + len(key.Bytes) + len(value)
-	if r.memory == nil {
+	if r.chunks == nil {
 		r.end += uint64(size)
 		return r.end
 	}
@@ -43,7 +60,7 @@ func (r *ring) append(key Key, value []byte) (position uint64) {
 
 // value returns nil unless the entry at a position is still whole, and is of this key.
 func (r *ring) value(position uint64, key Key) []byte {
-	if r.memory == nil || r.end-position > r.size {
+	if r.chunks == nil || r.end-position > r.size {
 		return nil
 	}
 	entry := r.from(position)

@@ -97,8 +97,8 @@ func (s *stripe) allocate() {
 	protectedBytes := s.bytes - slotBytes - stagedBytes
 	s.buckets = make([]bucket, slotBytes/bucketBytes+1)
 	s.rings[noted] = ring{size: uint64(stagedBytes)}
-	s.rings[staged] = ring{size: uint64(stagedBytes), memory: make([]byte, stagedBytes)}
-	s.rings[protected] = ring{size: uint64(protectedBytes), memory: make([]byte, protectedBytes)}
+	s.rings[staged] = newRing(stagedBytes)
+	s.rings[protected] = newRing(protectedBytes)
 }
 
 // leastUseful returns the slot that a new key should take.
