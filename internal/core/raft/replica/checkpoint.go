@@ -10,10 +10,13 @@ import (
 
 // What a replica applies stays in memory until a checkpoint, which saves it with the applied index. A node
 // makes one at a time, of the replica that has most to save, so that the work is spread and each is large.
+// It makes several at once only as it falls behind.
 
 const (
 	// Past so many times its share of memory, shards apply nothing until checkpoints have caught up.
 	mostUnsavedShares = 4
+	// mostSaves is how many checkpoints run at once by the time that twice the share is unsaved.
+	mostSaves = 4
 	// longestUnsaved bounds how long a quiet replica's deletions take to free the disk. A full disk cannot wait that long.
 	longestUnsaved       = 60 * second
 	longestUnsavedIfFull = 2 * second
@@ -27,6 +30,7 @@ type checkpointer struct {
 
 	sealed checkpoint
 	saved  uint64 // the index of the last checkpoint that is durable
+	saving bool   // it is among the host's saves
 	// savesBegun and savesEnded count the attempts to make what is sealed durable. One that fails may have saved some of it.
 	savesBegun, savesEnded uint64
 	// retryAt is set while a checkpoint waits for room. Nobody can tell what an entry will leave to save until it is applied,
@@ -59,6 +63,14 @@ func (cp *checkpointer) unsealed() int {
 		return 0 // another could only queue behind the one that waits
 	}
 	return cp.keys.Unsealed()
+}
+
+// due is unsealed, unless the replica is having its turn already.
+func (cp *checkpointer) due() int {
+	if cp.saving {
+		return 0
+	}
+	return cp.unsealed()
 }
 
 // settle makes the replica's keys say all that its state machine knows, and then calls settled on the loop, before
@@ -119,9 +131,13 @@ func (cp *checkpointer) awaitsCheckpoints() bool {
 
 // saveLargest keeps what is unsaved within its share of memory, and lets the shards that were held for it go on.
 func (h *Host) saveLargest() {
-	if h.store.Unsaved() > unsavedShare(h.config.MemoryBytes) && !h.saving {
-		g := slices.MaxFunc(h.sorted, func(a, b *Group) int { return cmp.Compare(a.checkpointer.unsealed(), b.checkpointer.unsealed()) })
-		if g.checkpointer.unsealed() > 0 {
+	share := unsavedShare(h.config.MemoryBytes)
+	if h.saves < mostSaves && h.store.Unsaved() > share+h.saves*share/mostSaves {
+		g := slices.MaxFunc(h.sorted, func(a, b *Group) int {
+			return cmp.Compare(a.checkpointer.due(), b.checkpointer.due())
+		})
+		// If one replica has nearly all that is unsaved, to save the others beside it would free nothing.
+		if g.checkpointer.due() > min(h.saves, 1)*share/len(h.sorted) {
 			h.save(g)
 		}
 	}
@@ -148,16 +164,18 @@ func (h *Host) saveStale() {
 	stale := slices.DeleteFunc(slices.Clone(h.sorted), func(g *Group) bool {
 		return h.now <= g.checkpointer.sealed.at+longest || g.checkpointer.unsealed() == 0
 	})
-	if len(stale) > 0 && !h.saving {
+	if len(stale) > 0 && h.saves == 0 {
 		h.save(slices.MinFunc(stale, func(a, b *Group) int { return cmp.Compare(a.checkpointer.sealed.at, b.checkpointer.sealed.at) }))
 	}
 }
 
 func (h *Host) save(g *Group) {
-	h.saving = true
+	h.saves++
+	g.checkpointer.saving = true
 	g.checkpointer.seal()
 	h.awaitSaved([]*Group{g}, func() {
-		h.saving = false
+		h.saves--
+		g.checkpointer.saving = false
 		h.saveLargest()
 	})
 }

@@ -92,7 +92,7 @@ type Host struct {
 	respite    respite
 	readBacks  readBackQueue
 
-	saving     bool
+	saves      int // that are under way; see saveLargest
 	compacting bool
 	retiring   bool
 

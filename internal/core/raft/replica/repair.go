@@ -462,7 +462,7 @@ func (round *repairRound) finish(left []*engine.Damage) {
 		return
 	} else if r.source == "" && round.allStuck() {
 		round.reassemble(left)
-	} else if r.pause == longestRepairPause && g.checkpointer.unsealed() > 0 && !h.saving {
+	} else if r.pause == longestRepairPause && g.checkpointer.unsealed() > 0 && h.saves == 0 {
 		h.save(g) // the value may have been overwritten since the last checkpoint
 	}
 }
