@@ -35,12 +35,13 @@ type node struct {
 	random *rand.Rand
 	store  *Store
 	shards []*shardTraffic
+	paced  bool
 }
 
 func startNode(b *testing.B) *node {
 	n := &node{B: b, dir: b.TempDir(), random: rand.New(rand.NewPCG(1, 1))}
 	e, err := segments.Open(engine.Config{
-		FS: pagecache.New(osfs.FS{}), Dir: n.dir, Log: slog.Default(),
+		FS: pagecache.New(osfs.FS{}), Dir: n.dir, Log: slog.Default(), NewJob: n.newJob,
 		MemoryBytes: int64(*shards * shardMemoryBytes), UnsavedBytes: int64(*shards * shardUnsavedBytes),
 		Labelled: func(key []byte) bool { return key[3] != 'k' },
 	})
@@ -49,6 +50,7 @@ func startNode(b *testing.B) *node {
 	n.store = NewStore(e, 1)
 	for id := range engine.SpaceID(*shards) {
 		s := &shardTraffic{TB: b, Space: n.store.Space(id), id: id, random: n.random, noise: make([]byte, 1<<10)}
+		s.around = func(checkpoint func()) { checkpoint() }
 		n.shards = append(n.shards, s)
 	}
 	n.measure("load", len(n.shards), recordsInShard, (*shardTraffic).load)
@@ -57,9 +59,14 @@ func startNode(b *testing.B) *node {
 	return n
 }
 
+// churnBatches makes whole checkpoints.
+func (n *node) churnBatches() int {
+	return int(*churn*recordsInShard) / writesPerSave * writesPerSave / writesPerBatch * len(n.shards)
+}
+
 func (n *node) serve(from skew) {
 	// It ends between two checkpoints, so that reads meet a memtable of the usual size.
-	batches := int(*churn*recordsInShard) / writesPerSave * writesPerSave / writesPerBatch * len(n.shards)
+	batches := n.churnBatches()
 	overwrite := func(s *shardTraffic) { s.overwrite(from) }
 	n.repeat(batches+writesPerSave/2/writesPerBatch*len(n.shards), overwrite)
 	before := n.store.engine.Stats().WrittenBytes

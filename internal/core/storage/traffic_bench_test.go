@@ -47,6 +47,8 @@ type shardTraffic struct {
 	random *rand.Rand
 	noise  []byte
 	writes int
+	// around is given each checkpoint of overwrites to run.
+	around func(checkpoint func())
 
 	key, value, run []byte
 }
@@ -129,7 +131,7 @@ func (s *shardTraffic) overwrite(from skew) {
 		b.DeleteRange(s.numbered(nil, 'l', 0), s.numbered(nil, 'l', s.writes-writesInLog))
 		b.DeleteRange(s.numbered(nil, 'k', 0), s.numbered(nil, 'k', s.writes/writesPerAge-keptAges))
 		b.Commit()
-		s.checkpoint()
+		s.around(s.checkpoint)
 	}
 }
 
