@@ -8,13 +8,22 @@ import (
 )
 
 // SyncData implements vfs.File, as do the methods below.
-func (f File) SyncData() error { return unix.Fdatasync(int(f.Fd())) }
+func (f File) SyncData() error { return waitFor(unix.SYS_FDATASYNC, f.Fd(), 0, 0, 0) }
+
+func (f File) Sync() error {
+	err := waitFor(unix.SYS_FSYNC, f.Fd(), 0, 0, 0)
+	if err != nil {
+		return &os.PathError{Op: "sync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
 
 // WriteBack trusts sync_file_range only on ext4. Some other file systems accept the call and do nothing.
 func (f File) WriteBack(length int64) error {
 	var disk unix.Statfs_t
 	if unix.Fstatfs(int(f.Fd()), &disk) == nil && disk.Type == unix.EXT4_SUPER_MAGIC {
-		err := unix.SyncFileRange(int(f.Fd()), 0, length, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+		const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE
+		err := waitFor(unix.SYS_SYNC_FILE_RANGE, f.Fd(), 0, uintptr(length), flags)
 		if !errors.Is(err, unix.ENOSYS) {
 			return err
 		}
