@@ -49,8 +49,8 @@ func (l *memtable) addToOrder(k ref, key []byte) {
 }
 
 // all returns the sorted keys with the fresh ones among them.
-func (o order) all(keys *arena) []ref {
-	fresh := keys.sort(o.fresh)
+func (o order) all(keys *arena, job *engine.Job) []ref {
+	fresh := keys.sort(o.fresh, job)
 	all, rest := make([]ref, 0, len(o.sorted)+len(fresh)), o.sorted
 	for _, k := range fresh {
 		// Its place is probably near, and each key that is looked at is a miss of the processor's cache.
@@ -61,6 +61,7 @@ func (o order) all(keys *arena) []ref {
 		before := keys.search(rest[:min(near, len(rest))], keys.bytes(k))
 		all = append(append(all, rest[:before]...), k)
 		rest = rest[before:]
+		job.Step()
 	}
 	return append(all, rest...)
 }
@@ -111,7 +112,7 @@ func (s *Space) sort(l *memtable, o *order) (order, arena) {
 	if len(was.fresh) <= mostFresh {
 		return was, keys
 	}
-	sorted := was.all(&keys)
+	sorted := was.all(&keys, &engine.Job{})
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

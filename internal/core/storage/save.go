@@ -66,10 +66,10 @@ func (s *Space) Save() error {
 
 // sortedKeys returns all the keys of a sealed memtable.
 func (s *Space) sortedKeys(l *memtable) []ref {
-	all := make([]ref, 0, l.index.used)
+	all, job := make([]ref, 0, l.index.used), s.store.engine.NewJob()
 	for _, o := range l.orders {
 		now, keys := s.copyOrder(l, o)
-		all = append(all, now.all(&keys)...)
+		all = append(all, now.all(&keys, job)...)
 	}
 	return all
 }

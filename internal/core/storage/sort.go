@@ -22,12 +22,12 @@ type headed uint64
 const fewItems = 6
 
 // sort returns some items in order.
-func (a *arena) sort(items []ref) []ref {
+func (a *arena) sort(items []ref, job *engine.Job) []ref {
 	list := make([]headed, len(items))
 	for i, item := range items {
 		list[i] = headed(item)
 	}
-	a.sortFrom(0, list)
+	sorter{a, job}.sortFrom(0, list)
 	sorted := make([]ref, len(items))
 	for i, item := range list {
 		sorted[i] = ref(item)
@@ -35,34 +35,62 @@ func (a *arena) sort(items []ref) []ref {
 	return sorted
 }
 
+type sorter struct {
+	*arena
+	job *engine.Job
+}
+
 // sortFrom sorts items that start with so many bytes alike: by the first four that differ, and then each group that ties.
-func (a *arena) sortFrom(alike int, list []headed) {
+func (s sorter) sortFrom(alike int, list []headed) {
 	if len(list) > fewItems {
-		alike += a.commonPrefix(alike, list)
+		alike += s.commonPrefix(alike, list)
 		for i, item := range list {
-			list[i] = headed(engine.Head(a.bytes(ref(item))[alike:]))<<32 | headed(ref(item))
+			list[i] = headed(engine.Head(s.bytes(ref(item))[alike:]))<<32 | headed(ref(item))
+			s.job.Step()
 		}
-		slices.Sort(list)
+		s.sortNumbers(list)
 	}
 	// All of them tie only if one has ended where the others have zeros.
 	if len(list) <= fewItems || tied(list) == len(list) {
-		slices.SortFunc(list, func(x, y headed) int { return a.compare(ref(x), ref(y)) })
+		slices.SortFunc(list, func(x, y headed) int { return s.compare(ref(x), ref(y)) })
 		return
 	}
 	for len(list) > 0 {
 		n := tied(list)
 		if n > 1 {
-			a.sortFrom(alike, list[:n])
+			s.sortFrom(alike, list[:n])
 		}
 		list = list[n:]
 	}
 }
 
+// sortNumbers halves a list of different numbers until it can be sorted between two rests.
+func (s sorter) sortNumbers(list []headed) {
+	const atOnce = 4096
+	if len(list) <= atOnce {
+		slices.Sort(list)
+		return
+	}
+	least := slices.Min(list)
+	middle, low := least+(slices.Max(list)-least)/2, 0
+	for i, item := range list {
+		if item <= middle {
+			list[i], list[low] = list[low], item
+			low++
+		}
+	}
+	for _, half := range [...][]headed{list[:low], list[low:]} {
+		s.job.Rest()
+		s.sortNumbers(half)
+	}
+}
+
 // commonPrefix returns how many more bytes the items have alike.
-func (a *arena) commonPrefix(alike int, list []headed) int {
-	common := a.bytes(ref(list[0]))[alike:]
+func (s sorter) commonPrefix(alike int, list []headed) int {
+	common := s.bytes(ref(list[0]))[alike:]
 	for i := 1; i < len(list) && len(common) > 0; i++ {
-		common = common[:engine.CommonPrefix(common, a.bytes(ref(list[i]))[alike:])]
+		common = common[:engine.CommonPrefix(common, s.bytes(ref(list[i]))[alike:])]
+		s.job.Step()
 	}
 	return len(common)
 }

@@ -194,7 +194,7 @@ func TestASpaceIsAnOrderedMap(t *testing.T) {
 // The keys have few letters, one of them zero, so many are the beginnings of others.
 func TestSortingAgreesWithComparing(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for count := range 300 {
+	for count := 0; count < 20_000; count += 1 + count/2 {
 		var keys arena
 		var items []ref
 		for range count {
@@ -204,7 +204,7 @@ func TestSortingAgreesWithComparing(t *testing.T) {
 			}
 			items = append(items, keys.add(0, key))
 		}
-		sorted := keys.sort(items)
+		sorted := keys.sort(items, &engine.Job{})
 		if !slices.IsSortedFunc(sorted, keys.compare) || !slices.Equal(slices.Sorted(slices.Values(sorted)), items) {
 			t.Fatalf("%d keys were sorted wrongly", count)
 		}

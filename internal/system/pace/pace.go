@@ -31,10 +31,8 @@ type Debt func() int
 
 // share is the part of its time that a job may work.
 func (debt Debt) share() float64 {
-	least := min(1, float64(cores)/leastShare)
-	if runtime.GOMAXPROCS(0) == 1 {
-		least = 1.0 / leastShare // nothing else runs meanwhile, whatever the machine has
-	}
+	// A node that runs Go on few threads has no more than those to share, whatever the machine has.
+	least := min(1, float64(min(cores, runtime.GOMAXPROCS(0)))/leastShare)
 	return least + (1-least)*float64(min(debt(), debtToHurry))/debtToHurry
 }
 

@@ -80,23 +80,19 @@ func (s *Space) noteCached(key []byte) {
 }
 
 // inheritCache makes the cache agree with a version, given the one before and the pairs that were set, if any.
-func (v *version) inheritCache(old *version, pairs iter.Seq2[[]byte, []byte], rest func()) {
+func (v *version) inheritCache(old *version, pairs iter.Seq2[[]byte, []byte], job *engine.Job) {
 	old.caching.Store(false)
 	if pairs != nil {
-		v.refreshCached(pairs, rest)
+		v.refreshCached(pairs, job)
 	}
 	v.caching.Store(true)
 }
 
-func (v *version) refreshCached(pairs iter.Seq2[[]byte, []byte], rest func()) {
-	count := 0
+func (v *version) refreshCached(pairs iter.Seq2[[]byte, []byte], job *engine.Job) {
 	for key, value := range pairs {
 		if v.space.cachedSections[sectionSlot(key)].Load() {
 			v.space.store.values.Refresh(v.cacheKey(key), value)
 		}
-		count++
-		if count%restEvery == 0 {
-			rest()
-		}
+		job.Step()
 	}
 }

@@ -74,7 +74,7 @@ func (st *Store) takeSpare(bytes int, mirrored bool) error {
 func (s *Space) tidy() (sweeping bool) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	s.closeDeleted()
+	s.closeDeleted(s.store.NewJob())
 	return s.sweep != nil
 }
 
@@ -93,7 +93,7 @@ func (s *Space) compact(c conditions) error {
 	if len(sw.remaining(from)) == 0 {
 		return nil
 	}
-	st := step{draft: newDraft(from, from.live < int64(s.store.tuning.largeBytes), s.store.newJob()), sweep: sw, from: from}
+	st := step{draft: newDraft(from, from.live < int64(s.store.tuning.largeBytes), s.store.NewJob()), sweep: sw, from: from}
 	st.compacts = true
 	ended := st.run()
 	if err := s.conclude(st.draft); err != nil {
@@ -125,7 +125,7 @@ type step struct {
 	sweep *sweep
 	from  *version
 
-	looked, moved           int // bytes of the index, and values
+	looked                  int // bytes of the index
 	baseBuffer, deltaBuffer []byte
 	victims                 windows
 }
@@ -137,7 +137,7 @@ func (st *step) run() (ended bool) {
 	st.next.pages = append(st.next.pages, pages[:i]...)
 	for ; i < len(pages) && st.written < most && st.looked < indexPerStep*most && st.err == nil; i++ {
 		st.clear(pages[i])
-		st.rest()
+		st.job.Rest()
 	}
 	for _, p := range pages[i:] {
 		st.keep(p)
@@ -170,9 +170,7 @@ func (st *step) move(key []byte, p payload) payload {
 	if !st.sweep.moves(p) || st.err != nil {
 		return p
 	}
-	if st.moved++; st.moved%restEvery == 0 {
-		st.rest()
-	}
+	st.job.Step()
 	value, err := st.victims.read(st.from, key, p.location(), false)
 	if !st.readable(err) {
 		return p

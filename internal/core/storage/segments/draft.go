@@ -18,8 +18,8 @@ type draft struct {
 	space *Space
 	next  *version
 	err   error
-	// rest lets the job yield to clients.
-	rest func()
+	// job lets the work yield to clients.
+	job *engine.Job
 	// compacts says that the job is a compaction, which must leave room for checkpoints.
 	compacts bool
 	// marked says that its pages get the mark (mark.go).
@@ -46,9 +46,12 @@ type draft struct {
 }
 
 // newDraft begins a version with another's segments and no pages. A small one goes into a single segment.
-func newDraft(from *version, small bool, rest func()) *draft {
+func newDraft(from *version, small bool, job *engine.Job) *draft {
 	s := from.space
-	d := &draft{space: s, rest: rest, values: &stream{space: s}, bases: &stream{space: s, mirrored: true}, deltas: &stream{space: s, mirrored: true}}
+	d := &draft{
+		space: s, job: job, values: &stream{space: s},
+		bases: &stream{space: s, mirrored: true}, deltas: &stream{space: s, mirrored: true},
+	}
 	d.next = &version{space: s, pages: make([]page, 0, len(from.pages)+len(from.pages)/16), segments: maps.Clone(from.segments)}
 	d.next.eras = from.eras
 	d.marked = from.mayBeMarked()
@@ -218,7 +221,7 @@ func (d *draft) addPage(base block) {
 		base.mark()
 	}
 	d.next.pages = append(d.next.pages, page{low: d.low, base: d.writeBlock(d.bases, base, d.hot), locates: base.holds(payload.located)})
-	d.rest()
+	d.job.Rest()
 }
 
 // finish makes the contents of the new segments durable, and the version ready to commit.

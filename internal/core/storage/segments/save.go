@@ -7,9 +7,6 @@ import (
 	"tidewell.dev/homeport/internal/vfs"
 )
 
-// restEvery is how many keys a job may handle without asking whether it should rest.
-const restEvery = 64
-
 // checkpoint applies changes to a version, page by page.
 type checkpoint struct {
 	*draft
@@ -35,16 +32,16 @@ func (s *Space) save(changes engine.Changes) error {
 	if from.unreadable != nil {
 		return from.unreadable
 	}
-	c := checkpoint{draft: newDraft(from, changes.Bytes < large, s.store.newJob()), from: from, dropped: changes.Dropped}
+	c := checkpoint{draft: newDraft(from, changes.Bytes < large, s.store.NewJob()), from: from, dropped: changes.Dropped}
 
 	c.wasMarked = c.marked
 	c.pairs = changes.Pairs
 	for _, dropped := range changes.Dropped {
 		c.next.beginEra(dropped)
 	}
-	from.readAhead(changes)
+	from.readAhead(changes, c.job)
 
-	var page, count int
+	var page int
 	var section engine.Section
 	for key, value := range changes.Pairs {
 		for ; page+1 < len(from.pages) && bytes.Compare(key, from.pages[page+1].low) >= 0; page++ {
@@ -56,9 +53,7 @@ func (s *Space) save(changes engine.Changes) error {
 		}
 		section = engine.SectionOf(key)
 		c.changes.add(key, c.store(key, value))
-		if count++; count%restEvery == 0 {
-			c.rest()
-		}
+		c.job.Step()
 	}
 	for ; page < len(from.pages); page++ {
 		c.revise(page)
@@ -68,9 +63,10 @@ func (s *Space) save(changes engine.Changes) error {
 
 // readAhead has the kernel start reading all the blocks that a checkpoint will need and that are not in memory. The
 // checkpoint would otherwise wait for a thousand of them one after another, on a disk that can read dozens at once.
-func (v *version) readAhead(changes engine.Changes) {
+func (v *version) readAhead(changes engine.Changes, job *engine.Job) {
 	var end []byte // of the last page that was asked for
 	for key := range changes.Pairs {
+		job.Step()
 		if bytes.Compare(key, end) >= 0 {
 			i := v.pageOf(key)
 			v.prefetch(v.pages[i].delta)
@@ -128,7 +124,7 @@ func (c *checkpoint) revise(index int) {
 		p.delta, p.spent = c.writeBlock(c.deltas, delta, p.base.resident() != nil || p.delta.resident() != nil), p.spent+uint32(len(delta))
 		c.keep(p)
 	}
-	c.rest()
+	c.job.Rest()
 }
 
 // readable reports whether a page can fill up the one before it, or have its mark changed.

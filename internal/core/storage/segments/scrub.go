@@ -53,7 +53,7 @@ func (st *Store) scrub() (failed bool) {
 
 // scrub checks the space's next segments until the budget is spent.
 func (s *Space) scrub(budget *int64) (failed bool) {
-	v, rest := s.pin(), s.store.newJob()
+	v, rest := s.pin(), s.store.NewJob().Rest
 	defer v.Close()
 	for *budget > 0 && s.unchecked.Load() > 0 {
 		number := v.newestUpTo(s.unchecked.Load())

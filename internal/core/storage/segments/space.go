@@ -85,7 +85,7 @@ func (s *Space) Iterate(within engine.Range) (*Iterator, error) {
 
 // NewBuilder begins other contents for the space, and does not block. The builder never rests, since a snapshot's sender sets its pace.
 func (s *Space) NewBuilder() *Builder {
-	d := newDraft(emptyVersion(s), false, func() {})
+	d := newDraft(emptyVersion(s), false, &engine.Job{})
 	d.damaged = map[uint64]bool{}
 	return &Builder{draft: d}
 }
@@ -96,7 +96,7 @@ func (s *Space) NewBuilder() *Builder {
 func (s *Space) Replace(with *Builder) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	d := newDraft(emptyVersion(s), true, nil)
+	d := newDraft(emptyVersion(s), true, &engine.Job{})
 	if with != nil {
 		d = with.draft
 		if err := s.moveStrays(with.unindexed); err != nil {
@@ -148,7 +148,7 @@ func (s *Space) commit(d *draft) error {
 		return err
 	}
 	old := s.current.Swap(d.next)
-	d.next.inheritCache(old, d.pairs, d.rest)
+	d.next.inheritCache(old, d.pairs, d.job)
 	s.older = append(s.older, old)
 	for _, h := range d.replaced {
 		s.store.cache.forget(h)
@@ -160,14 +160,15 @@ func (s *Space) commit(d *draft) error {
 				s.mirrorOf(number).keepOpen()
 			}
 			err = errors.Join(err, s.removeSegment(number, old.segments[number].mirrored))
+			d.job.Rest()
 		}
 	}
-	s.closeDeleted()
+	s.closeDeleted(d.job)
 	return err
 }
 
 // closeDeleted gives the disk back the room of the deleted segments that no reader can still need.
-func (s *Space) closeDeleted() {
+func (s *Space) closeDeleted(job *engine.Job) {
 	s.older = slices.DeleteFunc(s.older, func(v *version) bool { return v.readers.Load() == 0 })
 	for number, f := range s.deleted {
 		if !slices.ContainsFunc(s.older, func(v *version) bool { return v.has(number) }) {
@@ -176,6 +177,7 @@ func (s *Space) closeDeleted() {
 				_ = kept.(file).Close()
 			}
 			delete(s.deleted, number)
+			job.Rest()
 		}
 	}
 	s.lingering.Store(len(s.deleted) > 0)

@@ -84,9 +84,6 @@ func Open(c engine.Config) (*Store, error) {
 	st.marks, st.gatherer = c.Marks, c.FS.Gatherer()
 	st.values = valuecache.New(c.MemoryBytes/valueShare, c.Secret)
 	st.cache.room = c.MemoryBytes - c.MemoryBytes/valueShare
-	if st.newJob == nil {
-		st.newJob = func() func() { return func() {} }
-	}
 	if st.spare = c.Spare; st.spare == nil {
 		st.spare = func() int64 { return math.MaxInt64 }
 	}
@@ -121,6 +118,14 @@ func Open(c engine.Config) (*Store, error) {
 		return nil, errors.Join(err, st.Close())
 	}
 	return st, nil
+}
+
+// NewJob begins a piece of background work. It does not block.
+func (st *Store) NewJob() *engine.Job {
+	if st.newJob == nil {
+		return &engine.Job{}
+	}
+	return &engine.Job{Pace: st.newJob()}
 }
 
 // load opens every space that has a manifest, and returns the manifests that must be written again.
@@ -220,7 +225,7 @@ func (st *Store) Spaces() (ids []engine.SpaceID, _ error) {
 func (st *Store) Close() (err error) {
 	for _, s := range st.allSpaces() {
 		s.older = nil
-		s.closeDeleted()
+		s.closeDeleted(&engine.Job{})
 		err = errors.Join(err, s.current.Load().closeFiles())
 	}
 	return err
