@@ -40,11 +40,7 @@ func (b block) offsets() (table, entries []byte) {
 func (b block) fromRun(key []byte, orEqual bool) (entries []byte, length int) {
 	table, entries := b.offsets()
 	start, end := 0, len(entries)
-	low, high := 1, len(table)/4
-	for step := 0; low < high; step++ {
-		if step%3 == 0 {
-			warmRuns(table, entries, low, high, 3)
-		}
+	for low, high := 1, len(table)/4; low < high; {
 		middle := (low + high) / 2
 		offset := int(binary.LittleEndian.Uint32(table[4*middle:]))
 		_, first, _, _ := decodeEntry(entries[offset:])
@@ -70,12 +66,15 @@ func decodeEntry(b []byte) (shared int, suffix []byte, p payload, rest []byte) {
 	return shared, b[:suffixBytes], payload(b[suffixBytes:end]), b[end:]
 }
 
-// find returns a key's payload. It builds no keys: it only follows how much of the wanted key the last entry matched.
+// find returns a key's payload.
 func (b block) find(key []byte) (_ payload, found bool) {
 	entries, length := b.fromRun(key, true)
-	warm(entries[:length])
-	matched := 0
-	for entries = entries[:length]; len(entries) > 0; {
+	return findInRun(entries[:length], key)
+}
+
+// findInRun builds no keys: it only follows how much of the wanted key the last entry matched.
+func findInRun(entries, key []byte) (_ payload, found bool) {
+	for matched := 0; len(entries) > 0; {
 		shared, suffix, p, rest := decodeEntry(entries)
 		if entries = rest; shared > matched {
 			continue // it has the byte that made the last entry too small

@@ -10,9 +10,11 @@ import (
 type handle struct {
 	at location
 	// first points at the bytes themselves. A pointer to a slice would cost each read another miss of the processor's cache.
-	first atomic.Pointer[byte]
-	used  atomic.Bool
-	slot  int32 // in the cache's ring, under its lock
+	first    atomic.Pointer[byte]
+	guide    atomic.Pointer[guide]
+	searches atomic.Int32 // since it was admitted, while it has no guide
+	used     atomic.Bool
+	slot     int32 // in the cache's ring, under its lock
 }
 
 // resident returns the block if it is in memory. The handle may be nil.
@@ -50,14 +52,31 @@ func (c *cache) admit(h *handle, b block) {
 	if h.first.Load() != nil {
 		return
 	}
-	for c.room -= h.charge(); c.room < 0 && len(c.ring) > 0; c.hand++ {
+	c.room -= h.charge()
+	c.makeRoom()
+	h.slot, c.ring = int32(len(c.ring)), append(c.ring, h)
+	h.searches.Store(0)
+	h.first.Store(&b[0])
+}
+
+// addGuide keeps a guide for as long as its block.
+func (c *cache) addGuide(h *handle, g *guide) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if h.resident() != nil && h.guide.Load() == nil {
+		h.guide.Store(g)
+		c.room -= g.bytes()
+		c.makeRoom()
+	}
+}
+
+func (c *cache) makeRoom() {
+	for ; c.room < 0 && len(c.ring) > 0; c.hand++ {
 		c.hand %= len(c.ring)
 		if victim := c.ring[c.hand]; !victim.used.Swap(false) {
 			c.evict(victim)
 		}
 	}
-	h.slot, c.ring = int32(len(c.ring)), append(c.ring, h)
-	h.first.Store(&b[0])
 }
 
 // forget evicts a block that the newest version no longer has. The handle may be nil.
@@ -74,6 +93,6 @@ func (c *cache) evict(h *handle) {
 	c.ring[h.slot], c.ring[end].slot = c.ring[end], h.slot
 	c.ring[end] = nil
 	c.ring = c.ring[:end]
-	c.room += h.charge()
+	c.room += h.charge() + h.guide.Swap(nil).bytes()
 	h.first.Store(nil)
 }

@@ -117,13 +117,13 @@ func (v *version) peek(h *handle, buffer *[]byte) (b block, err error) {
 // find returns what the index has for a key, which is nothing if the key is missing.
 func (v *version) find(key []byte) (payload, error) {
 	p := &v.pages[v.pageOf(key)]
-	warmTables(p.delta.resident(), p.base.resident())
 	for _, h := range [...]*handle{p.delta, p.base} {
 		b, err := v.fetch(h)
 		if err != nil {
 			return nil, err
 		}
-		if payload, found := b.find(key); found {
+		payload, found := v.space.store.search(h, b, key)
+		if found {
 			return payload, nil
 		}
 	}
