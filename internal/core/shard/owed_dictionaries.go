@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 )
@@ -38,7 +39,8 @@ func (a *audit) auditCompressedCommands(proposals []replica.Proposal) {
 	for _, p := range proposals {
 		for _, item := range a.itemsOf(p) {
 			mayLack := func(id compression.ID) bool {
-				return lacksAny && id.OfTenant() || a.owedDictionaries[nameDictionary(item.Write.Tenant, id)] != nil
+				carried := a.owedDictionaries[nameDictionary(item.Write.Tenant, id)] != nil
+				return carried || lacksAny && id.OfTenant() && !a.groupHasDictionaries(item.Write.Tenant)
 			}
 			if known[requestOf(item.Write)] || !slices.ContainsFunc(dictionariesNeeded(item.Write.Ops, 0), mayLack) {
 				continue
@@ -49,6 +51,13 @@ func (a *audit) auditCompressedCommands(proposals []replica.Proposal) {
 			a.setAside(item)
 		}
 	}
+}
+
+// groupHasDictionaries reports whether the group has the entry that brought a tenant's latest, and so all before it.
+func (a *audit) groupHasDictionaries(tenant string) bool {
+	store := a.apart()
+	d := parseRow(store.get(store.named(schema.Tenants, tenant))).dictionary
+	return d.offset != 0 && !a.owes(a.own.Position(d.origin, d.offset))
 }
 
 // owesUnseenShared reports whether the group lacks an entry that both regions once had, and that is trimmed or damaged

@@ -1,10 +1,12 @@
 package damage
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -89,5 +91,38 @@ func TestTheOnlyDiskWithADictionaryHandsOverItsCompressedWrites(t *testing.T) {
 			wantFiled(c, "x", Shaped("old", 1000))
 			wantFiled(c, "y", Shaped("old", 1001))
 		})
+	}
+}
+
+// spoilDictionary flips a bit in one of the two copies of a dictionary, on every node of both regions.
+func spoilDictionary(c *Cluster, table schema.Table, shape string) {
+	c.Helper()
+	label, phrase := []byte(string(rune(table))+"acme\x00"), []byte(shape+"warehouse")
+	for _, n := range slices.Concat(c.Nodes[East], c.Nodes[West]) {
+		found := false
+		c.SpoilShardZero(n, func(_ string, data []byte) {
+			_, labelled, _ := bytes.Cut(data, label)
+			if at := bytes.Index(labelled, phrase); at >= 0 {
+				labelled[at] ^= 1
+				found = true
+			}
+		})
+		Equal(c, "that "+n.Name+" has the dictionary", found, true)
+	}
+}
+
+func TestEitherCopyOfADictionaryMendsTheOther(t *testing.T) {
+	c := Stocked(t)
+	c.ShareDictionary("old")
+	c.PushOutOfTheRaftLog()
+	c.Checkpoint()
+	for _, table := range []schema.Table{schema.TenantDictionaries, schema.SpareDictionaries} {
+		spoilDictionary(c, table, "old")
+		for _, region := range []pb.Region{East, West} {
+			c.RestartInTurn(region)
+			c.ReadsEverywhere(region, "old7", Shaped("old", 7))
+		}
+		c.Run(10 * time.Second)
+		c.Eventually("no damage is left", c.Undamaged)
 	}
 }

@@ -150,6 +150,26 @@ func BenchmarkColdTenants(b *testing.B) {
 	})
 }
 
+// BenchmarkCachedTenants is a node's usual state: each dictionary is in its library, and none in the processor's cache.
+func BenchmarkCachedTenants(b *testing.B) {
+	const tenants = 10_000
+	l, samples := compression.Library{Bytes: 128 << 20}, shaped("wholesale", 1, samplesTaken)
+	var compressed [][]byte
+	for tenant, document := range shaped("wholesale", 2, tenants) {
+		d := compression.New(uint64(tenant), samples)
+		l.Add(compression.Name{Tenant: "shop", ID: d.ID()}, d)
+		compressed = append(compressed, compression.Compress(d, document))
+	}
+	room := make([]byte, 0, 1<<16)
+	for i := 0; b.Loop(); i++ {
+		document := compressed[i*7919%tenants]
+		d := l.Find(compression.Name{Tenant: "shop", ID: compression.Needs(document)})
+		if _, err := compression.Decompress(room, d, document); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
 func timeBothWays(b *testing.B, shape string, prepare func([]byte) []byte,
 	compress func(tenant int, document []byte), decompress func(tenant int, to, compressed []byte) ([]byte, error),
 ) {

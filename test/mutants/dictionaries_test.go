@@ -1,0 +1,50 @@
+package mutants
+
+// dictionaryMutants each part a document from its tenant's dictionary.
+var dictionaryMutants = []mutant{
+	{
+		"dictionaries: rely on one that the other region may lack",
+		[]edit{{"shard/dictionaries.go", "d.offset != 0 && (d.origin != here || d.offset <= delivered)", "d.offset != 0"}},
+		catcher{"test/stories/damage", "TestAWriteNeedsNoDictionaryThatOnlyItsOwnRegionHas"},
+	},
+	{
+		"dictionaries: accept a commit whose dictionary is missing",
+		[]edit{{"shard/commit.go", "if c.cannotRead(r.Tenant, r.Ops) {", "if false {"}},
+		catcher{"internal/core/shard", "TestACommitIsRefusedIfItsDictionaryIsMissing"},
+	},
+	{
+		"dictionaries: accept an entry whose dictionary is missing",
+		[]edit{{"shard/inbox.go", "if c.cannotRead(e.Tenant, e.Ops) &&", "if false &&"}},
+		catcher{"internal/core/shard", "TestAnEntryHaltsTheShardIfItsDictionaryIsMissing"},
+	},
+	{
+		"dictionaries: never mend one copy from the other",
+		[]edit{{"shard/rebuild.go", `r.offer("", "", src.get(key))`, "_ = key"}},
+		catcher{"test/stories/damage", "TestEitherCopyOfADictionaryMendsTheOther"},
+	},
+	{
+		"dictionaries: overlook those that no index locates",
+		[]edit{{"shard/unindexed.go", "s.dictionaries[dictionaryAt(a.portable(key))] = bytes.Clone(value)", ""}},
+		catcher{"test/stories/damage", "TestTheOnlyDiskWithADictionaryHandsOverItsCompressedWrites"},
+	},
+	{
+		"dictionaries: leave commands to a leader that lacks their dictionary",
+		[]edit{{"shard/owed.go", "if a.unapplied {", "if false {"}},
+		catcher{"test/stories/damage", "TestUnsentWritesAreFoundWithTheDictionaryThatTheyCarry"},
+	},
+	{
+		"dictionaries: compare documents only as they are stored",
+		[]edit{{"shard/documents.go", "if needsA == needsB ||", "if true ||"}},
+		catcher{"internal/core/shard", "TestALoosenedWriteIsKnownForTheCompressedOne"},
+	},
+	{
+		"dictionaries: let a tenant have any number",
+		[]edit{{"shard/dictionaries.go", "t.owner != c.here || !t.mayRenewDictionary()", "t.owner != c.here"}},
+		catcher{"test/stories/requests", "TestATenantThatKeepsChangingItsShapeGetsOnlySoManyDictionaries"},
+	},
+	{
+		"dictionaries: find one by its ID, whichever tenant asks",
+		[]edit{{"storage/compression/library.go", "e != nil && e.name == name", "e != nil && e.name.Scope == name.Scope"}},
+		catcher{"internal/core/storage/compression", "TestALibraryGoesByTheWholeName"},
+	},
+}
