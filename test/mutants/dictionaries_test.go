@@ -48,3 +48,5 @@ var dictionaryMutants = []mutant{
 		catcher{"internal/core/storage/compression", "TestALibraryGoesByTheWholeName"},
 	},
 }
+
+func init() { mutants = append(mutants, dictionaryMutants...) }

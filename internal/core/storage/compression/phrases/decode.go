@@ -22,6 +22,7 @@ func (t *Table) Decode(to, code []byte, size int) []byte {
 	n, end := len(to), len(to)+size
 	out := slices.Grow(to, size+block)[:end+block]
 	texts := t.stored[:cap(t.stored)]
+	t.prefetch()
 	p, at := &t.phrases[noField], uint(0)
 	for n < end {
 		held, number := bitsAt(code, at), uint64(p.next)
@@ -58,6 +59,21 @@ func (t *Table) Decode(to, code []byte, size int) []byte {
 		return nil
 	}
 	return out[:end]
+}
+
+// prefetch reads from each cache line of the phrases that save most, which come first. A tenant's table is seldom in the
+// processor's cache, and these reads overlap, where decoding's own would each wait for the one before.
+//
+//go:noinline
+func (t *Table) prefetch() (sum uint8) {
+	const lineBytes, phrasesInLine, lines = 64, 8, 24
+	for i := 0; i < min(len(t.phrases), lines/2*phrasesInLine); i += phrasesInLine {
+		sum += t.phrases[i].length
+	}
+	for i := 0; i < min(len(t.stored), lines*lineBytes); i += lineBytes {
+		sum += t.stored[i]
+	}
+	return sum
 }
 
 func fieldLength(held uint64, usual int) (length int, width uint) {
