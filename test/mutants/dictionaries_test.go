@@ -38,6 +38,11 @@ var dictionaryMutants = []mutant{
 		catcher{"internal/core/shard", "TestALoosenedWriteIsKnownForTheCompressedOne"},
 	},
 	{
+		"dictionaries: propose a merge that needs one which is lost",
+		[]edit{{"shard/lost.go", "if commit.WorkedOut() &&", "if false &&"}},
+		catcher{"test/stories/damage", "TestALostDictionaryCostsOnlyTheRecordsThatNeedIt"},
+	},
+	{
 		"dictionaries: let a tenant have any number",
 		[]edit{{"shard/dictionaries.go", "t.owner != c.here || !t.mayRenewDictionary()", "t.owner != c.here"}},
 		catcher{"test/stories/requests", "TestATenantThatKeepsChangingItsShapeGetsOnlySoManyDictionaries"},

@@ -25,6 +25,10 @@ func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecor
 	if !s.group.HasLostValues() {
 		return nil, nil
 	}
+	if commit.WorkedOut() && s.lostDictionary(commit.Tenant) {
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a dictionary of tenant %q is damaged on disk, and no replica "+
+			"within reach has supplied it; try again, or use only puts and deletes", commit.Tenant)
+	}
 	for i, op := range commit.Ops {
 		switch d, writtenOff := s.group.LostValue(s.keys.record(commit.Tenant, op.Key)); {
 		case d == nil:
@@ -36,6 +40,19 @@ func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecor
 		}
 	}
 	return lost, nil
+}
+
+// lostDictionary reports whether both copies of one of a tenant's are lost. A commit that reads documents could then
+// hold the whole shard.
+func (s *Shard) lostDictionary(tenant string) bool {
+	first, _ := s.keys.ofTenant(schema.TenantDictionaries, tenant)
+	return slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool {
+		if !bytes.HasPrefix(d.Key, first) {
+			return false
+		}
+		spare, _ := s.group.LostValue(s.keys.named(schema.SpareDictionaries, string(s.keys.rest(d.Key))))
+		return spare != nil
+	})
 }
 
 // documentBytes returns the length of a record's document, given its start and its stored size, or zero if too little is left.
@@ -82,6 +99,9 @@ func (s *Shard) Describe(d *engine.Damage) string {
 	}
 	if start, end := s.keys.otherBank().span(); s.state.OldBankKept && (engine.Range{Start: start, End: end}).Contains(d.Key) {
 		return fmt.Sprintf("the keys that shard %d had before its re-seed", s.ID)
+	}
+	if s.keys.holds(d.Key) && hasTenantDictionaries(s.keys.tableOf(d.Key)) {
+		return "a dictionary of tenant " + dictionaryAt(s.keys.portable(d.Key)).tenant
 	}
 	if bytes.HasPrefix(d.Key, s.keys.item(nil)) {
 		return "the stranded write " + idSpelling.EncodeToString(s.keys.rest(d.Key))

@@ -126,3 +126,27 @@ func TestEitherCopyOfADictionaryMendsTheOther(t *testing.T) {
 		c.Eventually("no damage is left", c.Undamaged)
 	}
 }
+
+// All twelve copies are damaged alike, and no log has another.
+func TestALostDictionaryCostsOnlyTheRecordsThatNeedIt(t *testing.T) {
+	c := Stocked(t)
+	c.ShareDictionary("old")
+	c.PushOutOfTheRaftLog()
+	c.Checkpoint()
+	for _, n := range slices.Concat(c.Nodes[East], c.Nodes[West]) {
+		c.SpoilText(n, "oldwarehouse")
+	}
+	c.RestartInTurn(East)
+	c.RestartInTurn(West)
+	c.Expect(pb.Code_CODE_UNAVAILABLE, East, Get("acme", "old7", ""))
+	merge := Put("acme", "old8", `{"paid":true}`, "")
+	merge.GetCommit().Ops[0].Merge = true
+	c.Insist(East, merge, "a dictionary of tenant")
+	c.Insist(East, Put("acme", "old7", Shaped("old", 1000), ""), "")
+	c.Run(5 * time.Second)
+	for _, region := range []pb.Region{East, West} {
+		c.ReadsEverywhere(region, "old7", Shaped("old", 1000))
+		c.ReadsEverywhere(region, "e", Scrambled("e"))
+	}
+	Equal(c, "that an alarm names it", c.HasAlarm(East, "a dictionary of tenant acme"), true)
+}
