@@ -60,16 +60,21 @@ func TestAMoveTakesOnlyTheTenantsThatItNames(t *testing.T) {
 }
 
 // moveBehindABacklog begins a move of acme out of East, and returns once East has given it up.
-// The link is healthy but narrow, and the move waits behind writes that take some seconds to cross.
+// The link is healthy but narrow, and the move waits behind the writes of a cut, which take some seconds to cross.
 func moveBehindABacklog(t *testing.T) (c *Cluster, first *pb.Operation) {
 	c = NewCluster(t)
 	c.Create("acme", East)
-	c.NarrowLink(100 << 10)
+	c.Cut()
+	c.Run(2 * time.Second)
 	for i := range 150 {
 		c.Must(East, Put("acme", "a", Noise(i, 16<<10), ""))
 	}
+	c.NarrowLink(100 << 10)
+	c.Heal()
+	c.Run(2 * time.Second)
 	first = c.Begin(East, Move(West, "acme"))
 	c.Eventually("East has given acme up", func() bool { return c.Tenant(East, "acme").GetOwner() == West })
+	Equal(c, "that the move waits behind most of the writes", c.Status(East).Link.BacklogEvents > 100, true)
 	return c, first
 }
 

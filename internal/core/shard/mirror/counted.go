@@ -18,9 +18,9 @@ import (
 // But if clients write more than the link delivers, that day never comes. So a node whose backlogs have grown, over some trials in which
 // they kept moving, counts writes again. Each then counts until a little more than its own size has been delivered, of any backlog.
 const (
-	// stalledAfter is how long a stream may deliver nothing before clients stop waiting for it. They are first held well
-	// into a stall, so this ends before their requests time out.
-	stalledAfter = 3 * time.Second
+	// stalledAfter is how long a stream may deliver nothing before clients stop waiting for it. It is less than a write may wait
+	// to be admitted, so a stall gets none refused.
+	stalledAfter = 2 * time.Second
 	// trialsToFail lets the other region stop its reads first, if it is they that take the link (outrun.go).
 	trialsToFail = 3
 	// One part in drainShare of what is delivered then goes to shrinking the backlogs.

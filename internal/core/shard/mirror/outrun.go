@@ -24,6 +24,9 @@ import (
 // trialLasts is less than eastGivesWayAfter, so that a leader ends a trial before it hands over a shard that gets nothing.
 const trialLasts = 5 * time.Second
 
+// fewReads may go unanswered in a trial for reasons of their own.
+const fewReads = 8
+
 // drainTrial is a period over which a node watches the backlog of the shards that it leads and that are far behind.
 type drainTrial struct {
 	began machine.Instant
@@ -32,6 +35,8 @@ type drainTrial struct {
 	missing uint64 // from those, when it began
 	// idle counts the heartbeats at which the other region was heard and had sent nothing to work on.
 	heartbeats, idle int
+	// reads counts those that the node was about to pass on.
+	reads, unanswered int
 }
 
 func (k *lagProbes) farBehind(now machine.Instant) bool {
@@ -70,7 +75,8 @@ func (mr *Mirror) watchOutrun(now machine.Instant) {
 	}
 }
 
-// failsTrial reports whether a trial has just ended in which the node was mostly idle, and its backlog did not shrink.
+// failsTrial reports whether a trial has just ended in which the node was mostly idle, and either its backlog did not shrink or most
+// of its reads got no answer in time. Such reads take the link for nothing, and may leave the backlog just enough to creep.
 func (mr *Mirror) failsTrial(now machine.Instant) (failed bool) {
 	t := &mr.trial
 	next, missing, busy := drainTrial{began: now}, uint64(0), false
@@ -89,14 +95,18 @@ func (mr *Mirror) failsTrial(now machine.Instant) (failed bool) {
 		t.idle++
 	}
 	if missing == 0 || t.missing == 0 || now.Sub(t.began) >= trialLasts {
-		failed = t.missing > 0 && missing >= t.missing && t.idle > t.heartbeats/2
+		crowdedOut := missing >= t.missing || t.unanswered > max(t.reads/2, fewReads)
+		failed = t.missing > 0 && crowdedOut && t.idle > t.heartbeats/2
 		*t = next
 	}
 	return failed
 }
 
 // RemoteReadUnanswered notes that a read which was passed on got no answer in time.
-func (mr *Mirror) RemoteReadUnanswered() { mr.crowded = true }
+func (mr *Mirror) RemoteReadUnanswered() {
+	mr.crowded = true
+	mr.trial.unanswered++
+}
 
 // AdmitRemoteRead reports whether the link can spare room for a read that is about to be passed on.
 //
@@ -105,5 +115,6 @@ func (mr *Mirror) RemoteReadUnanswered() { mr.crowded = true }
 func (mr *Mirror) AdmitRemoteRead() bool {
 	now := mr.m.Now()
 	mr.readsBegan = cmp.Or(mr.readsBegan, now)
+	mr.trial.reads++
 	return !mr.outrun || !mr.crowded || now.Sub(mr.readsBegan) < trialLasts
 }

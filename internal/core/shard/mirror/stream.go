@@ -193,7 +193,10 @@ func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 	s.hearAppetite(b)
 	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
 	if a := s.shard.ShardState(); b.Term == a.Term && b.Open && a.Readable() && !s.judgement.Forked {
-		s.peerShardEnd = b.OutboxEnd
+		// A beat that waited behind a backlog knows nothing of the entries that are queued behind it.
+		if b.OutboxEnd > s.peerShardEnd || int64(sent.theirs) == s.peer.newest {
+			s.peerShardEnd = b.OutboxEnd
+		}
 		if b.LedAt != 0 {
 			probe := sent.decode(&mirrorpb.LagProbe{Incarnation: b.OutboxIncarnation, End: b.OutboxEnd, At: b.LedAt})
 			s.lagProbes.receive(probe)
