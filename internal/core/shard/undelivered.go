@@ -20,8 +20,8 @@ import (
 //
 // Many tenants together could still take all the room, and leave none for the other region's backlog when the cut heals. Nobody knows
 // how much that will add to the records, so each region keeps as much room as its own backlog has added. The one that has added more then
-// has room for all of the other's, whose outbox is freed in turn. Once that room and Space.Kept are all that is left, the tenants
-// that have a backlog may use only an even share each of a part of Space.Kept.
+// has room for all of the other's, whose outbox is freed in turn. Once that room and Space.Kept are all that is left, backlogs may take
+// only a part of Space.Kept more. A tenant may write while its own is less than the rest of that, so the largest stop first.
 //
 // The count is not replicated, and a new leader starts its own. That leader has less room, and so allows less.
 
@@ -46,6 +46,8 @@ type undeliveredWrites struct {
 	growth undelivered
 	// toArrive is the room that the node keeps for the other region's backlog.
 	toArrive int64
+	// sinceShort is what has been written since only the room that is kept was left, and is not known to be delivered.
+	sinceShort int64
 }
 
 // stillUndelivered is false too if a rejoin has taken the entry out of the outbox.
@@ -70,7 +72,9 @@ func (s *Shard) NoteWritten(tenant string, result Result) {
 	}
 	if !s.stillUndelivered(w.growth) {
 		w.growth = undelivered{first: result.Offset}
+		w.sinceShort = 0
 	}
+	w.sinceShort += int64(result.WrittenBytes)
 	w.growth.bytes -= u.growth
 	u.bytes += int64(result.WrittenBytes)
 	u.growth = min(max(size-u.size, 0), u.bytes/2) // A size is counted before compression, and half of what is written is records.
@@ -91,15 +95,25 @@ func (s *Shard) UndeliveredGrowth() int64 {
 }
 
 // KeepRoom has tenants with a backlog leave so many bytes for the other region's.
-func (s *Shard) KeepRoom(bytes int64) { s.undelivered.toArrive = bytes }
+func (s *Shard) KeepRoom(bytes int64) {
+	w := &s.undelivered
+	w.toArrive = bytes
+	if !w.short(s.Space()) {
+		w.sinceShort = 0
+	}
+}
 
-// crowdsOthersOut reports whether a tenant's backlog has had its share of the room that is kept.
+func (w *undeliveredWrites) short(space replica.Space) bool {
+	return space.Room.Writes-w.toArrive < space.Kept
+}
+
+// crowdsOthersOut reports whether a tenant's backlog is too large for the room that is kept.
 func (s *Shard) crowdsOthersOut(u undelivered, space replica.Space) bool {
-	if space.Room.Writes-s.undelivered.toArrive >= space.Kept || s.m.Now().Sub(u.since) < limits.PeerShardLostAfter {
+	w := &s.undelivered
+	if !w.short(space) || s.m.Now().Sub(u.since) < limits.PeerShardLostAfter {
 		return false
 	}
-	sharers := int64(len(s.undelivered.byTenant)) * s.tenantMemory.shards.Load()
-	return u.bytes > space.Kept/backlogsShare/sharers
+	return u.bytes > space.Kept/backlogsShare/s.tenantMemory.shards.Load()-w.sinceShort
 }
 
 // OverItsShare returns the refusal of a commit whose tenant has had its share of the disks, or nil if it may write.

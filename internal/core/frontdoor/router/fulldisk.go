@@ -40,7 +40,8 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 		return nil, false
 	}
 	why = s.OverItsShare(request.GetCommit(), space)
-	return why, why.GetCode() == pb.Code_CODE_DISK_FULL && space.Measured.Writes >= space.Kept
+	space.Room = space.Measured // What makes the difference may be a compaction's copies, which are soon gone.
+	return why, why != nil && s.OverItsShare(request.GetCommit(), space) == nil
 }
 
 // takeRoom charges a write that is being proposed for the most that it can replace, if the disk is full. The
