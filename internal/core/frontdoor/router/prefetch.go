@@ -12,3 +12,17 @@ func (r *Router) PrefetchRead(p *storage.Prefetch, request *pb.Request) {
 		s.PrefetchRead(p, request)
 	}
 }
+
+// prefetch waits for the disk once for a run of reads. It runs off the loop.
+func (q *readQueue) prefetch(run []reading) {
+	p := q.newPrefetch()
+	if p == nil {
+		return
+	}
+	for _, read := range run {
+		if read.shard != nil {
+			read.shard.PrefetchRead(p, read.request)
+		}
+	}
+	p.Run()
+}

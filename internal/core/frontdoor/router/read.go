@@ -199,7 +199,7 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 		}
 		r.consider(j, s, response, answer)
 	}
-	read := reading{job: j, done: done, read: func() int {
+	read := reading{job: j, shard: s, request: request, done: done, read: func() int {
 		terms = s.Terms()
 		response, answer = s.Read(request)
 		return response.SizeVT()

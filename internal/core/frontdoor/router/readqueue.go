@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 const (
@@ -22,8 +25,9 @@ const (
 // readQueue is the reads that the loop has asked for: those of other nodes, those that have waited for a token, and what
 // writes need to know. Few are made at a time. When a cut heals, 4,096 lists that wait for one token are all due, at 4 MiB each.
 type readQueue struct {
-	m     machine.Machine
-	usage *quota.Usage
+	m           machine.Machine
+	usage       *quota.Usage
+	newPrefetch func() *storage.Prefetch
 
 	waiting quota.Queue[reading]
 	scans   scanQueue
@@ -50,6 +54,9 @@ type stall struct {
 // reading is one look at a local replica for a job.
 type reading struct {
 	job *job
+	// shard and request are set if the read is a request's.
+	shard   *shard.Shard
+	request *pb.Request
 	// read runs off the loop, and returns the bytes of its answer. done follows on the loop, unless the job has been answered.
 	read func() int
 	done func()
@@ -133,6 +140,7 @@ func (q *readQueue) runReads(run []reading, ended func()) {
 	// waited, since with one read to a run the queue would never empty.
 	made, handedOver, mayTake := 0, q.m.Now(), max(runTime, q.lastWait)
 	q.m.Go(func() {
+		q.prefetch(run)
 		began := q.m.Now()
 		for until := began.Add(mayTake); made == 0 || made < len(run) && run[made-1].size < bulkyAnswer && began < until; made++ {
 			read := &run[made]

@@ -132,7 +132,8 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		early: map[uint32][]*parked{},
 	}
 	r.reads = readQueue{
-		m: m, usage: r.Usage,
+		newPrefetch: r.host.NewPrefetch,
+		m:           m, usage: r.Usage,
 		waiting: quota.Queue[reading]{Usage: r.Usage}, idle: passedBytes / workerBytes, stalls: map[flow]*stall{},
 	}
 	r.orderRunner = orderRunner{m: m, region: r.region, directory: r.Directory, jobs: &r.jobs, relay: &r.relay}

@@ -21,10 +21,7 @@ func (h *Host) prefetch(jobs []*applyJob) {
 	for _, job := range jobs {
 		job.prefetch(p)
 	}
-	reads, _ := p.Begin()
-	if reads > 0 {
-		p.Finish()
-	}
+	p.Run()
 }
 
 func (j *applyJob) prefetch(p *storage.Prefetch) {

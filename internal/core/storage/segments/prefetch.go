@@ -19,7 +19,7 @@ const (
 // Prefetch brings the values of many keys into the cache at once, so that the reads which follow need not wait for the disk
 // one after another. It is only a hint: no answer depends on it, and any failure is left for those reads to meet.
 //
-// It is used by one goroutine at a time. After the keys have been added, it ends with Begin or else with Finish.
+// It is used by one goroutine at a time. Once the keys have been added, it must be Run, whole or in its two halves.
 type Prefetch struct {
 	// Urgent puts its reads before others at the disk.
 	Urgent bool
@@ -215,6 +215,14 @@ func (p *Prefetch) Finish() {
 		p.keepRead()
 	}
 	p.close()
+}
+
+// Run is Begin, and then Finish if that is needed.
+func (p *Prefetch) Run() {
+	reads, _ := p.Begin()
+	if reads > 0 {
+		p.Finish()
+	}
 }
 
 // planReads adds a read for each group of values that lie close together, and makes those that the kernel has cached.

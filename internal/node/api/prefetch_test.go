@@ -1,0 +1,89 @@
+package api
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/segments"
+	"tidewell.dev/homeport/internal/node/api/gate"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// slowDisk has nothing cached, and keeps every prefetch waiting until the test lets go. Then it fails them.
+type slowDisk struct {
+	vfs.FS
+	released context.Context
+	waiting  atomic.Int64
+}
+
+func (d *slowDisk) Gatherer() vfs.Gatherer { return d }
+func (*slowDisk) Missing() bool            { return true }
+func (*slowDisk) ReadCached(*vfs.Read)     {}
+
+func (d *slowDisk) ReadAll([]vfs.Read, bool) {
+	d.waiting.Add(1)
+	<-d.released.Done()
+}
+
+// prefetching is a backend whose reads all need one record of a real store.
+type prefetching struct {
+	*script
+	space *storage.Space
+}
+
+var prefetchedKey = []byte("\x00\x00srk")
+
+func (b prefetching) NewPrefetch() *storage.Prefetch { return b.space.Store().NewPrefetch() }
+
+func (b prefetching) PrefetchRead(p *storage.Prefetch, _ *pb.Request) {
+	b.space.PrefetchKey(p, prefetchedKey)
+}
+
+func newPrefetching(t *testing.T, disk vfs.FS) prefetching {
+	e := must(segments.Open(engine.Config{FS: disk, Dir: "/", MemoryBytes: 1 << 20, Log: slog.Default()}))
+	space := storage.NewStore(e, 1).Space(0)
+	space.Batch().Set(prefetchedKey, make([]byte, 100))
+	space.Batch().Commit()
+	space.Seal()
+	if err := space.Save(); err != nil {
+		t.Fatal(err)
+	}
+	return prefetching{answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }), space}
+}
+
+func TestReadsWaitForTheDiskWithoutASlotUntilItsQueueIsLong(t *testing.T) {
+	const readsInBatch = 128
+	const room = 8 // batches, each of which needs one read of the disk
+	released, letGo := context.WithCancel(context.Background())
+	disk := &slowDisk{FS: memfs.New(), released: released}
+	s, shutdown := start(t, newPrefetching(t, disk))
+	defer letGo()
+	s.awaitedBytes.Store(mostAwaitedBytes - room*diskReadBytes)
+	requests := make([]*pb.Request, readsInBatch)
+	for i := range requests {
+		requests[i] = get(uint64(i), "acme")
+	}
+	var streams []pb.Homeport_ExchangeClient
+	for sent := range int64(room + 1) {
+		await(func() bool { return s.gate.Holding(gate.Reading) == 0 })
+		streams = append(streams, exchangeOn(t, s, tenantToken, requests...))
+		await(func() bool { return disk.waiting.Load() > sent })
+	}
+	if holding := s.gate.Holding(gate.Reading); holding != 1 {
+		t.Errorf("%d batches hold a slot, and only the last should", holding)
+	}
+	letGo()
+	for _, stream := range streams {
+		for answers := 0; answers < len(requests); {
+			answers += len(must(stream.Recv()).Responses)
+		}
+		_ = stream.CloseSend()
+	}
+	shutdown() // which waits for all who hold the store
+}
