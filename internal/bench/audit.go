@@ -16,7 +16,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// The audit has this many tenants under way, and this many reads of each.
+// The audit has this many tenants under way, and this many reads of each. It takes more if they have fewer records.
 const (
 	auditTenants = 64
 	auditReads   = 64
@@ -40,7 +40,7 @@ func (r *run) audit(ctx context.Context) error {
 	}
 	r.say("audit: reading back every key that was written")
 	group, inner := errgroup.WithContext(ctx)
-	group.SetLimit(auditTenants)
+	group.SetLimit(auditTenants * max(1, auditReads/max(r.Workload.RecordsPerTenant, 2)))
 	for _, t := range r.tenants {
 		group.Go(func() error {
 			if err := r.auditTenant(inner, t); err != nil {

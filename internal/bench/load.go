@@ -57,7 +57,7 @@ func (r *run) load(ctx context.Context) error {
 			elapsed, tenants.Load(), len(r.tenants), records.Load(), float64(records.Load())/elapsed)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(max(loadBytes/commitBytes/r.Parts, 4), 1024))
+	group.SetLimit(min(max(loadBytes/commitBytes/r.Parts, 4), 4096))
 	go func() {
 		for clock.Sleep(ctx, progressGap) {
 			tell()
