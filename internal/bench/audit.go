@@ -124,6 +124,12 @@ func (r *run) agreedEnd(ctx context.Context, t *tenant) (oracle.Position, string
 
 // ledger returns the tenant's stranded writes of this run.
 func (r *run) ledger(ctx context.Context, t *tenant, end oracle.Position) ([]oracle.Filed, error) {
+	t.mu.Lock()
+	untouched := t.order.Untouched()
+	t.mu.Unlock()
+	if untouched {
+		return nil, nil
+	}
 	var filed []oracle.Filed
 	list := &pb.ListStrandedRequest{Tenant: t.name, Limit: limits.PageItems}
 	for {

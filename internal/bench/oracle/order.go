@@ -99,6 +99,9 @@ func NewOrder(start Start, twoSites bool, complain func(format string, args ...a
 	}
 }
 
+// Untouched reports whether no write has been sent.
+func (o *Order) Untouched() bool { return o.begun == 0 }
+
 // Begin notes that w is about to be sent.
 func (o *Order) Begin(w *Write) {
 	o.begun++
