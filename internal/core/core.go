@@ -58,6 +58,7 @@ type Config struct {
 	LogBudgetBytes     uint64
 	DefaultMaxBytes    uint64
 	UndoStepEntries    uint32
+	StepTenants        uint32
 	SnapshotPieceBytes int
 
 	Version     string
@@ -109,6 +110,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	r := router.New(m, c.Shards, router.Parts{
 		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, Mismatches: mismatches, PassedBytes: c.PassedBytes,
 		TenantCacheBytes: c.TenantCacheBytes, HandoverBytes: c.HandoverBytes, DefaultMaxBytes: c.DefaultMaxBytes, Usage: &quota.Usage{},
+		StepTenants: c.StepTenants,
 	})
 	handicap := func(id replica.GroupID) uint32 {
 		if id == replica.DirectoryGroup && l.MissesWitness() {

@@ -2471,9 +2471,11 @@ type ShardStatus struct {
 	// As in Wait.
 	History string `protobuf:"bytes,580,opt,name=history,proto3" json:"history,omitempty"`
 	// Its leader has the right to acknowledge writes to the tenants that it owns.
-	Writable      bool `protobuf:"varint,581,opt,name=writable,proto3" json:"writable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Writable bool `protobuf:"varint,581,opt,name=writable,proto3" json:"writable,omitempty"`
+	// It has taken over or raised its epochs, and takes writes, but has yet to list some tenants' new epochs in its log.
+	HandoversPending bool `protobuf:"varint,64,opt,name=handovers_pending,json=handoversPending,proto3" json:"handovers_pending,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -2719,6 +2721,13 @@ func (x *ShardStatus) GetHistory() string {
 func (x *ShardStatus) GetWritable() bool {
 	if x != nil {
 		return x.Writable
+	}
+	return false
+}
+
+func (x *ShardStatus) GetHandoversPending() bool {
+	if x != nil {
+		return x.HandoversPending
 	}
 	return false
 }
@@ -4824,7 +4833,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
 	"lagUnknown\x12(\n" +
-	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\x81\b\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xae\b\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -4862,7 +4871,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"exact_term\x18? \x01(\x04R\texactTerm\x12\x19\n" +
 	"\ahistory\x18\xc4\x04 \x01(\tR\ahistory\x12\x1b\n" +
-	"\bwritable\x18\xc5\x04 \x01(\bR\bwritable\"\xef\x01\n" +
+	"\bwritable\x18\xc5\x04 \x01(\bR\bwritable\x12+\n" +
+	"\x11handovers_pending\x18@ \x01(\bR\x10handoversPending\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +

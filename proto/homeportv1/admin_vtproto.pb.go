@@ -765,6 +765,7 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.ExactTerm = m.ExactTerm
 	r.History = m.History
 	r.Writable = m.Writable
+	r.HandoversPending = m.HandoversPending
 	if rhs := m.TenantsInTransitNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3532,6 +3533,18 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x24
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.HandoversPending {
+		i--
+		if m.HandoversPending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ExactTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExactTerm))
@@ -6372,6 +6385,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.ExactTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExactTerm))
+	}
+	if m.HandoversPending {
+		n += 3
 	}
 	l = len(m.History)
 	if l > 0 {
@@ -12785,6 +12801,26 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoversPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HandoversPending = bool(v != 0)
 		case 580:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
@@ -22788,6 +22824,26 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoversPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HandoversPending = bool(v != 0)
 		case 580:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

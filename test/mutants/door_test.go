@@ -54,7 +54,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: accept every large batch",
-		[]edit{{"shard/mirror/receive.go", "if s.mirror.lacksMemoryFor(size) {", "if false {"}},
+		[]edit{{"shard/mirror/receive.go", "if s.mirror.lacksMemoryFor(size) ||", "if"}},
 		catcher{"test/stories/budgets", "TestANodeHoldsFewOfTheLargeBatchesThatItIsSent"},
 	},
 	{

@@ -615,7 +615,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a takeover's pass of an import swallow an epoch bump",
-		[]edit{{"shard/takeover.go", "used+t.shortOf(base)", "used"}},
+		[]edit{{"shard/claims.go", "rule.Margin+imported", "rule.Margin"}},
 		catcher{"internal/core/shard", "TestATakeoverPassesAnImportAndAnEpochBumpTogether"},
 	},
 	{
@@ -735,7 +735,7 @@ var mutants = []mutant{
 	},
 	{
 		"report a failure that the other region lacks",
-		[]edit{{"shard/orders.go", "r.Tenants, r.Response = 0, ", "r.Tenants, r.Offset, r.Response = 0, 0, "}},
+		[]edit{{"shard/orders.go", "r.Tenants = order.EarlierTenants", "r.Tenants, r.Offset = order.EarlierTenants, 0"}},
 		catcher{"test/stories/moves", "TestAMoveThatFailedDoesNotRunAgainThoughItsCancellationWasLost"},
 	},
 	{
@@ -905,7 +905,7 @@ var mutants = []mutant{
 	},
 	{
 		"forget an order that was cancelled",
-		[]edit{{"shard/handover.go", "		return w.cancel(c, m)\n", "		return c.outcomeOf(&shardpb.OrderRecord{Term: c.shardState.Term, Cancelled: true})\n"}},
+		[]edit{{"shard/handover.go", "		return w.cancel(c, m, earlier.GetTenants())\n", "		return c.outcomeOf(&shardpb.OrderRecord{Term: c.shardState.Term, Cancelled: true})\n"}},
 		catcher{"test/stories/moves", "TestAMoveThatFailedDoesNotRunAgainOnOldDisks"},
 	},
 	{
@@ -1007,7 +1007,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a tenant over under the epoch that it has",
-		[]edit{{"shard/takeover.go", "ownership.NextEpoch(max(used+t.shortOf(base), undone), c.here)", "min(max(used+t.shortOf(base), undone), t.epoch)"}},
+		[]edit{{"shard/claims.go", "ownership.NextEpoch(used, survivor)", "min(used, r.epoch)"}},
 		catcher{"internal/core/shard", "TestATakeoverClosesTheInboxToWhatWasOnItsWay"},
 	},
 	{

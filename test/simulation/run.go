@@ -201,6 +201,7 @@ func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run 
 	r.setting = draw(r.plan)
 	if !r.charged {
 		r.undoStepEntries = drawUndoStep(rand.New(rand.NewPCG(seed, 4)))
+		r.stepTenants = drawStepTenants(rand.New(rand.NewPCG(seed, 620)))
 	}
 	r.pieceBytes = drawPieceBytes(rand.New(rand.NewPCG(seed, 20)))
 	r.witnessHasFolder = rand.New(rand.NewPCG(seed, 83)).IntN(4) != 0

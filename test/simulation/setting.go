@@ -20,6 +20,8 @@ type setting struct {
 	logBudgetBytes                  uint64
 	// undoStepEntries is zero for the usual step, which undoes all that a run strands.
 	undoStepEntries uint32
+	// stepTenants is zero for the usual step, which hands over all of a shard's tenants.
+	stepTenants uint32
 	// pieceBytes is zero for the usual piece of a snapshot, which holds all that a run writes.
 	pieceBytes int
 	// tenantCacheBytes is zero for a cache that holds every tenant.
@@ -74,6 +76,8 @@ func drawSetting(r *rand.Rand) setting {
 // It has its own random numbers, as planBadLinks has.
 func drawUndoStep(r *rand.Rand) uint32 { return pick[uint32](r, 0, 0, 0, 1, 3, 10) }
 
+func drawStepTenants(r *rand.Rand) uint32 { return pick[uint32](r, 0, 1) }
+
 // drawLeases gives half the runs the default lease, and the rest the shortest or a changing mixture.
 func drawLeases(r *rand.Rand) []lease.Length {
 	usual, mixed := []lease.Length{lease.Default}, []lease.Length{lease.Shortest, (lease.Shortest + lease.Longest) / 2, lease.Longest}
@@ -89,6 +93,9 @@ func (s setting) String() string {
 	}
 	if !s.twoSites && !s.witnessHasFolder {
 		mode += ", no folder for the witness"
+	}
+	if s.stepTenants != 0 {
+		mode += ", handovers in steps"
 	}
 	if s.undoStepEntries != 0 {
 		mode += fmt.Sprintf(", undo in steps of %d", s.undoStepEntries)

@@ -30,6 +30,7 @@ type change struct {
 	// Of the command being applied.
 	afterFirstRelease bool
 	scope             *pb.TenantScope
+	stepTenants       int
 
 	defaultMaxBytes uint64
 	unixMs          int64
@@ -186,6 +187,7 @@ func (ap *applier) command(c *change, data []byte) {
 	c.afterFirstRelease = command.AfterFirstRelease
 	c.scope = command.Scope
 	c.offered = command.Offered.GetStored()
+	c.stepTenants = int(command.StepTenants)
 	c.awaited = command.Id>>proposalBits == c.shard.proposer
 	if len(c.state.TokenKey) == 0 {
 		c.state.TokenKey, c.restated = bytes.Clone(command.TokenKey), true
@@ -209,6 +211,7 @@ func (ap *applier) command(c *change, data []byte) {
 }
 
 func (ap *applier) execute(c *change, command *shardpb.Command) Result {
+	ap.handovers.prepareFor(c, command)
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
 		if e := outOfScope(command.Scope, body.Commit.Tenant, c.current(body.Commit.Tenant)); e != nil {
@@ -279,6 +282,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		c.shardState.ProvedBefore = c.shardState.Inbox.End + 1
 		c.restated = true
 	case *shardpb.Command_NoteDelivery:
+	case *shardpb.Command_HandoverStep:
+		ap.handovers.step(c, c.smallStep())
 	case *shardpb.Command_UndoStep:
 		ap.recovery.undoStep(c, body.UndoStep)
 	case *shardpb.Command_EmptyStep:

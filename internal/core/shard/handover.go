@@ -84,30 +84,44 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
-	if order := findOrder(c.state.Orders, m); order != nil {
-		return c.outcomeOf(order)
+	earlier := findOrder(c.state.Orders, m)
+	if earlier != nil && !c.continues(earlier, m) {
+		return c.outcomeOf(earlier)
 	}
 	outdated := m.Term != 0 && m.Term != c.shardState.Term
 	switch {
-	case m.Term != 0 && forgotOrdersSince(c.state.Orders, m.LastOrder):
+	case earlier == nil && m.Term != 0 && forgotOrdersSince(c.state.Orders, m.LastOrder):
 		return refused(pb.Errorf(pb.Code_CODE_NOT_FOUND, "it has had too many orders since to remember this one"))
 	case outdated && (!m.Logged || m.To == c.here && len(c.state.Losses) > 0):
 		// A change of homes alone does not wait for the other region, and a returning disk would make it again.
 		return refused(pb.Errorf(pb.Code_CODE_NOT_FOUND, "it may have lost the order with its disks"))
 	case outdated || m.Cancel:
-		return w.cancel(c, m)
+		return w.cancel(c, m, earlier.GetTenants())
 	}
 	if c.shardState.ForkOpen() && m.To != c.here {
 		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and has not finished rejoining; wait until its status is serving", m.To.Name()))
 	}
+	order := &shardpb.OrderRecord{Order: m.Order, OnlyHomes: m.To == c.here, EarlierTenants: earlier.GetTenants()}
 	handovers, e := w.plan(c, m)
-	if e != nil {
+	switch {
+	case e != nil:
 		return refused(e)
+	case !m.Failback:
+		order.Tenants = uint64(len(m.Tenants))
+	case m.DryRun:
+		order.Tenants = uint64(c.census.away)
+	default:
+		handovers, order.ContinuesFrom = w.planFailback(c, m, earlier.GetContinuesFrom())
+		order.Tenants = order.EarlierTenants + countTenants(handovers)
 	}
-	done := Result{Tenants: countTenants(handovers)}
-	if !m.Failback {
-		done.Tenants = uint64(len(m.Tenants))
-	}
+	return w.carryOut(c, m, order, handovers)
+}
+
+// carryOut appends the entry of a move that has been judged, and remembers its order.
+func (w *handoverWriter) carryOut(
+	c *change, m *shardpb.Move, order *shardpb.OrderRecord, handovers []*shardpb.Handover,
+) Result {
+	done := Result{Tenants: order.Tenants, Unfinished: order.ContinuesFrom != nil}
 	if n := len(c.state.Orders); m.DryRun && n > 0 {
 		done.LastOrder = c.state.Orders[n-1].Order
 	}
@@ -116,14 +130,13 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	}
 	// An order that finds its tenants gone is remembered too, or a repeat of it would give up those that have come back since.
 	homes := c.homesDecidedBy(m)
-	changes := len(handovers)+len(homes) > 0
+	changes := len(handovers)+len(homes) > 0 || done.Unfinished || findOrder(c.state.Orders, m) != nil
 	if m.DryRun || !changes && (m.Term == 0 || m.To == c.here) {
 		return done
 	}
 	if e := c.awaitsBump(); e != nil && m.To == c.here && len(homes) > 0 { // Any other move is done only once the other region has it, and the bump.
 		return refused(e)
 	}
-	order := &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, OnlyHomes: m.To == c.here}
 	if changes || m.Logged {
 		e := &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers, Settings: homes, Order: toLog(m, order)}
 		if offset := w.outbox.append(c, e); m.To != c.here {
@@ -135,14 +148,11 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	return done
 }
 
+// plan returns the handovers of the tenants that a move names.
 func (w *handoverWriter) plan(c *change, m *shardpb.Move) (handovers []*shardpb.Handover, _ *pb.Error) {
 	tenants := c.rowsOf(slices.Compact(slices.Sorted(slices.Values(m.Tenants)))...)
-	if m.Failback {
-		tenants = c.allTenants()
-	}
 	for _, t := range tenants {
 		switch name := t.name; {
-		case m.Failback && (t.home != m.To || t.owner != c.here):
 		case !t.exists():
 			return nil, noSuchTenant(name)
 		case t.owner == m.To && t.home == m.To:

@@ -89,6 +89,7 @@ var kinds = [...]kind{
 	shardpb.Kind_KIND_QUOTA:      quotaKind{},
 	shardpb.Kind_KIND_RESCUE:     rescueKind{},
 	shardpb.Kind_KIND_EXPIRY:     expiryKind{},
+	shardpb.Kind_KIND_CLAIM:      claimKind{},
 }
 
 var errUnknownKind = errors.New("newer than this binary")
@@ -151,4 +152,10 @@ func checkEntry(e *shardpb.Entry) error {
 	return k.check(e)
 }
 
-func kindName(k shardpb.Kind) string { return strings.ToLower(strings.TrimPrefix(k.String(), "KIND_")) }
+// kindName is for clients, to whom a claim is a part of its takeover.
+func kindName(k shardpb.Kind) string {
+	if k == shardpb.Kind_KIND_CLAIM {
+		k = shardpb.Kind_KIND_TAKEOVER
+	}
+	return strings.ToLower(strings.TrimPrefix(k.String(), "KIND_"))
+}

@@ -9,7 +9,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// takeoverKind opens a term, and by its handovers takes the other region's tenants (takeover.go).
+// takeoverKind opens a term, and takes the other region's tenants (takeover.go, claims.go).
 type takeoverKind struct{}
 
 func (takeoverKind) enact(c *change, l *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
@@ -17,8 +17,13 @@ func (takeoverKind) enact(c *change, l *ledger, origin pb.Region, offset uint64,
 		Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers),
 		UnixMs: e.UnixMs, ForgottenEpochs: e.ForgottenEpochs,
 	})
+	if e.ClaimRule != nil {
+		c.lastTakeover().ClaimRule = e.ClaimRule.CloneVT()
+		c.lastTakeover().ClaimFrom = new(uncreated)
+	}
+	c.noteClaimant()
 	l.recordLoss(c, e)
-	l.watchTenants(c, e.Term)
+	l.watchTenants(c, c.claimedBy(e), e.Term)
 	c.noteFork()
 	if e.KeysThrough != nil {
 		c.enactExpiry(origin, offset, e)
@@ -34,8 +39,8 @@ func (takeoverKind) enact(c *change, l *ledger, origin pb.Region, offset uint64,
 
 func (takeoverKind) retract(c *change, l *ledger, e *shardpb.Entry) {
 	c.state.Takeovers = slices.DeleteFunc(c.state.Takeovers, func(t *takeoverRecord) bool { return t.Term == e.Term })
-	c.restated = true
-	l.unwatchTenants(c, e.Term)
+	c.noteClaimant()
+	l.unwatchTenants(c, c.claimedBy(e), e.Term)
 	c.retractExpiry(e)
 }
 

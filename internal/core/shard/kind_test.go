@@ -72,7 +72,7 @@ func TestEveryCommandIsRescuedOrKnownNotToBe(t *testing.T) {
 		decisions = "move resolve replay_clean set_quota clear_losses " // They may have been refused. Their entries are recovered.
 		upkeep    = "tick reconcile vouch takeover undo_step salvage seed abandoned_snapshot losses epoch_bumps " +
 			"forgotten_term match_step empty_step rescue preserve_log lost_entries restore set_aside peer_restart " +
-			"bumped_incarnation note_delivery note_successor disks_current_at keep_fork"
+			"bumped_incarnation note_delivery note_successor disks_current_at handover_step keep_fork"
 	)
 	bodies := (&shardpb.Command{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
 	for i := range bodies.Len() {
@@ -121,6 +121,16 @@ var kindStories = []kindStory{
 	}},
 	{name: "a rival takeover", kind: shardpb.Kind_KIND_TAKEOVER, prepare: withOpenItems, append: func(east *lone) {
 		east.takeOverIn(5)
+	}},
+	{name: "some claims", kind: shardpb.Kind_KIND_CLAIM, prepare: withManyTenants, append: func(east *lone) {
+		east.takeOverIn(5)
+		east.do(HandoverStep())
+		east.writeTo("t4")
+		east.writeTo("t5")
+	}},
+	{name: "all claims", kind: shardpb.Kind_KIND_CLAIM, prepare: withManyTenants, append: func(east *lone) {
+		east.takeOver()
+		east.finishHandovers()
 	}},
 	{name: "bumps", kind: shardpb.Kind_KIND_RAISE, prepare: withALongHistory, append: func(east *lone) {
 		for count := range uint64(4) {

@@ -21,19 +21,20 @@ const ordersRemembered = 64
 
 // outcomeOf answers an order that the shard remembers.
 func (c *change) outcomeOf(order *shardpb.OrderRecord) Result {
-	r := Result{Tenants: order.Tenants, Offset: order.Offset}
+	r := Result{Tenants: order.Tenants, Offset: order.Offset, Unfinished: unfinished(order)}
 	if order.Term != c.shardState.Term {
 		r.Offset = c.shardState.Outbox.End // which fork is in force is settled once the other region has an entry of this term
 	}
 	if order.Cancelled {
-		r.Tenants, r.Response = 0, pb.Errorf(pb.Code_CODE_INVALID, "the order was cancelled; order again").Response()
+		r.Tenants = order.EarlierTenants
+		r.Response = pb.Errorf(pb.Code_CODE_INVALID, "the order was cancelled; order again").Response()
 	}
 	return r
 }
 
-// cancel makes sure that an order is never carried out.
-func (w *handoverWriter) cancel(c *change, m *shardpb.Move) Result {
-	order := &shardpb.OrderRecord{Order: m.Order, Cancelled: true}
+// cancel makes sure that an order moves no more than the tenants that it has moved.
+func (w *handoverWriter) cancel(c *change, m *shardpb.Move, moved uint64) Result {
+	order := &shardpb.OrderRecord{Order: m.Order, Cancelled: true, EarlierTenants: moved}
 	order.Offset = w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Order: toLog(m, order)})
 	order.Term = c.shardState.Term
 	w.rememberOrder(c, order, nil)
@@ -50,7 +51,10 @@ func toLog(m *shardpb.Move, order *shardpb.OrderRecord) *shardpb.OrderRecord {
 
 // bareOrder copies an order's outcome, without what matters only in its own region and term.
 func bareOrder(o *shardpb.OrderRecord) *shardpb.OrderRecord {
-	return &shardpb.OrderRecord{Order: o.Order, Tenants: o.Tenants, Cancelled: o.Cancelled, OnlyHomes: o.OnlyHomes}
+	return &shardpb.OrderRecord{
+		Order: o.Order, Tenants: o.Tenants, Cancelled: o.Cancelled, OnlyHomes: o.OnlyHomes,
+		ContinuesFrom: cloneName(o.ContinuesFrom), EarlierTenants: o.EarlierTenants,
+	}
 }
 
 func bareOrders(orders []*shardpb.OrderRecord) (bare []*shardpb.OrderRecord) {
@@ -71,11 +75,20 @@ func (c *change) noteOrder(origin pb.Region, e *shardpb.Entry, stranded bool) {
 		orders = &c.state.Orders
 	}
 	order.Cancelled, c.restated = order.Cancelled || stranded && !order.OnlyHomes, true
-	if i := indexOfOrder(*orders, order.Order); i >= 0 {
-		(*orders)[i] = order
-	} else {
-		*orders = lastOf(append(*orders, order), ordersRemembered)
+	if i := indexOfOrder(*orders, order.Order); i >= 0 && (*orders)[i].Cancelled {
+		// A step and its cancellation may both be stranded, and the two regions meet them in opposite orders.
+		order.EarlierTenants = min(order.EarlierTenants, (*orders)[i].EarlierTenants)
 	}
+	*orders = withOrder(*orders, order)
+}
+
+// withOrder puts an order in the place of its earlier record, or else at the end.
+func withOrder(orders []*shardpb.OrderRecord, order *shardpb.OrderRecord) []*shardpb.OrderRecord {
+	if i := indexOfOrder(orders, order.Order); i >= 0 {
+		orders[i] = order
+		return orders
+	}
+	return lastOf(append(orders, order), ordersRemembered)
 }
 
 func (w *handoverWriter) rememberOrder(c *change, record *shardpb.OrderRecord, handovers []*shardpb.Handover) {
@@ -87,12 +100,13 @@ func (w *handoverWriter) rememberOrder(c *change, record *shardpb.OrderRecord, h
 			record.Names = append(record.Names, strings.Clone(h.Tenant))
 		}
 	}
-	c.state.Orders, c.restated = lastOf(append(c.state.Orders, record), ordersRemembered), true
+	c.state.Orders, c.restated = withOrder(c.state.Orders, record), true
 }
 
-// MovesNothing reports whether an order is sure to change no tenant: it is remembered, or is to be cancelled.
+// MovesNothing reports whether an order is sure to change no tenant: it is finished, or is to be cancelled.
 func (s *Shard) MovesNothing(m *shardpb.Move) bool {
-	return m.Cancel || m.Term != 0 && m.Term < s.ShardState().Term || findOrder(s.state.Orders, m) != nil
+	order := findOrder(s.state.Orders, m)
+	return m.Cancel || m.Term != 0 && m.Term < s.ShardState().Term || order != nil && !unfinished(order)
 }
 
 func findOrder(orders []*shardpb.OrderRecord, m *shardpb.Move) *shardpb.OrderRecord {
@@ -136,11 +150,11 @@ func (c *change) rekeyMoves(inboxKey uint64) {
 }
 
 // LastMove returns the last order of this term that handed tenants over, or nil.
-func (s *Shard) LastMove() *shardpb.OrderRecord {
-	for _, order := range slices.Backward(s.state.Orders) {
-		if order.GivenUp > 0 && order.Term == s.ShardState().Term {
-			return order
+func (s *Shard) LastMove() (last *shardpb.OrderRecord) {
+	for _, order := range s.state.Orders {
+		if order.GivenUp > 0 && order.Term == s.ShardState().Term && order.Offset >= last.GetOffset() {
+			last = order
 		}
 	}
-	return nil
+	return last
 }

@@ -86,21 +86,35 @@ func (r *row) shortOf(base uint64) uint64 {
 	return base - min(base, baseEpoch(r.firstEpoch, r.firstEpochBumps)+r.importedEpochs)
 }
 
-// raiseForEpochBumps raises every tenant that this region owns.
+// raiseForEpochBumps begins to raise every tenant that this region owns. See handover_steps.go.
 func (w *handoverWriter) raiseForEpochBumps(c *change, epochBumps uint64) {
-	if epochBumps > c.shardState.Outbox.EpochBumps && c.shardState.Writable() {
-		w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: w.raises(c, c.allTenants(), epochBumps), EpochBumps: epochBumps})
+	if epochBumps <= c.shardState.Outbox.EpochBumps || !c.shardState.Writable() {
+		return
 	}
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, EpochBumps: epochBumps}
+	c.state.RaiseFrom = new(uncreated)
+	if !claiming(c.shardState) {
+		e.Handovers = w.raises(c, c.nextToRaise(c.smallStep()), epochBumps)
+	}
+	w.outbox.append(c, e)
+}
+
+// nextToRaise returns the tenants of the next step, which must raise them.
+func (c *change) nextToRaise(limit int) (tenants []namedRow) {
+	tenants, c.state.RaiseFrom = c.tenantsFrom(*c.state.RaiseFrom, limit)
+	c.restated = true
+	return tenants
 }
 
 // raiseArrivals raises the tenants that an entry of the other region's log has just handed to this one,
 // if that region had not raised them yet.
 func (w *handoverWriter) raiseArrivals(c *change, e *shardpb.Entry) {
-	var names []string
-	for _, h := range e.Handovers {
-		names = append(names, h.Tenant)
-	}
-	if raises := w.raises(c, c.rowsOf(names...), c.shardState.Outbox.EpochBumps); len(raises) > 0 && c.shardState.Writable() {
+	w.raise(c, c.rowsOf(tenantsHandedOver(e)...))
+}
+
+// raise appends an entry for those of the tenants that this region owns, and has yet to raise for its last epoch bump.
+func (w *handoverWriter) raise(c *change, tenants []namedRow) {
+	if raises := w.raises(c, tenants, c.shardState.Outbox.EpochBumps); len(raises) > 0 && c.shardState.Writable() {
 		w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: raises})
 	}
 }

@@ -80,7 +80,7 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 	if e := r.regaining(r.view.trueOwner(reached.owner)); e != nil {
 		return nil, nil, e
 	}
-	r.remote = reached.owner != r.view.Region
+	r.remote = r.view.trueOwner(reached.owner) != r.view.Region
 	if !reached.exists() {
 		return nil, nil, noSuchTenant(name)
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -25,6 +26,8 @@ type Shard struct {
 	ID uint32
 	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own. It never changes.
 	DefaultMaxBytes uint64
+	// StepTenants, unless zero, replaces the constant of that name. It never changes.
+	StepTenants uint32
 	// TrialBytes is the memory for trying the replays of one tenant (summary.go). It never changes.
 	TrialBytes int
 
@@ -104,6 +107,8 @@ type Result struct {
 	Elsewhere bool
 	// Tenants counts those that a move handed over.
 	Tenants uint64
+	// Unfinished says that it was a failback, and has more steps to take.
+	Unfinished bool
 	// LastOrder, for a move's dry run, is the last that the shard has carried out.
 	LastOrder uint64
 	// ReadBytes is how much the command had to read from the store, whether or not it then failed.
@@ -187,6 +192,7 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 		return
 	}
 	c.AfterFirstRelease = true
+	c.StepTenants = cmp.Or(s.StepTenants, StepTenants)
 	s.propose(c, nil, done)
 }
 
@@ -272,6 +278,11 @@ func (s *Shard) Report() *pb.ShardStatus {
 		report.Leader, report.Stalled = s.m.Self().Name, s.group.Stalled()
 		report.StrandedComplete = a.LedgerComplete() // A follower may have missed a whole takeover.
 	}
+	if a.Claimant == a.Region {
+		report.TenantsOwned = report.Tenants
+		report.TenantsAway = uint64(s.census.foreign)
+	}
+	report.HandoversPending = s.HandoversPending()
 	switch {
 	case a.Halted:
 		report.State = "halted"

@@ -135,6 +135,7 @@ func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
 	state.Takeovers, state.IdempotencyGeneration, state.HeldGenerations = survivor.Takeovers, survivor.IdempotencyGeneration, nil
 	state.GenerationBeganMs, state.Milestones, state.Alarm = state.AgeMs, nil, ""
 	state.Orders, state.PeerOrders = bareOrders(survivor.PeerOrders), bareOrders(survivor.Orders)
+	c.noteClaimant()
 	c.adoptExpiry(survivor)
 	c.emptyLater()
 	rc.ledger.reviewWatches(c)

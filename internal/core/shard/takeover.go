@@ -282,7 +282,7 @@ func (c *change) limitRise(r rise) rise {
 	return r
 }
 
-// takeOver claims every tenant of the other region in one entry. The fork offset is wherever the inbox is
+// takeOver takes every tenant of the other region, with one entry. The fork offset is wherever the inbox is
 // at this moment; the new term closes the inbox until the other region has marked what lies past it.
 func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss *pb.LossWindow, r rise) {
 	a := c.shardState
@@ -302,15 +302,11 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	rc.confirm(c)
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, KeysThrough: keysEndedByTakeover(c.state), Reason: reason, ForkOffset: a.ForkOffset, Loss: loss, EpochBumps: a.Outbox.EpochBumps}
 	e.ForgottenEpochs, e.KeysUnguarded = r.margin, unguarded
-	for _, t := range c.allTenants() {
-		if name := t.name; t.owner != c.here || wasDeposed {
-			used := t.raisedEpoch(r.epochBumps) + r.margin
-			undone, base := c.undone(name)
-			h := t.handOver(name, t.home, c.here, ownership.NextEpoch(max(used+t.shortOf(base), undone), c.here))
-			h.ImportedEpochs = t.shortOf(base)
-			e.Handovers = append(e.Handovers, h)
-		}
+	rule := &shardpb.ClaimRule{Margin: r.margin, EpochBumps: r.epochBumps, OwnToo: wasDeposed}
+	if c.afterFirstRelease {
+		rule.DeposedEpochBumps = a.Inbox.EpochBumps
 	}
+	c.claimAtOnce(e, &takeoverRecord{Term: uint64(term), ClaimRule: rule})
 	rc.outbox.append(c, e)
 	rc.resolver.restoreUndoneSettings(c)
 }

@@ -127,6 +127,7 @@ func TestAShardCachesOnlyItsShareOfItsTenants(t *testing.T) {
 	}
 	check("after the creations")
 	east.takeOver()
+	east.finishHandovers()
 	check("after a takeover")
 	for i := range 2 * tenants {
 		response, _ := east.Read(&pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: fmt.Sprint(i)}}})

@@ -1,9 +1,8 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
-	"slices"
-	"strings"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
@@ -79,8 +78,10 @@ var absent = &row{}
 
 // census counts a shard's tenants, and their bytes.
 type census struct {
-	all, owned, away int
-	bytes            int64
+	all, owned int
+	// Those that are foreign have their home in the other region, and are away if they are owned here.
+	foreign, away int
+	bytes         int64
 }
 
 func (c *census) add(name string, r *row, here pb.Region, n int) {
@@ -89,6 +90,9 @@ func (c *census) add(name string, r *row, here pb.Region, n int) {
 	}
 	c.all += n
 	c.bytes += int64(n) * r.size.bytes
+	if r.home != here {
+		c.foreign += n
+	}
 	if r.owner == here {
 		c.owned += n
 		if r.home != here {
@@ -100,15 +104,15 @@ func (c *census) add(name string, r *row, here pb.Region, n int) {
 // Owner returns the region that may write a tenant, or create it, and the tenant's epoch, which is zero if
 // it does not exist. It never reads the store, so if the tenant is not cached it says only that.
 func (s *Shard) Owner(tenant string) (owner pb.Region, epoch uint64, cached bool) {
-	cache := s.tenants.Load()
+	claimant, cache := s.behind.Load().GetClaimant(), s.tenants.Load()
 	switch _, t := cache.cached(tenant); {
 	case t == nil:
 		return 0, 0, false
 	case t.exists():
-		return t.owner, t.epoch, true
+		return cmp.Or(claimant, t.owner), t.epoch, true
 	}
 	if _, t := cache.cached(uncreated); t != nil {
-		owner = t.owner
+		owner = cmp.Or(claimant, t.owner)
 	}
 	return owner, 0, true
 }
@@ -159,21 +163,31 @@ func (c *change) rowsOf(names ...string) (tenants []namedRow) {
 	return tenants
 }
 
-// allTenants returns the tenants that exist, the uncreated tenants included, in order. It leaves the cache as it is.
+// allTenants is for a shard that has few, and for the entries of release 0.1.0.
 func (c *change) allTenants() []namedRow {
-	tenants := slices.Grow(c.rowsOf(uncreated), len(c.drafts)+c.census.all+1)
-	for _, t := range c.drafts {
-		tenants = append(tenants, namedRow{t.name, t.draft})
+	tenants, _ := c.tenantsFrom(uncreated, 0)
+	return tenants
+}
+
+// tenantsFrom returns the tenants that exist from a name on, in order, with the uncreated tenants first. It returns at
+// most limit, unless that is zero, and the name of the next if there is one. It leaves the cache as it is.
+func (c *change) tenantsFrom(first string, limit int) (tenants []namedRow, next *string) {
+	c.storeRows()
+	if first == uncreated {
+		tenants = c.rowsOf(uncreated) // That row need not be stored.
 	}
-	start, end := c.table(schema.Tenants)
-	c.scan(start, end, func(key, value []byte) bool {
-		tenants = append(tenants, namedRow{string(c.rest(key)), parseRow(value)})
-		return true
+	_, end := c.table(schema.Tenants)
+	c.scan(c.named(schema.Tenants, first), end, func(key, value []byte) bool {
+		switch name := string(c.rest(key)); {
+		case name == uncreated:
+		case limit > 0 && len(tenants) == limit:
+			next = new(name)
+		default:
+			tenants = append(tenants, namedRow{name, parseRow(value)})
+		}
+		return next == nil
 	})
-	// The store has a draft only once the batch is finished, so of two rows with one name the first is the newer.
-	slices.SortStableFunc(tenants, func(a, b namedRow) int { return strings.Compare(a.name, b.name) })
-	tenants = slices.CompactFunc(tenants, func(a, b namedRow) bool { return a.name == b.name })
-	return slices.DeleteFunc(tenants, func(t namedRow) bool { return !t.exists() })
+	return tenants, next
 }
 
 // loadTenants counts the tenants that are stored, and caches as many as fit.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -45,12 +47,12 @@ func (v *view) withheld(from pb.Region) *pb.Error {
 	return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s restarted and is catching up with %s; try again, or read there", v.Region.Name(), v.Region.Other().Name())
 }
 
-// trueOwner corrects the owner in a tenant's row for a takeover whose entry is still on its way.
+// trueOwner corrects the owner in a tenant's row for a takeover whose entry is still on its way, or that has yet to claim it.
 func (v *view) trueOwner(recorded pb.Region) pb.Region {
 	if v.CatchingUp() {
 		return v.Region.Other()
 	}
-	return recorded
+	return cmp.Or(v.Claimant, recorded)
 }
 
 // Terms is how far a shard has followed the takeovers. A lease covers the shard only if it has missed none.
@@ -88,7 +90,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 	} else {
 		v.ShardState = &ownership.ShardState{
 			Region: a.Region, Term: a.Term, ForkOffset: a.ForkOffset, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,
-			ForgottenTerm: a.ForgottenTerm, TakeoverId: a.TakeoverId,
+			ForgottenTerm: a.ForgottenTerm, TakeoverId: a.TakeoverId, Claimant: a.Claimant,
 			Outbox: endingAt(was.Outbox, a.Outbox.End), Inbox: endingAt(was.Inbox, a.Inbox.End),
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
 // A replay must not undo a later write. A later put shows in the record, which names the write that
@@ -51,8 +50,9 @@ func (l *ledger) reviewWatches(c *change) {
 }
 
 // watchTenants is a takeover's part. It includes the survivor's own tenants, which a rival may have taken.
-func (l *ledger) watchTenants(c *change, term uint64) {
-	for _, t := range c.allTenants() {
+func (l *ledger) watchTenants(c *change, tenants []namedRow, term uint64) {
+	l.reviewWatches(c)
+	for _, t := range tenants {
 		l.editWatch(c, t.name, func(w *shardpb.Watch) {
 			w.Periods = append(w.Periods, &shardpb.WatchPeriod{Term: term, AfterSeq: t.seq})
 		})
@@ -60,8 +60,9 @@ func (l *ledger) watchTenants(c *change, term uint64) {
 }
 
 // unwatchTenants is the inverse of watchTenants.
-func (l *ledger) unwatchTenants(c *change, term uint64) {
-	for _, t := range c.allTenants() {
+func (l *ledger) unwatchTenants(c *change, tenants []namedRow, term uint64) {
+	l.reviewWatches(c)
+	for _, t := range tenants {
 		l.editWatch(c, t.name, func(w *shardpb.Watch) {
 			w.Periods = slices.DeleteFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term == term })
 		})
@@ -91,7 +92,7 @@ func addToFork(w *shardpb.Watch, write *shardpb.Item) {
 
 // watchCreated watches a new tenant if the ledger has, or may yet get, writes to an earlier one of its name.
 func (l *ledger) watchCreated(c *change, tenant string, term ownership.Term) {
-	if c.state.Watching && (c.shardState.ForkOpen() || c.watchOf(tenant).Open > 0) {
+	if c.state.Watching && (c.shardState.ForkOpen() || c.shardState.Claimant.Valid() || c.watchOf(tenant).Open > 0) {
 		l.editWatch(c, tenant, func(w *shardpb.Watch) { w.Periods = []*shardpb.WatchPeriod{{Term: uint64(term)}} })
 	}
 }
@@ -220,8 +221,8 @@ func (l *ledger) endWatches(c *change) {
 	state.Watching, state.ReviewWatchesAt = false, nil
 	// Nearly every tenant that was taken over has a watch, and they end together. A deletion of a range slows reads until
 	// the next checkpoint, so there is one for each stretch of tenants between two open watches, and not one for each tenant.
-	var ended []string
-	var stretches []engine.Range
+	type stretch struct{ first, last string }
+	var stretches []stretch
 	stretching := false
 	start, end := c.table(schema.Watches)
 	c.scan(start, end, func(key, value []byte) bool {
@@ -231,17 +232,16 @@ func (l *ledger) endWatches(c *change) {
 			return true
 		}
 		tenant := string(c.rest(key))
-		from, to := c.ofTenant(schema.Watched, tenant)
 		if !stretching {
-			stretches, stretching = append(stretches, engine.Range{Start: from}), true
+			stretches, stretching = append(stretches, stretch{first: tenant}), true
 		}
-		ended, stretches[len(stretches)-1].End = append(ended, tenant), to
+		stretches[len(stretches)-1].last = tenant
 		return true
 	})
-	for _, tenant := range ended {
-		c.delete(c.named(schema.Watches, tenant))
-	}
-	for _, stretch := range stretches {
-		c.deleteRange(stretch.Start, stretch.End)
+	for _, s := range stretches {
+		for _, table := range []schema.Table{schema.Watches, schema.Watched} {
+			_, end := c.ofTenant(table, s.last)
+			c.deleteRange(c.named(table, s.first), end)
+		}
 	}
 }

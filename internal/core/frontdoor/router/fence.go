@@ -88,7 +88,8 @@ func (w *writer) acknowledge(j *job, s *shard.Shard, result shard.Result) {
 		return
 	}
 	w.jobs.finish(j, &routerpb.Answer{
-		Response: result.Response, Tenants: result.Tenants, ShardTerm: uint64(result.Term), LastOrder: result.LastOrder,
+		Response: result.Response, Tenants: result.Tenants,
+		ShardTerm: uint64(result.Term), LastOrder: result.LastOrder, Unfinished: result.Unfinished,
 	})
 }
 

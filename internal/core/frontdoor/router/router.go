@@ -47,6 +47,8 @@ type Parts struct {
 	HandoverBytes int
 	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own.
 	DefaultMaxBytes uint64
+	// StepTenants is set by the simulator, whose runs have too few tenants to fill the usual step.
+	StepTenants uint32
 	// Usage is charged for the work that is done here for callers, and orders it.
 	Usage *quota.Usage
 	// Traffic, if set, reports the node's traffic for the region's status.
@@ -191,6 +193,7 @@ func (r *Router) Start(host *replica.Host, orders Orders) {
 func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	s := shard.New(r.m, g, r, &r.library, &r.tenantMemory)
 	s.DefaultMaxBytes = r.DefaultMaxBytes
+	s.StepTenants = r.StepTenants
 	s.TrialBytes = max(r.PassedBytes, leastPassedBytes)
 	r.local.shards[s.ID].Store(s)
 	r.Mirror.Opened(s)
@@ -264,7 +267,8 @@ func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64
 	r.jobs.start(&job{
 		Question: &routerpb.Question{Group: id, Body: &routerpb.Question_Move{Move: move}},
 		reply: func(a *routerpb.Answer) {
-			done(a.Tenants, ownership.Mark{Term: ownership.Term(a.ShardTerm), LastOrder: a.LastOrder}, a.Response.GetError())
+			mark := ownership.Mark{Term: ownership.Term(a.ShardTerm), LastOrder: a.LastOrder, Unfinished: a.Unfinished}
+			done(a.Tenants, mark, a.Response.GetError())
 		},
 	}, limits.WriteWait)
 }

@@ -147,7 +147,7 @@ func (l *leadership) dispatch(j *job, overtaken bool) {
 			return
 		}
 		t := cmp.Or(j.tries[shard], &try{})
-		if t.busy || l.m.Now().Sub(t.ended) < tickEvery {
+		if t.busy || t.ended != 0 && l.m.Now().Sub(t.ended) < tickEvery {
 			continue
 		}
 		j.tries[shard], t.busy = t, true
@@ -158,7 +158,7 @@ func (l *leadership) dispatch(j *job, overtaken bool) {
 			// The answer may have come at once, in the middle of this loop.
 			l.m.Soon(func() {
 				if !l.over() && j.running() {
-					j.answered(l.m.Now(), shard, tenants, now.Term, err)
+					j.answered(l.m.Now(), shard, tenants, now, err)
 					l.advance(j)
 				}
 			})
@@ -168,7 +168,7 @@ func (l *leadership) dispatch(j *job, overtaken bool) {
 
 // answered takes a shard's answer. A timeout or a cut ends nothing: the order may be in the shard's
 // log already, and only asking again can tell. Nor does a refusal that may not last, until the shard has cancelled the order.
-func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, term ownership.Term, err *pb.Error) {
+func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, mark ownership.Mark, err *pb.Error) {
 	t, o := j.tries[shard], j.record.GetOperation()
 	t.busy, t.ended = false, now
 	j.busy--
@@ -178,16 +178,20 @@ func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, term o
 		t.conflicts = 0
 	}
 	since := j.order(shard).Since.Term
-	takenOver := since != 0 && term > since
+	takenOver := since != 0 && mark.Term > since
 	switch {
+	case err == nil && mark.Unfinished:
+		t.ended = 0 // The next step need not wait for a tick.
+		return
 	case err == nil:
 		o.Done += tenants
 		o.Total, o.Detail = max(o.GetTotal(), o.GetDone()), ""
-		j.noteTakenBack(shard, term)
+		j.noteTakenBack(shard, mark.Term)
 	case err.GetCode() == pb.Code_CODE_NOT_FOUND:
 		why := fmt.Sprintf("shard %d cannot tell whether it moved its tenants: %s; see where they are, and order again", shard, err.GetDetail())
 		j.record.Forgotten = cmp.Or(j.record.GetForgotten(), why)
 	case err.GetCode() == pb.Code_CODE_INVALID:
+		o.Done += tenants // A failback may have taken some steps.
 		why := err.GetDetail()
 		if t.refusal != nil {
 			why = t.refusal.GetDetail() + "; " + why

@@ -244,6 +244,7 @@ func (l *leadership) follow(j *job, shards []*pb.ShardStatus) {
 	var left uint64
 	finished, reseeding, restarted := len(shards) > 0, false, false
 	for _, s := range shards {
+		finished = finished && !s.GetHandoversPending()
 		if s.GetTerm() < j.record.GetTerm() {
 			left += s.GetTenants() - s.GetTenantsOwned()
 			finished, reseeding = false, reseeding || s.GetState() == "reseeding"

@@ -90,7 +90,8 @@ func (s *stream) accept(b *mirrorpb.Beat, sent dating) {
 		if s.lacksRoom = s.shard.Space().Room.Inbox < int64(replica.DiskCopies*(s.mirror.heldBytes()+size)); s.lacksRoom {
 			return // The peer shard keeps it, and sends it again. Should its own disks fill, it refuses its clients.
 		}
-		if s.mirror.lacksMemoryFor(size) {
+		// A batch would have a shard that is claiming its tenants stop for all the rest.
+		if s.mirror.lacksMemoryFor(size) || s.shard.Claiming() {
 			s.fedAt = s.m.Now() // the path is not at fault
 			return
 		}

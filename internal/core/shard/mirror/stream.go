@@ -115,7 +115,7 @@ func (s *stream) flowing() bool {
 func (s *stream) settled() bool {
 	a := s.shard.ShardState()
 	return s.flowing() && a.Writable() && !a.ForkOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term && s.lossesShared() &&
-		s.shard.State().MatchFrom == nil && s.epochsRaised() && s.grant().Served
+		s.shard.State().MatchFrom == nil && !s.shard.HandoversPending() && s.epochsRaised() && s.grant().Served
 }
 
 // epochsRaised reports whether no epoch bump is still to change either log. A deposed region raises nothing until it is reinstated.

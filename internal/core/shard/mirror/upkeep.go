@@ -179,6 +179,8 @@ func (s *stream) routine(standing lease.Standing) {
 		s.propose(&shardpb.Command{Body: &shardpb.Command_ForgottenTerm{ForgottenTerm: standing.Term}})
 	case a.Readable() && (s.tickDue() || s.outboxLost()):
 		s.tick(standing)
+	case s.shard.HandoversPending():
+		s.stepHandovers()
 	case a.Writable() && s.shard.State().MatchFrom != nil && !s.shard.AwaitsItem():
 		s.step(shard.MatchStep)
 	case s.shard.EmptyingDue() && !s.shard.AwaitsItem():

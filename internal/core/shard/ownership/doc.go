@@ -49,4 +49,6 @@ type Mark struct {
 	Term Term
 	// LastOrder is the last that the shard had carried out, or zero.
 	LastOrder uint64
+	// Unfinished says that the shard has taken a step of a failback. The order is to be repeated for the next.
+	Unfinished bool
 }

@@ -481,8 +481,10 @@ type ShardState struct {
 	// The side of a fork over which an operator has last chosen this one. See SideName.
 	KeptOver uint64 `protobuf:"fixed64,562,opt,name=kept_over,json=keptOver,proto3" json:"kept_over,omitempty"`
 	// It has taken over on an operator's word that gave up whatever only the peer shard has, and that takeover is open.
-	GaveUpPeer    bool      `protobuf:"varint,563,opt,name=gave_up_peer,json=gaveUpPeer,proto3" json:"gave_up_peer,omitempty"`
-	Recovery      *Recovery `protobuf:"bytes,564,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	GaveUpPeer bool      `protobuf:"varint,563,opt,name=gave_up_peer,json=gaveUpPeer,proto3" json:"gave_up_peer,omitempty"`
+	Recovery   *Recovery `protobuf:"bytes,564,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The survivor of the last takeover that is in force here, until it has claimed every tenant. See shard/claims.go.
+	Claimant      homeportv1.Region `protobuf:"varint,620,opt,name=claimant,proto3,enum=homeport.v1.Region" json:"claimant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +785,13 @@ func (x *ShardState) GetRecovery() *Recovery {
 	return nil
 }
 
+func (x *ShardState) GetClaimant() homeportv1.Region {
+	if x != nil {
+		return x.Claimant
+	}
+	return homeportv1.Region(0)
+}
+
 // Recovery is the last occasion on which a shard or its peer shard went on by an operator's word. See recovery.go.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1042,7 +1051,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xa9\v\n" +
+	"incomplete\"\xdb\v\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -1089,7 +1098,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\tkept_over\x18\xb2\x04 \x01(\x06R\bkeptOver\x12!\n" +
 	"\fgave_up_peer\x18\xb3\x04 \x01(\bR\n" +
 	"gaveUpPeer\x129\n" +
-	"\brecovery\x18\xb4\x04 \x01(\v2\x1c.homeport.ownership.RecoveryR\brecovery\"\xa7\x01\n" +
+	"\brecovery\x18\xb4\x04 \x01(\v2\x1c.homeport.ownership.RecoveryR\brecovery\x120\n" +
+	"\bclaimant\x18\xec\x04 \x01(\x0e2\x13.homeport.v1.RegionR\bclaimant\"\xa7\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -1148,13 +1158,14 @@ var file_internal_core_shard_ownership_ownership_proto_depIdxs = []int32{
 	1,  // 5: homeport.ownership.ShardState.inbox:type_name -> homeport.ownership.Log
 	7,  // 6: homeport.ownership.ShardState.entrusted:type_name -> homeport.ownership.Entrusted
 	5,  // 7: homeport.ownership.ShardState.recovery:type_name -> homeport.ownership.Recovery
-	6,  // 8: homeport.ownership.Recovery.east:type_name -> homeport.ownership.RecoveredLog
-	6,  // 9: homeport.ownership.Recovery.west:type_name -> homeport.ownership.RecoveredLog
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 8: homeport.ownership.ShardState.claimant:type_name -> homeport.v1.Region
+	6,  // 9: homeport.ownership.Recovery.east:type_name -> homeport.ownership.RecoveredLog
+	6,  // 10: homeport.ownership.Recovery.west:type_name -> homeport.ownership.RecoveredLog
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_ownership_ownership_proto_init() }

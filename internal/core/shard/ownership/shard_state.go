@@ -128,9 +128,9 @@ func (l *Log) accountsFor(held *Log) bool {
 	return true
 }
 
-// CatchingUp reports whether the shard is deposed and has not yet applied the takeover itself.
+// CatchingUp reports whether the shard is deposed and has not yet applied the takeover itself, with all its claims.
 func (a *ShardState) CatchingUp() bool {
-	return Term(a.Term).Survivor() != a.Region && !a.heardThisTerm()
+	return Term(a.Term).Survivor() != a.Region && (!a.heardThisTerm() || a.Claimant.Valid())
 }
 
 // ForkOpen reports whether the shard has taken over and has not yet been sent all that was stranded.

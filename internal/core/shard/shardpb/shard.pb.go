@@ -42,6 +42,8 @@ const (
 	Kind_KIND_RESCUE Kind = 10
 	// Idempotency keys expire. See expiry.go.
 	Kind_KIND_EXPIRY Kind = 11
+	// Hands over some of the tenants of a takeover that has too many for one entry. See claims.go.
+	Kind_KIND_CLAIM Kind = 12
 )
 
 // Enum value maps for Kind.
@@ -59,6 +61,7 @@ var (
 		9:  "KIND_QUOTA",
 		10: "KIND_RESCUE",
 		11: "KIND_EXPIRY",
+		12: "KIND_CLAIM",
 	}
 	Kind_value = map[string]int32{
 		"KIND_WRITE":      0,
@@ -73,6 +76,7 @@ var (
 		"KIND_QUOTA":      9,
 		"KIND_RESCUE":     10,
 		"KIND_EXPIRY":     11,
+		"KIND_CLAIM":      12,
 	}
 )
 
@@ -146,6 +150,7 @@ type Command struct {
 	//	*Command_NoteSuccessor
 	//	*Command_KeepFork
 	//	*Command_DisksCurrentAt
+	//	*Command_HandoverStep
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -177,7 +182,9 @@ type Command struct {
 	// Another of the shard's machines has the same calendar as the one that gave unix_ms. See key_doubts.go.
 	CalendarAgreed bool `protobuf:"varint,458,opt,name=calendar_agreed,json=calendarAgreed,proto3" json:"calendar_agreed,omitempty"`
 	// Of the history that it was proposed in. Only a rescue reads it. See replica.Group.RestartID.
-	RestartId     uint32 `protobuf:"fixed32,470,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
+	RestartId uint32 `protobuf:"fixed32,470,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
+	// The most tenants that a step of a failback hands over. See handover_steps.go. Release 0.1.0 had no limit.
+	StepTenants   uint32 `protobuf:"varint,620,opt,name=step_tenants,json=stepTenants,proto3" json:"step_tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +546,15 @@ func (x *Command) GetDisksCurrentAt() uint64 {
 	return 0
 }
 
+func (x *Command) GetHandoverStep() *Step {
+	if x != nil {
+		if x, ok := x.Body.(*Command_HandoverStep); ok {
+			return x.HandoverStep
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -640,6 +656,13 @@ func (x *Command) GetCalendarAgreed() bool {
 func (x *Command) GetRestartId() uint32 {
 	if x != nil {
 		return x.RestartId
+	}
+	return 0
+}
+
+func (x *Command) GetStepTenants() uint32 {
+	if x != nil {
+		return x.StepTenants
 	}
 	return 0
 }
@@ -796,6 +819,10 @@ type Command_DisksCurrentAt struct {
 	DisksCurrentAt uint64 `protobuf:"varint,561,opt,name=disks_current_at,json=disksCurrentAt,proto3,oneof"`
 }
 
+type Command_HandoverStep struct {
+	HandoverStep *Step `protobuf:"bytes,621,opt,name=handover_step,json=handoverStep,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -863,6 +890,8 @@ func (*Command_NoteSuccessor) isCommand_Body() {}
 func (*Command_KeepFork) isCommand_Body() {}
 
 func (*Command_DisksCurrentAt) isCommand_Body() {}
+
+func (*Command_HandoverStep) isCommand_Body() {}
 
 // TimePassed is the most time that can have passed since the last one. See key_doubts.go.
 type TimePassed struct {
@@ -3036,7 +3065,11 @@ type Entry struct {
 	// Of a move: the order that it carries out or cancels, without its place in the log.
 	Order *OrderRecord `protobuf:"bytes,277,opt,name=order,proto3" json:"order,omitempty"`
 	// Of a rescue: settings that are to be made when their tenants are created again, and lists of keys that are to be kept.
-	Deferred      []*Item `protobuf:"bytes,413,rep,name=deferred,proto3" json:"deferred,omitempty"`
+	Deferred []*Item `protobuf:"bytes,413,rep,name=deferred,proto3" json:"deferred,omitempty"`
+	// Of a takeover that leaves its tenants to be claimed.
+	ClaimRule *ClaimRule `protobuf:"bytes,620,opt,name=claim_rule,json=claimRule,proto3" json:"claim_rule,omitempty"`
+	// Of such a takeover, and of a claim.
+	Claims        *Claims `protobuf:"bytes,621,opt,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3375,6 +3408,20 @@ func (x *Entry) GetOrder() *OrderRecord {
 func (x *Entry) GetDeferred() []*Item {
 	if x != nil {
 		return x.Deferred
+	}
+	return nil
+}
+
+func (x *Entry) GetClaimRule() *ClaimRule {
+	if x != nil {
+		return x.ClaimRule
+	}
+	return nil
+}
+
+func (x *Entry) GetClaims() *Claims {
+	if x != nil {
+		return x.Claims
 	}
 	return nil
 }
@@ -5099,8 +5146,10 @@ type State struct {
 	// What the leader compresses with, and the last few that the outbox has carried.
 	Dictionary       uint32   `protobuf:"fixed32,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	SentDictionaries []uint32 `protobuf:"fixed32,31,rep,packed,name=sent_dictionaries,json=sentDictionaries,proto3" json:"sent_dictionaries,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set until every tenant of this region's is raised for the last epoch bump. Those before this name are.
+	RaiseFrom     *string `protobuf:"bytes,620,opt,name=raise_from,json=raiseFrom,proto3,oneof" json:"raise_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -5553,6 +5602,13 @@ func (x *State) GetSentDictionaries() []uint32 {
 	return nil
 }
 
+func (x *State) GetRaiseFrom() string {
+	if x != nil && x.RaiseFrom != nil {
+		return *x.RaiseFrom
+	}
+	return ""
+}
+
 // Replay is how the Raft log was applied to reassembled keys.
 type Replay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5988,9 +6044,12 @@ type TakeoverRecord struct {
 	UnixMs  int64                  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Loss    *homeportv1.LossWindow `protobuf:"bytes,5,opt,name=loss,proto3" json:"loss,omitempty"`
 	// As in its entry.
-	ForgottenEpochs uint64 `protobuf:"varint,130,opt,name=forgotten_epochs,json=forgottenEpochs,proto3" json:"forgotten_epochs,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ForgottenEpochs uint64     `protobuf:"varint,130,opt,name=forgotten_epochs,json=forgottenEpochs,proto3" json:"forgotten_epochs,omitempty"`
+	ClaimRule       *ClaimRule `protobuf:"bytes,620,opt,name=claim_rule,json=claimRule,proto3" json:"claim_rule,omitempty"`
+	// Set until all its tenants are claimed. Those before this name are.
+	ClaimFrom     *string `protobuf:"bytes,621,opt,name=claim_from,json=claimFrom,proto3,oneof" json:"claim_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TakeoverRecord) Reset() {
@@ -6065,6 +6124,20 @@ func (x *TakeoverRecord) GetForgottenEpochs() uint64 {
 	return 0
 }
 
+func (x *TakeoverRecord) GetClaimRule() *ClaimRule {
+	if x != nil {
+		return x.ClaimRule
+	}
+	return nil
+}
+
+func (x *TakeoverRecord) GetClaimFrom() string {
+	if x != nil && x.ClaimFrom != nil {
+		return *x.ClaimFrom
+	}
+	return ""
+}
+
 type OrderRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Order   uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
@@ -6079,9 +6152,13 @@ type OrderRecord struct {
 	// It changes no owner.
 	OnlyHomes bool `protobuf:"varint,8,opt,name=only_homes,json=onlyHomes,proto3" json:"only_homes,omitempty"`
 	// As in its Move. It lets a leader that has never heard the peer shard finish the move. See mirror/parcel.go.
-	InboxKey      uint64 `protobuf:"fixed64,9,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InboxKey uint64 `protobuf:"fixed64,9,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
+	// Set while a failback has steps to take, to the name at which the next begins.
+	ContinuesFrom *string `protobuf:"bytes,10,opt,name=continues_from,json=continuesFrom,proto3,oneof" json:"continues_from,omitempty"`
+	// How many of its tenants were moved by steps before this one. Those stand, even if the order is cancelled.
+	EarlierTenants uint64 `protobuf:"varint,11,opt,name=earlier_tenants,json=earlierTenants,proto3" json:"earlier_tenants,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OrderRecord) Reset() {
@@ -6173,6 +6250,20 @@ func (x *OrderRecord) GetOnlyHomes() bool {
 func (x *OrderRecord) GetInboxKey() uint64 {
 	if x != nil {
 		return x.InboxKey
+	}
+	return 0
+}
+
+func (x *OrderRecord) GetContinuesFrom() string {
+	if x != nil && x.ContinuesFrom != nil {
+		return *x.ContinuesFrom
+	}
+	return ""
+}
+
+func (x *OrderRecord) GetEarlierTenants() uint64 {
+	if x != nil {
+		return x.EarlierTenants
 	}
 	return 0
 }
@@ -6483,11 +6574,145 @@ func (x *TenantDictionary) GetStored() []byte {
 	return nil
 }
 
+// ClaimRule is all that decides which epoch a takeover gives a tenant, but for the tenant's row.
+type ClaimRule struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Margin     uint64                 `protobuf:"varint,1,opt,name=margin,proto3" json:"margin,omitempty"`
+	EpochBumps uint64                 `protobuf:"varint,2,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
+	// The deposed region's count. It may have been raising its tenants for that one.
+	DeposedEpochBumps uint64 `protobuf:"varint,3,opt,name=deposed_epoch_bumps,json=deposedEpochBumps,proto3" json:"deposed_epoch_bumps,omitempty"`
+	// The survivor takes its own tenants over too.
+	OwnToo        bool `protobuf:"varint,4,opt,name=own_too,json=ownToo,proto3" json:"own_too,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimRule) Reset() {
+	*x = ClaimRule{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimRule) ProtoMessage() {}
+
+func (x *ClaimRule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimRule.ProtoReflect.Descriptor instead.
+func (*ClaimRule) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *ClaimRule) GetMargin() uint64 {
+	if x != nil {
+		return x.Margin
+	}
+	return 0
+}
+
+func (x *ClaimRule) GetEpochBumps() uint64 {
+	if x != nil {
+		return x.EpochBumps
+	}
+	return 0
+}
+
+func (x *ClaimRule) GetDeposedEpochBumps() uint64 {
+	if x != nil {
+		return x.DeposedEpochBumps
+	}
+	return 0
+}
+
+func (x *ClaimRule) GetOwnToo() bool {
+	if x != nil {
+		return x.OwnToo
+	}
+	return false
+}
+
+// Claims is what an entry claims, beside its handovers.
+type Claims struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The survivor's own tenants that keep their epochs, and are only watched.
+	Kept []string `protobuf:"bytes,1,rep,name=kept,proto3" json:"kept,omitempty"`
+	// Of a step: the takeover's claim_from before it, and after.
+	From          *string `protobuf:"bytes,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	Next          *string `protobuf:"bytes,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claims) Reset() {
+	*x = Claims{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claims) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claims) ProtoMessage() {}
+
+func (x *Claims) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claims.ProtoReflect.Descriptor instead.
+func (*Claims) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *Claims) GetKept() []string {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *Claims) GetFrom() string {
+	if x != nil && x.From != nil {
+		return *x.From
+	}
+	return ""
+}
+
+func (x *Claims) GetNext() string {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return ""
+}
+
 var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xf5\x13\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xd7\x14\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -6530,7 +6755,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\rnote_delivery\x18\xad\x01 \x01(\v2\x14.homeport.shard.StepH\x00R\fnoteDelivery\x12=\n" +
 	"\x0enote_successor\x18~ \x01(\v2\x14.homeport.shard.StepH\x00R\rnoteSuccessor\x128\n" +
 	"\tkeep_fork\x18\xb0\x04 \x01(\v2\x18.homeport.shard.KeepForkH\x00R\bkeepFork\x12+\n" +
-	"\x10disks_current_at\x18\xb1\x04 \x01(\x04H\x00R\x0edisksCurrentAt\x12*\n" +
+	"\x10disks_current_at\x18\xb1\x04 \x01(\x04H\x00R\x0edisksCurrentAt\x12<\n" +
+	"\rhandover_step\x18\xed\x04 \x01(\v2\x14.homeport.shard.StepH\x00R\fhandoverStep\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12:\n" +
 	"\aoffered\x18) \x01(\v2 .homeport.shard.TenantDictionaryR\aoffered\x12 \n" +
@@ -6548,7 +6774,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"timePassed\x12(\n" +
 	"\x0fcalendar_agreed\x18\xca\x03 \x01(\bR\x0ecalendarAgreed\x12\x1e\n" +
 	"\n" +
-	"restart_id\x18\xd6\x03 \x01(\aR\trestartIdB\x06\n" +
+	"restart_id\x18\xd6\x03 \x01(\aR\trestartId\x12\"\n" +
+	"\fstep_tenants\x18\xec\x04 \x01(\rR\vstepTenantsB\x06\n" +
 	"\x04body\"G\n" +
 	"\n" +
 	"TimePassed\x12\x1c\n" +
@@ -6738,7 +6965,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xd3\r\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xbf\x0e\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -6790,7 +7017,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bsettings\x18\xd2\x01 \x03(\v2\x17.homeport.shard.SettingR\bsettings\x123\n" +
 	"\tdecisions\x18\xd3\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisions\x122\n" +
 	"\x05order\x18\x95\x02 \x01(\v2\x1b.homeport.shard.OrderRecordR\x05order\x121\n" +
-	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferredB\f\n" +
+	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferred\x129\n" +
+	"\n" +
+	"claim_rule\x18\xec\x04 \x01(\v2\x19.homeport.shard.ClaimRuleR\tclaimRule\x12/\n" +
+	"\x06claims\x18\xed\x04 \x01(\v2\x16.homeport.shard.ClaimsR\x06claimsB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_was_max_bytes\"3\n" +
@@ -6942,7 +7172,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xa3\x15\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xd7\x15\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -7021,10 +7251,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\aR\n" +
 	"dictionary\x12+\n" +
-	"\x11sent_dictionaries\x18\x1f \x03(\aR\x10sentDictionariesB\x14\n" +
+	"\x11sent_dictionaries\x18\x1f \x03(\aR\x10sentDictionaries\x12#\n" +
+	"\n" +
+	"raise_from\x18\xec\x04 \x01(\tH\x03R\traiseFrom\x88\x01\x01B\x14\n" +
 	"\x12_review_watches_atB\r\n" +
 	"\v_match_fromB\x1e\n" +
-	"\x1c_delivered_before_abandoning\"\\\n" +
+	"\x1c_delivered_before_abandoningB\r\n" +
+	"\v_raise_from\"\\\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
@@ -7058,14 +7291,19 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fHeldGenerations\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\rR\x03end\"\xc8\x01\n" +
+	"\x03end\x18\x03 \x01(\rR\x03end\"\xb7\x02\n" +
 	"\x0eTakeoverRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\atenants\x18\x03 \x01(\x04R\atenants\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12+\n" +
 	"\x04loss\x18\x05 \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12*\n" +
-	"\x10forgotten_epochs\x18\x82\x01 \x01(\x04R\x0fforgottenEpochs\"\xf4\x01\n" +
+	"\x10forgotten_epochs\x18\x82\x01 \x01(\x04R\x0fforgottenEpochs\x129\n" +
+	"\n" +
+	"claim_rule\x18\xec\x04 \x01(\v2\x19.homeport.shard.ClaimRuleR\tclaimRule\x12#\n" +
+	"\n" +
+	"claim_from\x18\xed\x04 \x01(\tH\x00R\tclaimFrom\x88\x01\x01B\r\n" +
+	"\v_claim_from\"\xdc\x02\n" +
 	"\vOrderRecord\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12\x16\n" +
@@ -7076,7 +7314,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tcancelled\x18\a \x01(\bR\tcancelled\x12\x1d\n" +
 	"\n" +
 	"only_homes\x18\b \x01(\bR\tonlyHomes\x12\x1b\n" +
-	"\tinbox_key\x18\t \x01(\x06R\binboxKey\"\xdb\x01\n" +
+	"\tinbox_key\x18\t \x01(\x06R\binboxKey\x12*\n" +
+	"\x0econtinues_from\x18\n" +
+	" \x01(\tH\x00R\rcontinuesFrom\x88\x01\x01\x12'\n" +
+	"\x0fearlier_tenants\x18\v \x01(\x04R\x0eearlierTenantsB\x11\n" +
+	"\x0f_continues_from\"\xdb\x01\n" +
 	"\tMilestone\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x1d\n" +
 	"\n" +
@@ -7098,7 +7340,19 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\"B\n" +
 	"\x10TenantDictionary\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
-	"\x06stored\x18\x02 \x01(\fR\x06stored*\xd7\x01\n" +
+	"\x06stored\x18\x02 \x01(\fR\x06stored\"\x8d\x01\n" +
+	"\tClaimRule\x12\x16\n" +
+	"\x06margin\x18\x01 \x01(\x04R\x06margin\x12\x1f\n" +
+	"\vepoch_bumps\x18\x02 \x01(\x04R\n" +
+	"epochBumps\x12.\n" +
+	"\x13deposed_epoch_bumps\x18\x03 \x01(\x04R\x11deposedEpochBumps\x12\x17\n" +
+	"\aown_too\x18\x04 \x01(\bR\x06ownToo\"`\n" +
+	"\x06Claims\x12\x12\n" +
+	"\x04kept\x18\x01 \x03(\tR\x04kept\x12\x17\n" +
+	"\x04from\x18\x02 \x01(\tH\x00R\x04from\x88\x01\x01\x12\x17\n" +
+	"\x04next\x18\x03 \x01(\tH\x01R\x04next\x88\x01\x01B\a\n" +
+	"\x05_fromB\a\n" +
+	"\x05_next*\xe7\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WRITE\x10\x00\x12\x11\n" +
@@ -7115,7 +7369,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"KIND_QUOTA\x10\t\x12\x0f\n" +
 	"\vKIND_RESCUE\x10\n" +
 	"\x12\x0f\n" +
-	"\vKIND_EXPIRY\x10\vB3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
+	"\vKIND_EXPIRY\x10\v\x12\x0e\n" +
+	"\n" +
+	"KIND_CLAIM\x10\fB3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_core_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -7130,7 +7386,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -7194,20 +7450,22 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Losses)(nil),                     // 59: homeport.shard.Losses
 	(*ClearLosses)(nil),                // 60: homeport.shard.ClearLosses
 	(*TenantDictionary)(nil),           // 61: homeport.shard.TenantDictionary
-	(*homeportv1.CommitRequest)(nil),   // 62: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 63: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 64: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 65: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 66: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 67: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 68: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 69: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 70: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 71: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 72: homeport.v1.Loss
+	(*ClaimRule)(nil),                  // 62: homeport.shard.ClaimRule
+	(*Claims)(nil),                     // 63: homeport.shard.Claims
+	(*homeportv1.CommitRequest)(nil),   // 64: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 65: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 66: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 67: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 68: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 69: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 70: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 71: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 72: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 73: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 74: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	62,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	64,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	10,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	5,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	7,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -7235,110 +7493,114 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	19,  // 25: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
 	19,  // 26: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
 	16,  // 27: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
-	61,  // 28: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
-	4,   // 29: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	3,   // 30: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	63,  // 31: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	63,  // 32: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	2,   // 33: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	64,  // 34: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	65,  // 35: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	64,  // 36: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	66,  // 37: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	67,  // 38: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	64,  // 39: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	68,  // 40: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	14,  // 41: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
-	15,  // 42: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	15,  // 43: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	15,  // 44: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	15,  // 45: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	28,  // 46: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	64,  // 47: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	49,  // 48: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	41,  // 49: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	41,  // 50: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	41,  // 51: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	47,  // 52: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	27,  // 53: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	27,  // 54: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	39,  // 55: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 56: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	69,  // 57: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	37,  // 58: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	38,  // 59: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	39,  // 60: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	70,  // 61: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	29,  // 62: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	31,  // 63: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	41,  // 64: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	32,  // 65: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	49,  // 66: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	49,  // 67: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	33,  // 68: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	41,  // 69: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	56,  // 70: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	41,  // 71: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	30,  // 72: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	30,  // 73: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 74: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	34,  // 75: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	34,  // 76: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	64,  // 77: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	34,  // 78: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	64,  // 79: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	64,  // 80: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	34,  // 81: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	36,  // 82: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	49,  // 83: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	49,  // 84: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	64,  // 85: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	64,  // 86: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	64,  // 87: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	64,  // 88: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	64,  // 89: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	71,  // 90: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	40,  // 91: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	28,  // 92: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	64,  // 93: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	71,  // 94: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	40,  // 95: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	68,  // 96: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	35,  // 97: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	64,  // 98: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	71,  // 99: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	44,  // 100: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	45,  // 101: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	49,  // 102: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	68,  // 103: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	55,  // 104: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	56,  // 105: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	56,  // 106: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	58,  // 107: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	57,  // 108: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	54,  // 109: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	53,  // 110: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	49,  // 111: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	49,  // 112: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	49,  // 113: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	50,  // 114: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	50,  // 115: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	49,  // 116: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	51,  // 117: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	70,  // 118: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	48,  // 119: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	21,  // 120: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	52,  // 121: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	49,  // 122: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	49,  // 123: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	70,  // 124: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	72,  // 125: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	58,  // 126: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	127, // [127:127] is the sub-list for method output_type
-	127, // [127:127] is the sub-list for method input_type
-	127, // [127:127] is the sub-list for extension type_name
-	127, // [127:127] is the sub-list for extension extendee
-	0,   // [0:127] is the sub-list for field type_name
+	19,  // 28: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
+	61,  // 29: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	4,   // 30: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	3,   // 31: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	65,  // 32: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	65,  // 33: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	2,   // 34: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	66,  // 35: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	67,  // 36: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	66,  // 37: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	68,  // 38: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	69,  // 39: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	66,  // 40: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	70,  // 41: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	14,  // 42: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	15,  // 43: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	15,  // 44: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	15,  // 45: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	15,  // 46: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	28,  // 47: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	66,  // 48: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	49,  // 49: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	41,  // 50: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	41,  // 51: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	41,  // 52: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	47,  // 53: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	27,  // 54: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	27,  // 55: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	39,  // 56: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 57: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	71,  // 58: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	37,  // 59: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	38,  // 60: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	39,  // 61: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	72,  // 62: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	29,  // 63: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	31,  // 64: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	41,  // 65: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	32,  // 66: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	49,  // 67: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	49,  // 68: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	33,  // 69: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	41,  // 70: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	56,  // 71: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	41,  // 72: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	62,  // 73: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	63,  // 74: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	30,  // 75: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	30,  // 76: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 77: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	34,  // 78: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	34,  // 79: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	66,  // 80: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	34,  // 81: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	66,  // 82: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	66,  // 83: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	34,  // 84: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	36,  // 85: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	49,  // 86: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	49,  // 87: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	66,  // 88: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	66,  // 89: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	66,  // 90: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	66,  // 91: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	66,  // 92: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	73,  // 93: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	40,  // 94: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	28,  // 95: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	66,  // 96: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	73,  // 97: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	40,  // 98: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	70,  // 99: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	35,  // 100: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	66,  // 101: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	73,  // 102: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	44,  // 103: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	45,  // 104: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	49,  // 105: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	70,  // 106: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	55,  // 107: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	56,  // 108: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	56,  // 109: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	58,  // 110: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	57,  // 111: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	54,  // 112: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	53,  // 113: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	49,  // 114: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	49,  // 115: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	49,  // 116: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	50,  // 117: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	50,  // 118: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	49,  // 119: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	51,  // 120: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	72,  // 121: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	48,  // 122: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	21,  // 123: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	52,  // 124: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	49,  // 125: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	49,  // 126: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	72,  // 127: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	62,  // 128: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	74,  // 129: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	58,  // 130: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	131, // [131:131] is the sub-list for method output_type
+	131, // [131:131] is the sub-list for method input_type
+	131, // [131:131] is the sub-list for extension type_name
+	131, // [131:131] is the sub-list for extension extendee
+	0,   // [0:131] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -7381,6 +7643,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_NoteSuccessor)(nil),
 		(*Command_KeepFork)(nil),
 		(*Command_DisksCurrentAt)(nil),
+		(*Command_HandoverStep)(nil),
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[27].OneofWrappers = []any{}
@@ -7388,13 +7651,16 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[34].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[40].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[46].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[54].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[55].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[62].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   61,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

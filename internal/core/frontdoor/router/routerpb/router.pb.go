@@ -350,8 +350,10 @@ type Answer struct {
 	// Of the question whether a node has been replaced.
 	Replaced bool `protobuf:"varint,20,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Of a change: a reading of the answerer's clock.
-	BootId        uint64 `protobuf:"fixed64,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Clock         int64  `protobuf:"varint,14,opt,name=clock,proto3" json:"clock,omitempty"`
+	BootId uint64 `protobuf:"fixed64,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Clock  int64  `protobuf:"varint,14,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The shard has taken one step of a failback, and has more to take.
+	Unfinished    bool `protobuf:"varint,40,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +528,13 @@ func (x *Answer) GetClock() int64 {
 	return 0
 }
 
+func (x *Answer) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
 var File_internal_core_frontdoor_router_routerpb_router_proto protoreflect.FileDescriptor
 
 const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
@@ -553,7 +562,7 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x04body\"E\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
-	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\x93\x05\n" +
+	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\xb3\x05\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -578,7 +587,10 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x04late\x18\f \x01(\bR\x04late\x12\x1a\n" +
 	"\breplaced\x18\x14 \x01(\bR\breplaced\x12\x17\n" +
 	"\aboot_id\x18\r \x01(\x06R\x06bootId\x12\x14\n" +
-	"\x05clock\x18\x0e \x01(\x03R\x05clockB?Z=tidewell.dev/homeport/internal/core/frontdoor/router/routerpbb\x06proto3"
+	"\x05clock\x18\x0e \x01(\x03R\x05clock\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18( \x01(\bR\n" +
+	"unfinishedB?Z=tidewell.dev/homeport/internal/core/frontdoor/router/routerpbb\x06proto3"
 
 var (
 	file_internal_core_frontdoor_router_routerpb_router_proto_rawDescOnce sync.Once

@@ -162,6 +162,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Replaced = m.Replaced
 	r.BootId = m.BootId
 	r.Clock = m.Clock
+	r.Unfinished = m.Unfinished
 	if rhs := m.Response; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Response }); ok {
 			r.Response = vtpb.CloneVT()
@@ -643,6 +644,18 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Unfinished {
+		i--
+		if m.Unfinished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LastOrder != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastOrder))
@@ -1052,6 +1065,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.LastOrder != 0 {
 		n += 10
+	}
+	if m.Unfinished {
+		n += 3
 	}
 	if m.ReplicasBehind != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicasBehind))
@@ -2088,6 +2104,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastOrder = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unfinished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unfinished = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplicasBehind", wireType)

@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// A failback takes its tenants in steps, in the order of their names. Each step is a move, and the other tenants are
+// written where they are meanwhile. The operation repeats its order for each step, and the shard remembers where the
+// last one ended. It takes the next only once the other region has that, so a cut or a takeover catches one at most.
+
+// pagesPerStep bounds how many tenants a step passes over, in pages of a small step each.
+const pagesPerStep = 4 * smallStepsInOne
+
+// planFailback returns the handovers of the step that begins at a name, and where the next begins, if there is one.
+func (w *handoverWriter) planFailback(c *change, m *shardpb.Move, from string) (handovers []*shardpb.Handover, next *string) {
+	var names []string
+	next = &from
+	for page := 0; next != nil && page < pagesPerStep && len(names)+c.smallStep() <= c.stepTenants; page++ {
+		var tenants []namedRow
+		tenants, next = c.tenantsFrom(*next, c.smallStep())
+		for _, t := range tenants {
+			if t.home == m.To && t.owner == c.here && m.To != c.here {
+				names = append(names, t.name)
+			}
+		}
+	}
+	if c.state.RaiseFrom != nil {
+		w.raise(c, c.rowsOf(names...))
+	}
+	for _, t := range c.rowsOf(names...) {
+		handovers = append(handovers, t.handOver(t.name, m.To, m.To, ownership.NextEpoch(t.epoch, m.To)))
+	}
+	return handovers, next
+}
+
+// continues reports whether a repeat of an order that is remembered is to take a step, or to cancel those that are left.
+func (c *change) continues(order *shardpb.OrderRecord, m *shardpb.Move) bool {
+	ends := m.Cancel || order.Term != c.shardState.Term
+	return unfinished(order) && (ends || order.Offset <= knownDelivered(c.state))
+}
+
+func unfinished(order *shardpb.OrderRecord) bool {
+	return order.ContinuesFrom != nil && !order.Cancelled
+}

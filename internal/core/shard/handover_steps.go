@@ -1,0 +1,91 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// A takeover and an epoch bump concern every tenant, but stop a shard for no longer than one step takes. Their first
+// entry decides them, and lets every tenant be written. The tenants' own handovers follow in steps, in the order of their
+// names, when the node has capacity to spare. A tenant that is needed sooner gets its handover just before the command
+// that needs it. So each command finds its tenants as if one entry had handed them all over.
+
+// StepTenants is how many tenants a step of a failback hands over. Each such step waits for the other region.
+const StepTenants = 1024
+
+// smallStepsInOne divides that for the steps of a takeover or an epoch bump, which wait for nobody.
+const smallStepsInOne = 8
+
+// HandoverStepTenants is how many tenants those go through.
+const HandoverStepTenants = StepTenants / smallStepsInOne
+
+// smallStep returns zero if there is no limit.
+func (c *change) smallStep() int { return (c.stepTenants + smallStepsInOne - 1) / smallStepsInOne }
+
+// HandoverStep returns the command for the next step, for as long as HandoversPending.
+func HandoverStep() *shardpb.Command {
+	return &shardpb.Command{Body: &shardpb.Command_HandoverStep{HandoverStep: &shardpb.Step{}}}
+}
+
+// HandoversPending reports whether the shard has steps to take.
+func (s *Shard) HandoversPending() bool { return handoversPending(s.state) }
+
+func handoversPending(state *shardpb.State) bool {
+	return claiming(state.ShardState) || state.RaiseFrom != nil && state.ShardState.Writable()
+}
+
+// step goes through at most so many tenants. Claims come first, since only a tenant's owner raises it.
+func (w *handoverWriter) step(c *change, limit int) {
+	switch {
+	case claiming(c.shardState):
+		from := c.lastTakeover().ClaimFrom
+		tenants, next := c.tenantsFrom(*from, limit)
+		w.claim(c, tenants, &shardpb.Claims{From: from, Next: next})
+	case handoversPending(c.state):
+		w.raise(c, c.nextToRaise(limit))
+	}
+}
+
+// prepareFor makes the pending handovers that a command may depend on. Unless it is listed here, that is all of them.
+func (w *handoverWriter) prepareFor(c *change, command *shardpb.Command) {
+	if !handoversPending(c.state) {
+		return
+	}
+	switch body := command.Body.(type) {
+	case *shardpb.Command_Commit:
+		w.prepare(c, body.Commit.Tenant)
+	case *shardpb.Command_SetQuota:
+		w.prepare(c, body.SetQuota.GetRequest().GetTenant())
+	case *shardpb.Command_Create:
+		w.prepare(c, body.Create.Tenant)
+	case *shardpb.Command_Move:
+		for _, tenant := range body.Move.Tenants {
+			w.prepare(c, tenant)
+		}
+	case *shardpb.Command_Batch:
+		// Stranded writes are judged by the watches. This also keeps the fork open until the last claim.
+		for claiming(c.shardState) && c.err == nil {
+			w.step(c, StepTenants)
+		}
+	case *shardpb.Command_HandoverStep, *shardpb.Command_Tick, *shardpb.Command_NoteDelivery,
+		*shardpb.Command_TenantDictionary, *shardpb.Command_Losses, *shardpb.Command_ClearLosses,
+		*shardpb.Command_Takeover, *shardpb.Command_Reconcile, *shardpb.Command_PeerRestart,
+		*shardpb.Command_EpochBumps, *shardpb.Command_BumpedIncarnation, *shardpb.Command_DisksCurrentAt:
+	default:
+		for handoversPending(c.state) && c.err == nil {
+			w.step(c, StepTenants)
+		}
+	}
+}
+
+// prepare makes the pending handovers of a tenant, or of the uncreated tenants if it is one of those.
+func (w *handoverWriter) prepare(c *change, tenant string) {
+	if !c.current(tenant).exists() {
+		tenant = uncreated
+	}
+	if claiming(c.shardState) && tenant >= *c.lastTakeover().ClaimFrom {
+		w.claim(c, c.rowsOf(tenant), &shardpb.Claims{})
+	}
+	if c.state.RaiseFrom != nil {
+		w.raise(c, c.rowsOf(tenant))
+	}
+}
