@@ -25,10 +25,7 @@ func (mr *Mirror) takeStep() {
 	s.nextStep = nil
 	turns.Begin(shard.UndoStepEntries)
 	s.shard.Propose(command, func(r shard.Result) {
-		s.tending = false
-		if r.Response == nil {
-			s.tend(mr.lease.Standing()) // first, so that its next step can have the next turn
-		}
+		s.stepped(r) // first, so that its next step can have the next turn
 		turns.End(shard.UndoStepEntries)
 	})
 }
