@@ -24,6 +24,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [A shard checks the count](decisions/a-shard-checks-the-count.md): an epoch that fell on a true word, and why a takeover has an ID
 - [Epochs that still fell](decisions/epochs-that-still-fell.md): why a doubt is agreed before it is used, and why a raise adds a million
 - [Generations from a date](decisions/generations-from-a-date.md): epochs that pass what nobody remembers, with no migration, and why terms still have a date
+- [Takeovers, epoch bumps and failbacks go in steps](decisions/handovers-in-steps.md): one small entry decides, and each tenant is handed over when it is needed
 - [A quicker takeover](decisions/a-quicker-takeover.md): a shorter lease, and more patience with a region in which some machine still runs
 - [Who confirms a directory](decisions/who-confirms-a-directory.md): a peer with a lease or an operator, no predecessor presumed dead, and why the witness now keeps one file
 - [A survivor needs no human](decisions/a-survivor-needs-no-human.md): why a grant from the witness now proves that there was no takeover, and why the witness still has no disk

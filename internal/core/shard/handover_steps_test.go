@@ -198,7 +198,7 @@ func failBack(east, west *lone, m *shardpb.Move, delivered bool) (r Result) {
 	if delivered {
 		exchange(east, west)
 		tick := &shardpb.Tick{Term: west.ShardState().Term, Delivered: west.ShardState().Outbox.End, RetentionMs: 1}
-		west.do(west.Tick(tick, 1))
+		west.do(west.Tick(tick))
 	}
 	return r
 }
