@@ -130,7 +130,7 @@ func (w *writer) admitMove(j *job, s *shard.Shard) {
 	move, turns := j.GetMove(), w.admission.Spare
 	cost := admission.Cost(len(move.Tenants))
 	if move.Failback {
-		cost = admission.Cost(s.Report().TenantsAway)
+		cost = admission.Cost(min(s.Report().TenantsAway, shard.StepTenants) / handoversInAWrite)
 	}
 	switch {
 	case !w.mayMove(j, s):
@@ -145,3 +145,6 @@ func (w *writer) admitMove(j *job, s *shard.Shard) {
 		})
 	}
 }
+
+// handoversInAWrite is how many of a failback's handovers take about as long to apply as one write.
+const handoversInAWrite = 4
