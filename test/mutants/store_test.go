@@ -75,6 +75,11 @@ var storeMutants = []mutant{
 		storeFaults,
 	},
 	{
+		"store: let a snapshot share an era with the keys that it replaces",
+		[]edit{{"storage/segments/cachedvalues.go", "if v.beganEraTooEarly(old) {", "if false {"}},
+		cachedValues,
+	},
+	{
 		"store: leave an overwritten value in the cache",
 		[]edit{{"storage/segments/cachedvalues.go", "if pairs != nil {", "if false {"}},
 		cachedValues,

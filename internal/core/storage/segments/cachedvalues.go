@@ -82,10 +82,25 @@ func (s *Space) noteCached(key []byte) {
 // inheritCache makes the cache agree with a version, given the one before and the pairs that were set, if any.
 func (v *version) inheritCache(old *version, pairs iter.Seq2[[]byte, []byte], job *engine.Job) {
 	old.caching.Store(false)
+	if v.beganEraTooEarly(old) {
+		v.space.ForgetCached()
+	}
 	if pairs != nil {
 		v.refreshCached(pairs, job)
 	}
 	v.caching.Store(true)
+}
+
+// beganEraTooEarly reports whether ForgetCached has overtaken an era that the version began. The old version has since
+// been caching its values under the very era that this one would look in.
+func (v *version) beganEraTooEarly(old *version) bool {
+	least := v.space.leastEra.Load()
+	for slot, era := range &v.eras {
+		if era != old.eras[slot] && era < least {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *version) refreshCached(pairs iter.Seq2[[]byte, []byte], job *engine.Job) {

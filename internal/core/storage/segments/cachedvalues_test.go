@@ -78,6 +78,14 @@ func TestNoChangeLeavesAnOldValueInTheCache(t *testing.T) {
 			s.must(s.space.Replace(nil))
 			clear(s.model)
 		},
+		"replaced, and damage was met while the replacement was built": func(s *subject) {
+			builder := s.space.NewBuilder()
+			s.space.ForgetCached()
+			s.getOften(s.space, s.model, hot)
+			s.must(builder.Finish())
+			s.must(s.space.Replace(builder))
+			clear(s.model)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSubject(t, 1, memfs.New())
