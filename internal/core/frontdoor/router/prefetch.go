@@ -26,3 +26,6 @@ func (q *readQueue) prefetch(run []reading) {
 	}
 	p.Run()
 }
+
+// newPrefetch may be called once the router has its host.
+func (r *Router) newPrefetch() *storage.Prefetch { return r.host.NewPrefetch() }

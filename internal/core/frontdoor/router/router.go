@@ -134,7 +134,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		early: map[uint32][]*parked{},
 	}
 	r.reads = readQueue{
-		newPrefetch: r.host.NewPrefetch,
+		newPrefetch: r.newPrefetch,
 		m:           m, usage: r.Usage,
 		waiting: quota.Queue[reading]{Usage: r.Usage}, idle: passedBytes / workerBytes, stalls: map[flow]*stall{},
 	}
