@@ -76,7 +76,8 @@ var storeMutants = []mutant{
 	},
 	{
 		"store: let a snapshot share an era with the keys that it replaces",
-		[]edit{{"storage/segments/cachedvalues.go", "if v.beganEraTooEarly(old) {", "if false {"}},
+		[]edit{{"storage/segments/cachedvalues.go", "uint64(v.space.forgettings.Load())<<32 | uint64(v.eras[sectionSlot(key)])",
+			"max(uint64(v.space.forgettings.Load())<<32, uint64(v.eras[sectionSlot(key)]))"}},
 		cachedValues,
 	},
 	{

@@ -27,17 +27,14 @@ func (v *version) beginEra(of engine.Range) {
 	}
 }
 
+// cacheKey keeps the two counts apart. Versions whose eras differ must never share a key, however often the space forgets.
 func (v *version) cacheKey(key []byte) valuecache.Key {
-	return valuecache.Key{Bytes: key, Era: max(v.eras[sectionSlot(key)], v.space.leastEra.Load())}
+	return valuecache.Key{Bytes: key, Era: uint64(v.space.forgettings.Load())<<32 | uint64(v.eras[sectionSlot(key)])}
 }
 
 // ForgetCached has each value read from the files again. Once there is damage, what a replica can read
 // must be what it would still have after a restart. It does not block.
-func (s *Space) ForgetCached() {
-	s.damage.mu.Lock()
-	defer s.damage.mu.Unlock()
-	s.leastEra.Store(s.lastEra.Add(1))
-}
+func (s *Space) ForgetCached() { s.forgettings.Add(1) }
 
 // mayHaveCached costs less than a lookup.
 func (v *version) mayHaveCached(key []byte) bool {
@@ -82,25 +79,10 @@ func (s *Space) noteCached(key []byte) {
 // inheritCache makes the cache agree with a version, given the one before and the pairs that were set, if any.
 func (v *version) inheritCache(old *version, pairs iter.Seq2[[]byte, []byte], job *engine.Job) {
 	old.caching.Store(false)
-	if v.beganEraTooEarly(old) {
-		v.space.ForgetCached()
-	}
 	if pairs != nil {
 		v.refreshCached(pairs, job)
 	}
 	v.caching.Store(true)
-}
-
-// beganEraTooEarly reports whether ForgetCached has overtaken an era that the version began. The old version has since
-// been caching its values under the very era that this one would look in.
-func (v *version) beganEraTooEarly(old *version) bool {
-	least := v.space.leastEra.Load()
-	for slot, era := range &v.eras {
-		if era != old.eras[slot] && era < least {
-			return true
-		}
-	}
-	return false
 }
 
 func (v *version) refreshCached(pairs iter.Seq2[[]byte, []byte], job *engine.Job) {

@@ -2,7 +2,12 @@ package segments
 
 import (
 	"bytes"
+	"encoding/binary"
 	"maps"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -98,5 +103,56 @@ func TestNoChangeLeavesAnOldValueInTheCache(t *testing.T) {
 			s.getOften(s.space, s.model, hot)
 			s.holds(view, then)
 		})
+	}
+}
+
+// Each change gives all keys its number, or drops them. Meanwhile they are read, prefetched, compacted and forgotten.
+func TestACachedReadNeverGoesBack(t *testing.T) {
+	const keys, changes = 8, 300
+	s := newSubject(t, 1, &coldDisk{FS: memfs.New()})
+	var done atomic.Uint64
+	get := func() {
+		least := done.Load()
+		got, err := s.space.Get([]byte(record(rand.IntN(keys))), nil)
+		if err != nil || got != nil && binary.BigEndian.Uint64(got) < least {
+			t.Errorf("after change %d a key held %.8x (%v)", least, got, err)
+		}
+	}
+	prefetch := func() {
+		p := s.store.NewPrefetch()
+		p.AddRange(s.space, spaceID.Span(), keys, false)
+		p.Run()
+	}
+	compact := func() { _, _ = s.store.Compact() }
+	var others sync.WaitGroup
+	defer others.Wait()
+	for _, work := range []func(){get, get, prefetch, compact} {
+		others.Go(func() {
+			for ; done.Load() < changes && !t.Failed(); runtime.Gosched() {
+				work()
+			}
+		})
+	}
+	for change := uint64(1); change <= changes; change++ {
+		next := model{}
+		for n := range keys {
+			next[record(n)] = append(binary.BigEndian.AppendUint64(nil, change), s.value(100)...)
+		}
+		s.changeAnyWay(next)
+		done.Store(change)
+	}
+}
+
+func (s *subject) changeAnyWay(to model) {
+	switch s.IntN(3) {
+	case 0:
+		s.save(Edit{Pairs: to})
+	case 1:
+		s.save(Edit{Dropped: []engine.Range{spaceID.Span()}})
+	default:
+		b, err := build(s.space, to)
+		s.must(err)
+		s.space.ForgetCached()
+		s.must(s.space.Replace(b))
 	}
 }

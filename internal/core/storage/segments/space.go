@@ -32,9 +32,9 @@ type Space struct {
 	damage    damageList
 	// deletedMirrors has the open mirrors of the segments in deleted, by number.
 	deletedMirrors sync.Map
-	// The eras are for cachedvalues.go, and cachedSections are those that have ever had a value there.
-	lastEra, leastEra atomic.Uint32
-	cachedSections    [sectionSlots]atomic.Bool
+	// These are for cachedvalues.go. A section counts as cached once it has ever had a value there.
+	lastEra, forgettings atomic.Uint32
+	cachedSections       [sectionSlots]atomic.Bool
 
 	// changing is held by whoever makes the next version, and guards all that follows.
 	changing sync.Mutex

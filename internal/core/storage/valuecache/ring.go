@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 )
 
-// An entry is its era (4), the lengths of its key and its value (2 each), and then those.
-const headerBytes = 8
+// An entry is its era (8), the lengths of its key and its value (2 each), and then those.
+const headerBytes = 12
 
 // ring holds the entries that were appended last. A position counts all the bytes that it has ever taken.
 type ring struct {
@@ -52,9 +52,9 @@ func (r *ring) append(key Key, value []byte) (position uint64) {
 	entry := r.from(position)
 	copy(entry[headerBytes+len(key.Bytes):], value)
 	copy(entry[headerBytes:], key.Bytes)
-	binary.LittleEndian.PutUint32(entry, key.Era)
-	binary.LittleEndian.PutUint16(entry[4:], uint16(len(key.Bytes)))
-	binary.LittleEndian.PutUint16(entry[6:], uint16(len(value)))
+	binary.LittleEndian.PutUint64(entry, key.Era)
+	binary.LittleEndian.PutUint16(entry[8:], uint16(len(key.Bytes)))
+	binary.LittleEndian.PutUint16(entry[10:], uint16(len(value)))
 	return position
 }
 
@@ -64,9 +64,9 @@ func (r *ring) value(position uint64, key Key) []byte {
 		return nil
 	}
 	entry := r.from(position)
-	keyEnd := headerBytes + int(binary.LittleEndian.Uint16(entry[4:]))
-	if binary.LittleEndian.Uint32(entry) != key.Era || !bytes.Equal(entry[headerBytes:keyEnd], key.Bytes) {
+	keyEnd := headerBytes + int(binary.LittleEndian.Uint16(entry[8:]))
+	if binary.LittleEndian.Uint64(entry) != key.Era || !bytes.Equal(entry[headerBytes:keyEnd], key.Bytes) {
 		return nil
 	}
-	return entry[keyEnd:][:binary.LittleEndian.Uint16(entry[6:])]
+	return entry[keyEnd:][:binary.LittleEndian.Uint16(entry[10:])]
 }

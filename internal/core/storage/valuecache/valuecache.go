@@ -28,7 +28,7 @@ const (
 // Key names an entry. To give a set of keys a new era is to drop all their entries at once.
 type Key struct {
 	Bytes []byte
-	Era   uint32
+	Era   uint64
 }
 
 // Cache is safe from any goroutine. Its values are never empty.

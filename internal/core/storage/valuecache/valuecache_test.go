@@ -19,7 +19,7 @@ func always() *atomic.Bool {
 // The cache is so small that its rings go round thousands of times, and that many keys share a tag.
 func TestAKeyHasItsLatestValueOrNone(t *testing.T) {
 	c, random, hits := New(16<<10, 1), rand.New(rand.NewPCG(1, 1)), 0
-	values, eras := map[int][]byte{}, map[int]uint32{}
+	values, eras := map[int][]byte{}, map[int]uint64{}
 	for step := range 400_000 {
 		n := random.IntN(1 + random.IntN(1+random.IntN(1000)))
 		key := Key{keyOf(n).Bytes, eras[n]}
