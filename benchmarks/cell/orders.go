@@ -73,7 +73,8 @@ func splitStock(document []byte) (n int, rest []byte) {
 func description(size int) []byte {
 	text := []byte(`"batches":[`)
 	for len(text) < size {
-		text = fmt.Appendf(text, `{"lot":"%x","cost":%d.%02d,"shelf":"A%d"},`, rand.Uint32(), rand.N(90), rand.N(100), rand.N(50))
+		text = fmt.Appendf(text, `{"lot":"%x","cost":%d.%02d,"shelf":"A%d"},`, rand.Uint32(), rand.N(90), rand.N(100),
+			rand.N(50))
 	}
 	return append(text[:len(text)-1], "]}"...)
 }
@@ -109,11 +110,13 @@ func (c *cluster) newClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{East: c.layout.Seeds(pb.East), West: c.layout.Seeds(pb.West), Token: c.layout.Token, TLS: tls})
+	return client.New(client.Config{East: c.layout.Seeds(pb.East), West: c.layout.Seeds(pb.West), Token: c.layout.Token,
+		TLS: tls})
 }
 
 func (c *cluster) timeOrders(ctx context.Context, way wayToOrder, size, buyers int) (string, error) {
-	m := &merchant{name: fmt.Sprint("orders-", size, "-", buyers), taken: map[string]int{}, waits: map[pb.Region][]time.Duration{}}
+	m := &merchant{name: fmt.Sprint("orders-", size, "-", buyers), taken: map[string]int{},
+		waits: map[pb.Region][]time.Duration{}}
 	coasts := map[pb.Region]*client.Client{}
 	for _, region := range []pb.Region{pb.East, pb.West} {
 		coast, err := c.newClient()

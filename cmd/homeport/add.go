@@ -13,7 +13,7 @@ func addCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:               "add TENANT KEY PATH --by N",
 		Short:             "Add to an integer in a record, and print the sum",
-		Long:              `PATH is a JSON Pointer, such as /lines/0/quantity. The rest of the document stays as it is.`,
+		Long:              `PATH is a JSON Pointer, such as /lines/0/quantity.`,
 		Example:           "  homeport add acme stock:mug /n --by -3 --min 0",
 		Args:              cobra.ExactArgs(3),
 		ValidArgsFunction: completeTenant,

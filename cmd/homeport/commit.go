@@ -15,8 +15,8 @@ func commitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "commit TENANT [COMMIT]",
 		Short: "Apply several operations, all or none, and print the write's token",
-		Long: `COMMIT is JSON, as over HTTP: its "ops" may put, delete, add, merge and check. Without COMMIT it reads standard
-input. With --json it also prints each operation's result.`,
+		Long: `COMMIT is JSON, as over HTTP: its "ops" may put, delete, add, merge and check. Without COMMIT it
+reads standard input. With --json it also prints each operation's result.`,
 		Example: `  homeport commit acme '{"ops": [{"check": "buyer:9"}, {"add": "stock:mug", "path": "/n", "by": -3}]}'
   homeport commit acme --idempotency-key order-8 < order.json`,
 		Args:              cobra.RangeArgs(1, 2),
@@ -32,7 +32,8 @@ input. With --json it also prints each operation's result.`,
 		if refusal != nil {
 			return refusal
 		}
-		write, err := s.client.Commit(s.ctx, args[0], commit.Ops, append(options(), client.Resolves(commit.Resolves...))...)
+		write, err := s.client.Commit(s.ctx, args[0], commit.Ops,
+			append(options(), client.Resolves(commit.Resolves...))...)
 		refusal, _ = errors.AsType[*pb.Error](err)
 		for _, failed := range refusal.GetFailed() {
 			s.note("Operation %d fails on %s.", failed.Op, failed.Key)

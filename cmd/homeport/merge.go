@@ -10,8 +10,8 @@ func mergeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "merge TENANT KEY [PATCH]",
 		Short: "Change some fields of a record, and print the write's token",
-		Long: `PATCH is a JSON Merge Patch: its fields replace the record's, and null removes one. Without PATCH it reads
-standard input.`,
+		Long: `PATCH is a JSON Merge Patch: its fields replace the record's, and null removes one. Without PATCH
+it reads standard input.`,
 		Example:           `  homeport merge acme order-1 '{"status": "packed"}' --if '{"/status": "open"}'`,
 		Args:              cobra.RangeArgs(2, 3),
 		ValidArgsFunction: completeTenant,

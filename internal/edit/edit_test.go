@@ -43,7 +43,8 @@ func TestOnlyTheNamedBytesChange(t *testing.T) {
 		ops    ops
 		after  string
 	}{
-		{" {\n" + odd + " ,\t\"n\" : 100 , " + odd + " }\n", ops{add("/n", -3)}, " {\n" + odd + " ,\t\"n\" : 97 , " + odd + " }\n"},
+		{" {\n" + odd + " ,\t\"n\" : 100 , " + odd + " }\n", ops{add("/n", -3)},
+			" {\n" + odd + " ,\t\"n\" : 97 , " + odd + " }\n"},
 		{`{"\u006e":9}`, ops{add("/n", 1)}, `{"\u006e":10}`},
 		{`{"\ud83d\ude00":9}`, ops{add("/😀", 1)}, `{"\ud83d\ude00":10}`},
 		{`{"a/b":{"~1":{"":0}}}`, ops{add("/a~1b/~01/", -1)}, `{"a/b":{"~1":{"":-1}}}`},
@@ -60,7 +61,8 @@ func TestOnlyTheNamedBytesChange(t *testing.T) {
 		{`{ }`, ops{merge(`{}`)}, `{ }`},
 		{`{"a":[1]}`, ops{merge(`{"a":{"0":{"x":null}}}`)}, `{"a":{"0":{}}}`},
 		{`{"a":1}`, ops{merge(` null `)}, `null`},
-		{`{"a":{"n":1},"b":0}`, ops{merge(`{"a":null}`), merge(`{"a":{"l":[5]}}`), add("/a/l/0", 1)}, `{"b":0,"a":{"l":[6]}}`},
+		{`{"a":{"n":1},"b":0}`, ops{merge(`{"a":null}`), merge(`{"a":{"l":[5]}}`), add("/a/l/0", 1)},
+			`{"b":0,"a":{"l":[6]}}`},
 		{``, ops{put(`{"n": 1}`), add("/n", 1)}, `{"n": 2}`},
 		{`{"n":1}`, ops{add("/n", 1), check(`{"/n":1}`), put(``)}, ``},
 	} {
@@ -132,8 +134,10 @@ func TestAConditionComparesValuesAndNotTheirSpelling(t *testing.T) {
 		{`100`, `1e2`, `100.00`, `0.1E+3`, `1000e-01`}, {`-100`}, {`10`}, {`0`, `-0`, `0.0e99999999999999999999`},
 		{`9007199254740993`}, {`9007199254740992`}, {`1e99999999999999999999`}, {`1e99999999999999999998`},
 		{`"100"`}, {`"1e2"`}, {`"é/"`, `"\u00E9\/"`}, {`"\ud800"`, `"\uD800"`}, {`"\ud801"`}, {`"\ufffd"`},
-		{`null`}, {`"null"`}, {`true`}, {`false`}, {`{}`, `{ }`}, {`[]`, `[ ]`}, {`[1,2]`, `[ 1.0, 2 ]`}, {`[2,1]`}, {`[1]`},
-		{`{"0":1}`}, {`{"a":1,"b":[null]}`, `{"b":[null],"\u0061":1}`}, {`{"a":1}`}, {`{"a":1,"c":[null]}`}, {`{"a":null}`},
+		{`null`}, {`"null"`}, {`true`}, {`false`}, {`{}`, `{ }`}, {`[]`, `[ ]`}, {`[1,2]`, `[ 1.0, 2 ]`}, {`[2,1]`},
+		{`[1]`},
+		{`{"0":1}`}, {`{"a":1,"b":[null]}`, `{"b":[null],"\u0061":1}`}, {`{"a":1}`}, {`{"a":1,"c":[null]}`},
+		{`{"a":null}`},
 	}
 	for i, held := range classes {
 		for j, asked := range classes {
@@ -165,7 +169,8 @@ func TestMemoryFollowsTheRequest(t *testing.T) {
 
 func BenchmarkAdd(b *testing.B) {
 	for _, size := range []int{100, 10_000, 1_000_000} {
-		document := `{"lines":[` + strings.Repeat(`{"sku":"A-10231","price":1999,"name":"Blue mug"},`, size/50) + `0],"n":1}`
+		document := `{"lines":[` + strings.Repeat(`{"sku":"A-10231","price":1999,"name":"Blue mug"},`,
+			size/50) + `0],"n":1}`
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			b.SetBytes(int64(len(document)))
 			for b.Loop() {

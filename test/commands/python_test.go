@@ -126,7 +126,7 @@ func awaitOpenItems(t *testing.T, c *harness.Cluster, want int) {
 // checkTheBooks requires just the orders that buyers were told of, and all goods to be in stock or in an open order.
 func checkTheBooks(t *testing.T, c *harness.Cluster, region pb.Region, told map[string]string) {
 	auditor := c.Client().In(region)
-	_, err := auditor.Commit(t.Context(), "cafe", []*pb.Op{{Key: "stock:lemons", Check: true}}) // Its reads follow this.
+	_, err := auditor.Commit(t.Context(), "cafe", []*pb.Op{{Key: "stock:lemons", Check: true}}) // to read after
 	c.Must(err)
 	orders, goods := map[string]string{}, map[string]int{}
 	for record, err := range auditor.Records(t.Context(), "cafe", "") {

@@ -16,15 +16,18 @@ func testOrders(t trial) {
 	t.create("east")
 	stock := func(n int) string { return fmt.Sprintf(`{"odd": %s, "n" : %d }`, awkward, n) }
 	t.do("east-0", "PUT ~/records/stock", stock(100)).is(200)
-	t.do("east-0", "POST ~/commits", commitOf(`{"put": "order:7", "value": {"status": "open", "x": 1.0}}`, `{"delete": "z"}`)).
+	t.do("east-0", "POST ~/commits", commitOf(`{"put": "order:7", "value": {"status": "open", "x": 1.0}}`,
+		`{"delete": "z"}`)).
 		is(200).has("results", `[{},{}]`)
 	buyer := t.do("east-0", "PUT ~/records/buyer", "{}").is(200)
 	order := commitOf(takeThree,
 		`{"merge": "order:7", "value": {"status": "packed"}, "if": {"/status": "open"}}`,
 		`{"check": "buyer", "if_match": `+buyer.raw("etag")+`}`,
 		`{"put": "order:8", "value": {}, "if_none_match": "*"}`)
-	placed := t.do("west-1", "POST ~/commits", order, "Idempotency-Key", "8").is(200).has("results", `[{"value":97},{},{},{}]`)
-	for key, want := range map[string]string{"stock": stock(97), "order:7": `{"status": "packed", "x": 1.0}`, "order:8": "{}"} {
+	placed := t.do("west-1", "POST ~/commits", order, "Idempotency-Key", "8").is(200).has("results",
+		`[{"value":97},{},{},{}]`)
+	for key, want := range map[string]string{"stock": stock(97), "order:7": `{"status": "packed", "x": 1.0}`,
+		"order:8": "{}"} {
 		read := t.do("west-2", "GET ~/records/"+key+"?wait=20s", "", placed.after()...).is(200)
 		equal(t, key, read.Body+read.Header.Get("ETag"), want+placed.text("etag"))
 	}
@@ -53,7 +56,8 @@ func testOrders(t trial) {
 	patched := t.do("west-0", "PATCH ~/records/order:7", `{"status": null, "y": [null]}`,
 		"Content-Type", "application/merge-patch+json", "If-Match", placed.text("etag")).is(200)
 	read := t.do("east-1", "GET ~/records/order:7?wait=20s", "", patched.after()...).is(200)
-	equal(t, "the patched record", read.Body+read.Header.Get("ETag"), `{ "x": 1.0,"y":[null]}`+patched.Header.Get("ETag"))
+	equal(t, "the patched record", read.Body+read.Header.Get("ETag"),
+		`{ "x": 1.0,"y":[null]}`+patched.Header.Get("ETag"))
 	t.do("east-0", "PATCH ~/records/order:7", `{}`, "If-Match", placed.text("etag")).refused(412, "precondition_failed")
 	t.do("east-0", "PATCH ~/records/none", `{}`).refused(412, "precondition_failed")
 
@@ -102,10 +106,13 @@ func testBadEdits(t trial) {
 	}
 	t.do("east-0", "PATCH ~/records/k", "").refused(400, "invalid")
 	t.do("east-0", "PATCH ~/records/k", "{").refused(400, "invalid")
-	t.do("east-0", "PATCH ~/records/k", `[{"op": "remove", "path": "/n"}]`, "Content-Type", "application/json-patch+json").
+	t.do("east-0", "PATCH ~/records/k", `[{"op": "remove", "path": "/n"}]`, "Content-Type",
+		"application/json-patch+json").
 		refused(400, "invalid")
-	t.do("east-0", "PATCH ~/records/k", `{"a":`+document(limits.RecordBytes-len(`{"a":}`))+`}`).refused(413, "too_large")
-	t.do("east-0", "POST ~/commits", commitOf(`{"check": "k", "if": {"": [`+strings.Repeat("0,", limits.CommitFields)+`0]}}`)).
+	t.do("east-0", "PATCH ~/records/k", `{"a":`+document(limits.RecordBytes-len(`{"a":}`))+`}`).refused(413,
+		"too_large")
+	t.do("east-0", "POST ~/commits", commitOf(`{"check": "k", "if": {"": [`+strings.Repeat("0,",
+		limits.CommitFields)+`0]}}`)).
 		refused(413, "too_large")
 	t.do("east-0", "POST ~/commits", commitOf(`{"check": "k", "if": {"": {"n": 1}}}`)).is(200).has("seq", "2")
 }

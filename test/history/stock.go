@@ -83,7 +83,8 @@ func (k stockKeeper) checkOutcome(w *write, key string) {
 	}
 	want := workOut(k.asked(w), key, before.value)
 	if len(want.failed) > 0 {
-		k.violate(ruleCondition, "a write was applied though a guard on "+key+" fails", describeOps(k.asked(w)), w, before)
+		k.violate(ruleCondition, "a write was applied though a guard on "+key+" fails", describeOps(k.asked(w)), w,
+			before)
 		return
 	}
 	if after, sure := w.line.at(key, w.seq); sure && !reflect.DeepEqual(decode(after.value), want.document) {
@@ -129,7 +130,8 @@ func (k stockKeeper) checkFailed(call *Call) {
 func (k stockKeeper) clashingWrites(w *write, key string, upTo uint64) (anyAtAll bool, surelyNew *write) {
 	for _, v := range k.trunk.versions[key] {
 		other := v.write
-		if other.seq <= w.line.fork || other.seq > upTo || k.asked(other) != nil && !clashes(k.asked(w), k.asked(other), key) {
+		if other.seq <= w.line.fork || other.seq > upTo || k.asked(other) != nil &&
+			!clashes(k.asked(w), k.asked(other), key) {
 			continue
 		}
 		if len(k.itemsLike(other)) == 0 {
@@ -155,7 +157,8 @@ func (k stockKeeper) checkItem(w *write) {
 }
 
 func (k stockKeeper) checkReplayed(w *write, key string) {
-	if w.intent == nil || w.intent.survivor() == nil || w.intent.forced() || len(w.intent.writes) > 2 || k.partlyKnown() {
+	if w.intent == nil || w.intent.survivor() == nil || w.intent.forced() || len(w.intent.writes) > 2 ||
+		k.partlyKnown() {
 		return
 	}
 	k.WorkedOutAgain++
@@ -178,7 +181,8 @@ func (k stockKeeper) checkVerdict(w *write, key string) {
 	if sure && fails && says == 0 {
 		k.violate(ruleConflict, "an item has no conflict, though a guard on "+key+" fails", w.item, now)
 	}
-	if !ofRecord || !sure || k.disksLostSince(0) || len(k.itemsLike(w)) > 1 { // A replay has its original's conflict too.
+	// A replay has its original's conflict too.
+	if !ofRecord || !sure || k.disksLostSince(0) || len(k.itemsLike(w)) > 1 {
 		return
 	}
 	checksETag := func(op *pb.Op) bool { return op.Key == key && op.Check && k.mayFail(op, now) }

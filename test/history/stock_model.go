@@ -135,7 +135,9 @@ func clashes(stranded, other []*pb.Op, key string) bool {
 			fields, adds = []string{"/"}, false
 		}
 		overlaps := func(set string) bool {
-			return slices.ContainsFunc(fields, func(f string) bool { return strings.HasPrefix(f, set) || strings.HasPrefix(set, f) })
+			return slices.ContainsFunc(fields, func(f string) bool {
+				return strings.HasPrefix(f, set) || strings.HasPrefix(set, f)
+			})
 		}
 		for _, b := range other {
 			if a.Key == key && b.Key == key && (!adds || b.Add == nil) && slices.ContainsFunc(fieldsSet(b), overlaps) {

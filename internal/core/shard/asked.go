@@ -113,7 +113,8 @@ func (w *working) apply(r *edit.Record, stored []byte) (document []byte, _ *pb.E
 	}
 	switch {
 	case len(document) > limits.RecordBytes:
-		return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "the document of %q would have %d bytes, and a record may have %d",
+		return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE,
+			"the document of %q would have %d bytes, and a record may have %d",
 			r.Key, len(document), limits.RecordBytes)
 	case w.left > limits.CommitBytes:
 		return nil, tooMuch("leave", limits.CommitBytes)
@@ -133,7 +134,9 @@ func (cm *committer) workOut(c *change, r *pb.CommitRequest, lost []*shardpb.Los
 	}
 	w := working{
 		source: &c.source, Commit: commit, tenant: r.Tenant, logs: c.shardState,
-		read:  func(of *edit.Record) []byte { return cm.replaced(c, c.record(r.Tenant, of.Key), of.Ops[0].Index, lost) },
+		read: func(of *edit.Record) []byte {
+			return cm.replaced(c, c.record(r.Tenant, of.Key), of.Ops[0].Index, lost)
+		},
 		unmet: func(op *pb.Op, stored []byte) error { return unmet(c.shardState, op, stored) },
 	}
 	made, refusal := w.workOut()

@@ -32,7 +32,8 @@ func BenchmarkOrder(b *testing.B) {
 				}
 			}
 			east, west := startLone(b, pb.East, 1<<30), startLone(b, pb.West, 1<<30)
-			east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "acme", Home: pb.East}}})
+			east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "acme",
+				Home: pb.East}}})
 			east.putAll(articles, func(i int) (string, string) {
 				return fmt.Sprint("stock:", i), `{"n":1000000,"about":"` + strings.Repeat("x", 180) + `"}`
 			})

@@ -123,7 +123,8 @@ func TestLimitsHoldOnWhatIsWorkedOut(t *testing.T) {
 		checks = append(checks, checkOp(fmt.Sprint(i), `{"/n":9}`))
 	}
 	const fit = limits.CommitBytes / limits.RecordBytes
-	for _, ops := range [][]*pb.Op{{addOp("0", "/n", 1)}, {mergeOp("0", `{"a":1}`)}, append(adds[:fit:fit], putOp("new", "1")), checks} {
+	for _, ops := range [][]*pb.Op{{addOp("0", "/n", 1)}, {mergeOp("0", `{"a":1}`)},
+		append(adds[:fit:fit], putOp("new", "1")), checks} {
 		if got := east.ask("", ops...); got.GetError().GetCode() != pb.Code_CODE_TOO_LARGE {
 			t.Errorf("%v was answered %v", ops, got)
 		}
@@ -136,13 +137,14 @@ func TestLimitsHoldOnWhatIsWorkedOut(t *testing.T) {
 		t.Errorf("admission is told that the dearest adds may read %d bytes", most)
 	}
 
-	// One record counts once, however many operations it has. Its tenant pays for its size, and not for how it is stored.
+	// One record counts once, however many operations it has. Its tenant pays for its full size.
 	var result Result
 	commit := &pb.CommitRequest{Tenant: "acme", Ops: slices.Repeat([]*pb.Op{addOp("0", "/n", 0)}, limits.CommitOps)}
 	east.ProposeCommit(east.Compress(commit), func(r Result) { result = r })
 	east.make(checkOp("0", ""))
 	if result.Response.GetCommit() == nil || result.ReadBytes/limits.RecordBytes != 1+chargePerByteLeft {
-		t.Errorf("a thousand adds read %d bytes, and were refused with %v", result.ReadBytes, result.Response.GetError())
+		t.Errorf("a thousand adds read %d bytes, and were refused with %v", result.ReadBytes,
+			result.Response.GetError())
 	}
 }
 

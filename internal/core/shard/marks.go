@@ -164,7 +164,7 @@ func (j judging) beneathEdits(key string, last uint64) uint64 {
 	return max(j.behind(own.Base), j.lastForeign(own))
 }
 
-// writesMet returns those that a replay would meet in a record, given its last. The edits are nil for a put or a delete.
+// writesMet returns those that a replay would meet in a record, given its last. A put or a delete has no edits.
 func (s *source) writesMet(tenant, key string, last uint64, edits *edit.Record) []uint64 {
 	own := s.ownMark(tenant, key, last)
 	if own.Base == last {

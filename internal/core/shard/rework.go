@@ -145,8 +145,9 @@ func (c *change) workOutAgain(item *shardpb.Item) (outcome, *pb.Error) {
 	}
 	for _, r := range w.Records {
 		if r.Edited() && adds(r) && c.mayHaveAdded(item, r.Key, w.stored[r.Key]) {
-			return outcome{}, pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q may have this write's add already, "+
-				"and a replay would count it twice; look at the record, make the write yourself if need be, and discard this", r.Key)
+			return outcome{}, pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED,
+				"record %q may have this write's add already, and a replay would count it twice; "+
+					"look at the record, make the write yourself if need be, and discard this", r.Key)
 		}
 	}
 	return c.forEntry(w, made), nil
@@ -163,7 +164,8 @@ func (s *source) mayHaveAdded(item *shardpb.Item, key string, stored []byte) boo
 		return false
 	}
 	base := s.ownMark(w.Tenant, key, parseRecord(stored).seq).Base
-	return slices.ContainsFunc(s.remadeBy(w.Tenant, base), func(piece *shardpb.Item) bool { return piece.Write.Incomplete })
+	isPiece := func(other *shardpb.Item) bool { return other.Write.Incomplete }
+	return slices.ContainsFunc(s.remadeBy(w.Tenant, base), isPiece)
 }
 
 // takeCommand gives an entry the operations of a commit of which only the command is left. What an add or a merge

@@ -25,8 +25,10 @@ func drawOrder(r *rand.Rand) (o modelOrder) {
 		adds := []fieldChange{{addOp(key, "/n", 1), key + "/n/"}, {addOp(key, "/o/p", 1), key + "/o/p/"}}
 		choices := append(slices.Repeat(adds, 4),
 			fieldChange{mergeOp(key, `{"n":0}`), key + "/n/"}, fieldChange{mergeOp(key, `{"s":null}`), key + "/s/"},
-			fieldChange{mergeOp(key, `{"s":{"t":1}}`), key + "/s/t/"}, fieldChange{mergeOp(key, `{"o":{"p":0}}`), key + "/o/p/"},
-			fieldChange{mergeOp(key, `{"o":{"q":0}}`), key + "/o/q/"}, fieldChange{putOp(key, stockDocument), key + "/"})
+			fieldChange{mergeOp(key, `{"s":{"t":1}}`), key + "/s/t/"},
+			fieldChange{mergeOp(key, `{"o":{"p":0}}`), key + "/o/p/"},
+			fieldChange{mergeOp(key, `{"o":{"q":0}}`), key + "/o/q/"},
+			fieldChange{putOp(key, stockDocument), key + "/"})
 		o = append(o, choices[r.IntN(len(choices))])
 	}
 	return o
@@ -82,7 +84,8 @@ func TestRandomEditsConflictJustAsTheirFieldsSay(t *testing.T) {
 			refusal := west.tryReplay(items[i], false).GetError()
 			made[i] = refusal == nil
 			if made[i] && undoes || !made[i] && !undoes && !waits {
-				t.Fatalf("seed %d: item %d was answered %v\nstranded: %v\nmade: %v\nlive: %v", seed, i, refusal, stranded, made, live)
+				t.Fatalf("seed %d: item %d was answered %v\nstranded: %v\nmade: %v\nlive: %v", seed, i, refusal,
+					stranded, made, live)
 			}
 		}
 	}

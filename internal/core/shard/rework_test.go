@@ -94,7 +94,8 @@ func TestWhatAStrandedChangeConflictsWith(t *testing.T) {
 			if refusal := west.tryReplay(item, false).GetError(); (refusal == nil) != (c.want == noConflict) {
 				t.Errorf("the replay was answered %v", refusal)
 			}
-			if refusal := west.tryReplay(item, true).GetError(); c.want == conflictGuard && len(refusal.GetFailed()) != 1 {
+			if refusal := west.tryReplay(item, true).GetError(); c.want == conflictGuard &&
+				len(refusal.GetFailed()) != 1 {
 				t.Errorf("force was answered %v", refusal)
 			}
 		})
@@ -106,7 +107,8 @@ func TestStrandedOrdersComeBackWithTheStockRight(t *testing.T) {
 		east, west, _ := stocked(t)
 		order := func(key string, n int64) []*pb.Op {
 			return []*pb.Op{
-				addOp("a", "/n", -n), mergeOp("a", fmt.Sprintf(`{%q:%q}`, key, note)), mergeOp("a", fmt.Sprintf(`{%q:null}`, key)),
+				addOp("a", "/n", -n), mergeOp("a", fmt.Sprintf(`{%q:%q}`, key, note)),
+				mergeOp("a", fmt.Sprintf(`{%q:null}`, key)),
 				{Key: key, Value: []byte(`{"s":"open"}`), IfAbsent: true},
 			}
 		}
@@ -242,7 +244,8 @@ func (l *lone) rescueCommand(mayBeInForce bool, ops ...*pb.Op) {
 func TestARescuedCommandIsWorkedOut(t *testing.T) {
 	east, _, _ := stocked(t)
 	east.put("buyer", "1")
-	east.rescueCommand(false, addOp("a", "/n", -3), mergeOp("a", `{"o":null,"l":null}`), checkOp("buyer", ""), putOp("b", "2"))
+	east.rescueCommand(false, addOp("a", "/n", -3), mergeOp("a", `{"o":null,"l":null}`), checkOp("buyer", ""),
+		putOp("b", "2"))
 	item := east.ledger()[0]
 	if len(item.Asked) != 4 || len(item.Ops) != 1 || item.Conflict != conflictUnknown {
 		t.Fatalf("the ledger has %v", item)
@@ -260,7 +263,8 @@ func TestARescuedAddIsNeverCountedTwice(t *testing.T) {
 		if mayBeInForce {
 			east.put("a", `{"n":7}`)
 		} else { // Its record was found too.
-			piece := &shardpb.Entry{Tenant: "acme", Ops: []*pb.Op{putOp("a", `{"n":7}`)}, Incomplete: true, Incarnation: 2}
+			piece := &shardpb.Entry{Tenant: "acme", Ops: []*pb.Op{putOp("a", `{"n":7}`)}, Incomplete: true,
+				Incarnation: 2}
 			rescue := &shardpb.Rescue{Items: []*shardpb.Item{{Write: piece, Origin: pb.East, FirstHome: pb.East}}}
 			east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: rescue}})
 			east.resolve(&pb.ResolveRequest{Id: east.ledger()[1].Id, Force: true})
@@ -284,7 +288,8 @@ func TestAReseedKeepsWhatWasAskedAndTheMarks(t *testing.T) {
 	if got := sums(west.tryReplay(west.ledger()[0], false).GetResolved().GetMade()); got != "7 " {
 		t.Errorf("the replay has the results %s", got)
 	}
-	if again := east.ask("once", addOp("a", "/n", -2), mergeOp("a", `{"m":0}`)); sums(again.GetCommit()) != sums(first) {
+	if again := east.ask("once", addOp("a", "/n", -2),
+		mergeOp("a", `{"m":0}`)); sums(again.GetCommit()) != sums(first) {
 		t.Errorf("a repeat is answered %v, want %v", again, first)
 	}
 }

@@ -14,7 +14,8 @@ import (
 //
 // To find those writes by going back through a counter's items would take time in the square of their number. So filing
 // a write lists it under each mark that it left. A put is listed only if an edit found it, as that edit's base, so that
-// filing plain writes costs no more than before. The lists do not depend on the order of filing, and end with the watch.
+// filing plain writes costs no more than before. The lists do not depend on the order of filing, and end with
+// the watch.
 
 var recordsBase = fieldMark{edit.Root, markBase}
 
@@ -35,7 +36,9 @@ func (c *change) listEdits(item *shardpb.Item) {
 		if edited[op.Key] == nil {
 			continue
 		}
-		listing := func(m fieldMark, p itemPlace) []byte { return c.strandedMark(w.Tenant, m.name(w.Tenant, op.Key), p) }
+		listing := func(m fieldMark, p itemPlace) []byte {
+			return c.strandedMark(w.Tenant, m.name(w.Tenant, op.Key), p)
+		}
 		for _, m := range append(marksLeft(edited[op.Key]), recordsOwn) {
 			c.set(listing(m, own), listed)
 		}

@@ -36,7 +36,8 @@ func (m *Market) stockOp(t *tenant, key string) *pb.Op {
 	case n < 90:
 		op.Merge = true
 		op.Value = []byte(pick(m.rand, []string{
-			`{"n":12}`, `{"sold":{"all":0}}`, `{"sold":{"last":null}}`, fmt.Sprintf(`{"sold":{"last":{"by":%d}}}`, m.serial),
+			`{"n":12}`, `{"sold":{"all":0}}`, `{"sold":{"last":null}}`,
+			fmt.Sprintf(`{"sold":{"last":{"by":%d}}}`, m.serial),
 			fmt.Sprintf(`{"state":%q}`, state), fmt.Sprintf(`{"note%d":%d}`, m.serial%4, m.serial),
 		}))
 	default:

@@ -46,8 +46,9 @@ func fillOp(op *pb.Op, data []byte) error {
 	}
 	err := json.Unmarshal(data, &o)
 	proto.Merge(op, &pb.Op{
-		Key: cmp.Or(o.Put, o.Delete, o.Add, o.Merge, o.Check), Value: o.Value, Merge: o.Merge != "", Check: o.Check != "",
-		If: o.If, IfMatch: unquote(o.IfMatch), IfAbsent: o.IfNoneMatch != "",
+		Key: cmp.Or(o.Put, o.Delete, o.Add, o.Merge, o.Check), Value: o.Value, Merge: o.Merge != "",
+		Check: o.Check != "",
+		If:    o.If, IfMatch: unquote(o.IfMatch), IfAbsent: o.IfNoneMatch != "",
 	})
 	if o.Add != "" {
 		op.Add = &pb.Add{Path: o.Path, By: o.By, Min: o.Min, Max: o.Max}

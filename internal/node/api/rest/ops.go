@@ -39,12 +39,14 @@ type op struct {
 	IfNoneMatch condition       `json:"if_none_match,omitempty" pattern:"^\\*$" doc:"As the header If-None-Match."`
 }
 
-// condition is a string that can be neither null nor empty: the ETag of a read that failed must not make a write unconditional.
+// condition is a string that can be neither null nor empty: the ETag of a read that failed must not make a write
+// unconditional.
 type condition string
 
 func (c *condition) UnmarshalJSON(value []byte) error {
 	if json.Unmarshal(value, (*string)(c)) != nil || *c == "" {
-		return validate.Invalid(`"if_match" and "if_none_match" cannot be %.50s; give a condition a value or leave it out`, value)
+		return validate.Invalid(
+			`"if_match" and "if_none_match" cannot be %.50s; give a condition a value or leave it out`, value)
 	}
 	return nil
 }
@@ -57,8 +59,9 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 		all := members{
 			"if_match": s.Properties["if_match"], "if_none_match": s.Properties["if_none_match"],
 			"if": {
-				Type: "object", MinProperties: new(1), Description: "Only if the record holds each value at its JSON Pointer.",
-				Extensions: map[string]any{"propertyNames": map[string]any{"pattern": pointerPattern}},
+				Type: "object", MinProperties: new(1),
+				Description: "Only if the record holds each value at its JSON Pointer.",
+				Extensions:  map[string]any{"propertyNames": map[string]any{"pattern": pointerPattern}},
 			},
 		}
 		maps.Copy(all, required)
@@ -106,7 +109,8 @@ func (in *input) operation(i int, o *op) *pb.Op {
 	}
 	switch {
 	case verbs != 1:
-		in.refuse(validate.Invalid(`operation %d must name its key with one of "put", "delete", "add", "merge" and "check"`, i))
+		in.refuse(validate.Invalid(
+			`operation %d must name its key with one of "put", "delete", "add", "merge" and "check"`, i))
 	case (o.Put != nil || o.Merge != nil) != (o.Value != nil):
 		in.refuse(validate.Invalid(`operation %d: a put or a merge needs a "value", and no other takes one`, i))
 	case o.Add == nil && (o.Path != nil || o.By != nil || o.Min != nil || o.Max != nil):
@@ -115,7 +119,8 @@ func (in *input) operation(i int, o *op) *pb.Op {
 		in.refuse(validate.Invalid(`operation %d: an add needs "path" and "by"`, i))
 	case o.Add != nil:
 		translated.Add = &pb.Add{
-			Path: *o.Path, By: *in.integer(i, "by", o.By), Min: in.integer(i, "min", o.Min), Max: in.integer(i, "max", o.Max),
+			Path: *o.Path, By: *in.integer(i, "by", o.By), Min: in.integer(i, "min", o.Min),
+			Max: in.integer(i, "max", o.Max),
 		}
 	}
 	in.refuse(validate.That(o.IfNoneMatch == "" || o.IfNoneMatch == "*", `"if_none_match" can only be "*"`))
