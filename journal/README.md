@@ -32,6 +32,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [A takeover in six seconds](decisions/takeover-timing.md): overlapping the silence with the wait for a lease's end (*partly superseded*)
 - [A stranded entry stays where it is](decisions/stranded-entries-stay-in-place.md): the rejoin and the ledger, with no side channel
 - [A replay undoes nothing](decisions/a-replay-undoes-nothing.md): telling a later write from equal bytes, stranded tenants, and items too large to show
+- [The owner works changes out](decisions/the-owner-works-changes-out.md): adds and merges on a document's text, conflicts by field, and an order from both coasts
 - [One write, one fate](decisions/one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
 - [Old and empty disks](decisions/old-and-empty-disks.md): one way back into a Raft group, for any disk (*partly superseded*)
 - [A directory that may have forgotten](decisions/a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Found by** an independent tester of the clients, on real processes.
+
+The example has since been rewritten around [adds](../decisions/the-owner-works-changes-out.md), and that code and its tests are gone.

@@ -16,3 +16,5 @@ The first form of that stopped at a `not_found`, and so left the later token unc
 **Cost.** The example remembers each write that it has sent.
 
 **Found by** an independent tester of the clients: the first on real processes, and the second in the code.
+
+The example has since been rewritten around [adds](../decisions/the-owner-works-changes-out.md), and that code and its tests are gone.
