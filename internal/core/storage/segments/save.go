@@ -13,7 +13,8 @@ type checkpoint struct {
 	from    *version
 	dropped []engine.Range // those that do not end before the current page
 	// wasMarked is true of the pages that it begins with.
-	wasMarked bool
+	wasMarked    bool
+	hasReadAhead bool
 
 	changes, survivors, delta blockWriter
 	keys                      overlay
@@ -39,12 +40,12 @@ func (s *Space) save(changes engine.Changes) error {
 	for _, dropped := range changes.Dropped {
 		c.next.beginEra(dropped)
 	}
-	from.readAhead(changes, c.job)
 
 	var page int
 	var section engine.Section
 	for key, value := range changes.Pairs {
 		for ; page+1 < len(from.pages) && bytes.Compare(key, from.pages[page+1].low) >= 0; page++ {
+			c.readAheadIfCold(changes)
 			c.revise(page)
 		}
 		// A large section's values end their segment. So a log has segments to itself, which trimming empties whole.
@@ -61,12 +62,18 @@ func (s *Space) save(changes engine.Changes) error {
 	return s.conclude(c.draft)
 }
 
-// readAhead has the kernel start reading all the blocks that a checkpoint will need and that are not in memory. The
-// checkpoint would otherwise wait for a thousand of them one after another, on a disk that can read dozens at once.
-func (v *version) readAhead(changes engine.Changes, job *engine.Job) {
+// readAheadIfCold has the kernel start reading all the blocks that the checkpoint will need and that are not in memory. It
+// would otherwise wait for a thousand of them one after another, on a disk that can read dozens at once.
+// That takes another pass over the changes, so it is done once at most, and not while reads find all in the kernel's cache.
+func (c *checkpoint) readAheadIfCold(changes engine.Changes) {
+	v, gatherer := c.from, c.space.store.gatherer
+	if c.hasReadAhead || gatherer != nil && !gatherer.Missing() {
+		return
+	}
+	c.hasReadAhead = true
 	var end []byte // of the last page that was asked for
 	for key := range changes.Pairs {
-		job.Step()
+		c.job.Step()
 		if bytes.Compare(key, end) >= 0 {
 			i := v.pageOf(key)
 			v.prefetch(v.pages[i].delta)
