@@ -100,6 +100,11 @@ var storeMutants = []mutant{
 		[]edit{{"storage/segments/prefetch.go", " && w.at.holds(value)", ""}},
 		catcher{"internal/core/storage/segments", "TestAPrefetchLeavesDamageForTheReadToMeet"},
 	},
+	{
+		"store: let the cache hide damage for good",
+		[]edit{{"storage/segments/cachedvalues.go", "st.checks.Store(checksAtATime)", "_ = checksAtATime"}},
+		catcher{"internal/core/storage/segments", "TestTheCacheDoesNotHideDamageFromItsChecks"},
+	},
 }
 
 var cachedValues = catcher{"internal/core/storage/segments", "TestNoChangeLeavesAnOldValueInTheCache"}

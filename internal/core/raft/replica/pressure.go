@@ -43,6 +43,7 @@ func (h *Host) Pressure() Pressure {
 func (h *Host) StoredBytes(id GroupID) uint64 { return h.liveBytes[id.space()] }
 
 func (h *Host) probeDisk() {
+	h.store.Engine().CheckSomeHits()
 	p := *h.pressure.Load()
 	p.Stalled = h.syncer.stalled()
 	h.pressure.Store(new(p))

@@ -47,10 +47,26 @@ func (v *version) appendCached(to, key []byte) []byte {
 		return nil
 	}
 	to = v.space.store.values.Append(to, v.cacheKey(key))
-	if !v.caching.Load() {
+	if to == nil || !v.caching.Load() {
+		return nil
+	}
+	checked := v.space.store.takeCheck()
+	if checked {
 		return nil
 	}
 	return to
+}
+
+// checksAtATime cost about a millisecond in all.
+const checksAtATime = 256
+
+// CheckSomeHits sends the next reads that the cache could answer to the files. Called once a second, it keeps the cache from
+// hiding damage to the values that matter most, while other replicas can still mend them. It does not block.
+func (st *Store) CheckSomeHits() { st.checks.Store(checksAtATime) }
+
+// takeCheck spares a disk that readers are waiting for. Most hits are then of values that have just been read from it.
+func (st *Store) takeCheck() bool {
+	return st.checks.Load() > 0 && !st.readsDisk() && st.checks.Add(-1) >= 0
 }
 
 // keepCached reports whether a read of a key that is made soon will probably find it in the cache.

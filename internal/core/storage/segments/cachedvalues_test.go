@@ -156,3 +156,17 @@ func (s *subject) changeAnyWay(to model) {
 		s.must(s.space.Replace(b))
 	}
 }
+
+func TestTheCacheDoesNotHideDamageFromItsChecks(t *testing.T) {
+	disk, key := memfs.New(), record(0)
+	s := newSubject(t, 1, disk)
+	s.save(Edit{Pairs: map[string][]byte{key: s.value(100), "kez": s.value(9000)}})
+	s.getOften(s.space, s.model, 1)
+	s.must(disk.Spoil(s.space.segmentPath(1), func(data []byte) { data[50] ^= 1 }))
+	s.store.CheckSomeHits()
+	for range 2 * checksAtATime {
+		if _, err := s.space.Get([]byte(key), nil); engine.DamagedValue(err) == nil {
+			t.Fatalf("the read ended with %v", err)
+		}
+	}
+}

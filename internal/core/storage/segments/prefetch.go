@@ -57,13 +57,15 @@ var prefetches = sync.Pool{New: func() any { return new(Prefetch) }}
 
 // NewPrefetch returns nil while reads are not waiting for the disk, since it would only add to their cost. It does not block.
 func (st *Store) NewPrefetch() *Prefetch {
-	if st.gatherer == nil || !st.gatherer.Missing() {
+	if !st.readsDisk() {
 		return nil
 	}
 	p := prefetches.Get().(*Prefetch)
 	p.store = st
 	return p
 }
+
+func (st *Store) readsDisk() bool { return st.gatherer != nil && st.gatherer.Missing() }
 
 // Full reports whether further keys would be ignored.
 func (p *Prefetch) Full() bool {

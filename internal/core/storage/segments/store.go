@@ -38,6 +38,7 @@ type Store struct {
 
 	cache   cache
 	values  *valuecache.Cache
+	checks  atomic.Int32 // see CheckSomeHits
 	written atomic.Uint64
 	// spare is as in engine.Config, and compacted is the part of written that compactions wrote.
 	spare     func() int64
