@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
@@ -39,10 +38,10 @@ type savedTenant struct {
 	flaw error
 }
 
-func (t *savedTenant) add(text []byte) error {
-	switch l, err := parseLine(text); {
-	case err != nil:
-		return err
+func (t *savedTenant) add(saved savedLine) error {
+	switch l := saved.parsed; {
+	case saved.flaw != nil:
+		return saved.flaw
 	case l.Tenant != t.name:
 		return errors.New("it names two tenants")
 	case (l.Key == "") != (t.own == nil):
@@ -58,7 +57,7 @@ func (t *savedTenant) add(text []byte) error {
 }
 
 // Check reads a backup through with the very code that a restore uses, so a tenant that passes can
-// be restored. If tenants are named, the others are only checksummed, which takes a tenth of the time.
+// be restored. If tenants are named, the others are only checksummed.
 // The file must stay open while the backup is used.
 func Check(file io.ReadSeeker, tenants ...string) (b *Backup, err error) {
 	b = &Backup{Records: map[string]int{}, Unusable: map[string]error{}, uncreatable: map[string]error{}, file: file, chosen: map[string]bool{}}
@@ -128,36 +127,31 @@ func (b *Backup) read(take func(*savedTenant) error) (time.Time, error) {
 
 // readTenants reads from a backup's second line to its checksum.
 func (b *Backup) readTenants(r *bufio.Reader, heading []byte, take func(*savedTenant) error) error {
-	sum := sha256.New()
-	sum.Write(heading)
-	var t *savedTenant // nil among the lines of a tenant that was not chosen
-	for number := 2; ; number++ {
-		text, err := r.ReadSlice('\n')
-		if err != nil {
-			return fmt.Errorf("it has no checksum at its end: %w", err)
-		}
-		rest, ofTenant := bytes.CutPrefix(text, []byte(`{"tenant":"`))
-		name, _, _ := bytes.Cut(rest, []byte(`"`))
-		if !ofTenant && !bytes.Equal(text, seal(sum.Sum(nil))) {
-			return errors.New("its checksum does not match")
-		}
-		if t != nil && (!ofTenant || t.name != string(name)) {
-			if err := take(t); err != nil {
-				return err
-			}
-			t = nil
-		}
-		if !ofTenant {
+	body := &backupBody{reader: r, chosen: b.chosen, sum: sha256.New(), number: 1}
+	body.sum.Write(heading)
+	var t *savedTenant
+	flush := func() error {
+		if t == nil {
 			return nil
 		}
-		sum.Write(text)
-		if t == nil && (len(b.chosen) == 0 || b.chosen[string(name)]) {
-			t = &savedTenant{name: string(name), records: map[string][]byte{}}
+		return take(t)
+	}
+	for !body.ended {
+		lines, err := body.next()
+		if err != nil {
+			return err
 		}
-		if t != nil && t.flaw == nil {
-			if err := t.add(text); err != nil {
-				t.flaw = fmt.Errorf("line %d: %w", number, err)
+		for _, l := range lines {
+			if l.begins {
+				if err := flush(); err != nil {
+					return err
+				}
+				t = &savedTenant{name: l.tenant, records: map[string][]byte{}}
+			}
+			if err := t.add(l); err != nil && t.flaw == nil {
+				t.flaw = fmt.Errorf("line %d: %w", l.number, err)
 			}
 		}
 	}
+	return flush()
 }
