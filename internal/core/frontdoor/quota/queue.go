@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"cmp"
 	"container/heap"
 )
 
@@ -27,6 +26,9 @@ type accountLine[T any] struct {
 	turn
 	// ring is a place with no item, between the last item and the first.
 	ring Place[T]
+	// opening is the place of its first item. Most lines never have another.
+	opening Place[T]
+	opened  bool
 }
 
 // Place is an item's place in a queue.
@@ -55,7 +57,12 @@ func (q *Queue[T]) PushFront(p Account, item T) *Place[T] {
 }
 
 func (l *accountLine[T]) insert(item T, after *Place[T]) *Place[T] {
-	place := &Place[T]{item: item, line: l, previous: after, next: after.next}
+	place := &l.opening
+	if l.opened {
+		place = new(Place[T])
+	}
+	l.opened = true
+	*place = Place[T]{item: item, line: l, previous: after, next: after.next}
 	after.next.previous, after.next = place, place
 	return place
 }
@@ -71,12 +78,12 @@ func (q *Queue[T]) lineOf(p Account) *accountLine[T] {
 	line.ring.previous, line.ring.next = &line.ring, &line.ring
 	q.arrivals++
 	if c == nil {
-		c = &credentialLine{turn: turn{account: p, rank: max(ranks.credential, ranks.unused), arrival: q.arrivals}}
+		c = &credentialLine{turn: turn{account: p}}
 		q.credentials[p.credential] = c
-		heap.Push(&q.turns, &c.turn)
+		q.turns.add(ranked{&c.turn, max(ranks.credential, ranks.unused), q.arrivals})
 	}
-	line.turn, q.accounts[p] = turn{account: p, rank: max(ranks.tenant, ranks.unused), arrival: q.arrivals}, line
-	heap.Push(&c.turns, &line.turn)
+	line.turn, q.accounts[p] = turn{account: p}, line
+	c.turns.add(ranked{&line.turn, max(ranks.tenant, ranks.unused), q.arrivals})
 	return line
 }
 
@@ -92,7 +99,7 @@ func (q *Queue[T]) Next() Account {
 	unused := q.Usage.rank(p).unused
 	q.arrivals++
 	for _, h := range [...]*turns{&q.turns, &q.credentials[p.credential].turns} {
-		first := (*h)[0]
+		first := &(*h)[0]
 		first.rank, first.arrival = max(first.rank, unused), q.arrivals
 		heap.Fix(h, 0)
 	}
@@ -132,12 +139,24 @@ func (q *Queue[T]) Remove(place *Place[T]) {
 // turn is a credential's or a tenant's place in a heap.
 type turn struct {
 	account Account
-	rank    float64 // as it was when last looked up
-	arrival uint64
 	index   int
 }
 
-type turns []*turn
+// ranked has all that a heap compares, so that it need not fetch each turn from another processor's cache.
+type ranked struct {
+	*turn
+	rank    float64 // as it was when last looked up
+	arrival uint64
+}
+
+type turns []ranked
+
+// add is heap.Push without its allocation.
+func (h *turns) add(r ranked) {
+	r.index = len(*h)
+	*h = append(*h, r)
+	heap.Fix(h, r.index)
+}
 
 // first returns the quota account of the lowest rank. Ranks only rise, so only those that come to the top need be looked up.
 //
@@ -147,7 +166,7 @@ func (h *turns) first(rankOf func(Account) float64) Account {
 	const mostLooks = 8
 	for range min(len(*h)-1, mostLooks) {
 		top := (*h)[0]
-		top.rank = max(top.rank, rankOf(top.account))
+		(*h)[0].rank = max(top.rank, rankOf(top.account))
 		if heap.Fix(h, 0); top.index == 0 {
 			break
 		}
@@ -158,8 +177,8 @@ func (h *turns) first(rankOf func(Account) float64) Account {
 func (h *turns) Len() int { return len(*h) }
 
 func (h *turns) Less(i, j int) bool {
-	a, b := (*h)[i], (*h)[j]
-	return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.arrival, b.arrival)) < 0
+	a, b := &(*h)[i], &(*h)[j]
+	return a.rank < b.rank || a.rank == b.rank && a.arrival < b.arrival
 }
 
 func (h *turns) Swap(i, j int) {
@@ -168,14 +187,11 @@ func (h *turns) Swap(i, j int) {
 	s[i].index, s[j].index = i, j
 }
 
-func (h *turns) Push(t any) {
-	t.(*turn).index = len(*h)
-	*h = append(*h, t.(*turn))
-}
+func (h *turns) Push(r any) { h.add(r.(ranked)) }
 
 func (h *turns) Pop() any {
 	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
+	t := (*h)[last].turn
+	(*h)[last], *h = ranked{}, (*h)[:last]
 	return t
 }

@@ -145,7 +145,7 @@ func TestABacklogIsAnOverloadOnlyIfItKeepsGrowing(t *testing.T) {
 func TestFindingWhoseTurnItIsDoesNotLookAtEveryQuotaAccount(t *testing.T) {
 	var waiting turns
 	for i := range 10_000 {
-		waiting.Push(&turn{arrival: uint64(i)})
+		waiting.Push(ranked{turn: &turn{}, arrival: uint64(i)})
 	}
 	looks := 0
 	waiting.first(func(Account) float64 {

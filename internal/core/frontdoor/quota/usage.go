@@ -3,6 +3,7 @@ package quota
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,25 +23,39 @@ const (
 // An account's rank is the reading that the work counter will have when its use has been forgotten. A rank
 // therefore changes only when its account is charged, and a [Queue] can keep its accounts in a heap.
 type Usage struct {
+	// mu is held to charge. Ranks are read without it, since a queue reads them under a lock that every caller needs.
 	mu                   sync.Mutex
-	work                 float64 // all that was ever charged, in half-lives
-	credentials, tenants table[float64]
+	work                 halfLives // all that was ever charged
+	credentials, tenants table[halfLives]
+}
+
+// halfLives is an amount of work that only rises.
+type halfLives struct{ bits atomic.Uint64 }
+
+func (h *halfLives) get() float64 { return math.Float64frombits(h.bits.Load()) }
+
+func (h *halfLives) raiseTo(amount float64) { h.bits.Store(math.Float64bits(max(h.get(), amount))) }
+
+func rankIn(ranks *table[halfLives], hash uint64) float64 {
+	first, second := ranks.cellsOf(hash)
+	return min(first.get(), second.get())
 }
 
 // Charge counts some work against a quota account.
 func (u *Usage) Charge(p Account, took time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.work += float64(took) / float64(halfLife)
+	u.work.raiseTo(u.work.get() + float64(took)/float64(halfLife))
 	u.add(&u.credentials, p.credential, took)
 	u.add(&u.tenants, p.tenant, took)
 }
 
-func (u *Usage) add(ranks *table[float64], hash uint64, took time.Duration) {
+func (u *Usage) add(ranks *table[halfLives], hash uint64, took time.Duration) {
+	used := math.Exp2(max(0, rankIn(ranks, hash)-u.work.get()))
+	rank := u.work.get() + math.Log2(used+float64(took)/float64(negligible))
 	first, second := ranks.cellsOf(hash)
-	used := math.Exp2(max(0, min(*first, *second)-u.work))
-	rank := u.work + math.Log2(used+float64(took)/float64(negligible))
-	*first, *second = max(*first, rank), max(*second, rank)
+	first.raiseTo(rank)
+	second.raiseTo(rank)
 }
 
 // Less reports whether one quota account has lately used less than another. Credentials are compared first, so a
@@ -61,7 +76,5 @@ func (u *Usage) rank(p Account) ranks {
 	if u == nil {
 		return ranks{}
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return ranks{least(u.credentials.cellsOf(p.credential)), least(u.tenants.cellsOf(p.tenant)), u.work}
+	return ranks{rankIn(&u.credentials, p.credential), rankIn(&u.tenants, p.tenant), u.work.get()}
 }

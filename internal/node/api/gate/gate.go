@@ -128,15 +128,19 @@ type Turn struct {
 	beginning sync.Mutex
 	granted   chan struct{}
 
-	// running changes only under the gate's lock. Most calls of Begin and End have nothing to do, and need not take that.
-	running atomic.Bool
+	// Most calls of Begin and End have nothing to do, and see that without a lock.
+	running   atomic.Bool
+	paidUntil atomic.Int64 // a machine.Instant
+
+	// mu is taken before the gate's lock, and both are held to change these. So a turn can be paid for outside the gate's.
+	mu      sync.Mutex
+	kind    Kind
+	account quota.Account
 
 	// These are guarded by the gate's lock.
+	hasSlot bool
 	// abandoned is set once its caller has gone. It may still be in a queue, and is dropped when it comes up.
 	abandoned bool
-	kind      Kind
-	account   quota.Account
-	began     machine.Instant
 }
 
 // NewTurn returns a turn that has not begun, for a caller who is there until gone is closed.
@@ -217,6 +221,8 @@ func (g *Gate) crowded() bool {
 
 // tryBegin joins the queue if it reports false.
 func (t *Turn) tryBegin(kind Kind, account quota.Account) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -238,22 +244,27 @@ func (t *Turn) tryBegin(kind Kind, account quota.Account) bool {
 
 // ChargeTo has another quota account pay for the rest of the turn.
 func (t *Turn) ChargeTo(account quota.Account) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.running.Load() {
+		return
+	}
 	g := t.gate
+	g.charge(t)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if t.running.Load() {
-		g.charge(t)
-		t.account = account
-	}
+	t.account = account
 }
 
 // TryReading goes on with a turn as Reading, if it has a slot and that overtakes no other read.
 func (t *Turn) TryReading() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	g := t.gate
 	g.mu.Lock()
 	defer g.unlockAndWake()
 	switch reads := &g.queues[Reading]; {
-	case reads.waiting > 0 || !slices.Contains(g.holders, t) || t.kind != Reading && reads.holding == reads.most:
+	case reads.waiting > 0 || !t.hasSlot || t.kind != Reading && reads.holding == reads.most:
 		return false
 	case t.kind != Reading:
 		g.change(t, Reading)
@@ -263,6 +274,8 @@ func (t *Turn) TryReading() bool {
 
 // StopReading goes on with a turn as Serving, if it is Reading.
 func (t *Turn) StopReading() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	g := t.gate
 	g.mu.Lock()
 	defer g.unlockAndWake()
@@ -284,36 +297,47 @@ func (t *Turn) End() {
 	if !t.running.Load() {
 		return
 	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	wasRunning := t.running.Swap(false)
+	if !wasRunning {
+		return
+	}
 	g := t.gate
+	g.charge(t)
 	g.mu.Lock()
 	defer g.unlockAndWake()
-	if t.running.Load() {
-		t.running.Store(false)
-		g.charge(t)
-		g.unseat(t)
-		g.dispatch()
-	}
+	g.unseat(t)
+	g.dispatch()
 }
 
 func (g *Gate) charge(t *Turn) {
-	now := g.now()
-	g.usage.Charge(t.account, now.Sub(t.began))
-	if t.kind == Stranger {
-		g.strangers.Charge(t.line(), now.Sub(t.began))
+	since, now := t.paidUntil.Load(), int64(g.now())
+	ours := t.paidUntil.CompareAndSwap(since, now) // or the watch has just charged for it
+	if !ours {
+		return
 	}
-	t.began = now
+	g.usage.Charge(t.account, time.Duration(now-since))
+	if t.kind == Stranger {
+		g.strangers.Charge(t.line(), time.Duration(now-since))
+	}
 }
 
 func (g *Gate) seat(t *Turn) {
-	t.running.Store(true)
-	t.began, g.holders = g.now(), append(g.holders, t)
+	g.holders = append(g.holders, t)
 	g.queues[t.kind].holding++
+	t.hasSlot = true
+	t.paidUntil.Store(int64(g.now()))
+	t.running.Store(true)
 }
 
 func (g *Gate) unseat(t *Turn) {
-	if i := slices.Index(g.holders, t); i >= 0 {
-		g.holders = slices.Delete(g.holders, i, i+1)
+	if t.hasSlot {
+		last := len(g.holders) - 1
+		g.holders[slices.Index(g.holders, t)] = g.holders[last]
+		g.holders = slices.Delete(g.holders, last, last+1)
 		g.queues[t.kind].holding--
+		t.hasSlot = false
 	}
 }
 
@@ -364,7 +388,7 @@ func (g *Gate) watch() {
 	defer g.unlockAndWake()
 	now, stuck := g.now(), 0
 	for _, t := range slices.Clone(g.holders) {
-		switch took := now.Sub(t.began); {
+		switch took := now.Sub(machine.Instant(t.paidUntil.Load())); {
 		case t.kind != Reading && took > longest:
 			g.charge(t)
 			g.unseat(t)

@@ -171,3 +171,17 @@ func TestOneAddressCannotPutItsNewConnectionsBeforeAnothers(t *testing.T) {
 	}
 	t.Error("the operator waited for most of the flood")
 }
+
+// BenchmarkContendedTurns has more callers than slots, so that every turn passes through the queue.
+func BenchmarkContendedTurns(b *testing.B) {
+	g := New(&quota.Usage{}, runtime.GOMAXPROCS(0), 2)
+	var callers atomic.Uint64
+	b.SetParallelism(16)
+	b.RunParallel(func(work *testing.PB) {
+		turn, account := g.NewTurn(nil), quota.AccountOf("shop", "").Part(callers.Add(1))
+		for work.Next() {
+			turn.Begin(Serving, account)
+			turn.End()
+		}
+	})
+}
