@@ -183,7 +183,9 @@ type countedBody struct {
 func (b *countedBody) Read(p []byte) (int, error) {
 	c := b.of.raw
 	c.hadItsChance()
-	c.pause()
+	if body, can := b.ReadCloser.(interface{ Arrived() bool }); !can || !body.Arrived() {
+		c.pause()
+	}
 	defer c.resume()
 	n, err := c.receive(b.ReadCloser, p, 0)
 	if !b.discarding {

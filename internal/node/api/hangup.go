@@ -24,8 +24,14 @@ func untilHangUp(ctx context.Context, socket syscall.RawConn) (_ context.Context
 			time.AfterFunc(lean.WatchDelay, look)
 		}
 	}
-	look()
-	return ctx, cancel
+	if hasHungUp(socket) {
+		cancel()
+	}
+	second := time.AfterFunc(lean.WatchDelay, look) // Most requests end sooner, and then need no goroutine for it.
+	return ctx, func() {
+		second.Stop()
+		cancel()
+	}
 }
 
 func hasHungUp(socket syscall.RawConn) (gone bool) {

@@ -130,4 +130,7 @@ func (b *body) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// Arrived reports whether the rest can be read without waiting for the caller.
+func (b *body) Arrived() bool { return b.left == 0 || b.of.reader.Buffered() >= b.left }
+
 func (b *body) Close() error { return nil }
