@@ -32,20 +32,23 @@ func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Respo
 		batch := make([]intake, len(some))
 		for i, request := range some {
 			fixExpiry(request, posted)
-			batch[i] = r.prepare(actor, request, reply)
+			batch[i] = r.prepare(actor, request, posted, reply)
 		}
 		r.m.Post(func() { r.takeIn(actor, batch, posted) })
 	}
 }
 
 // prepare runs off the loop.
-func (r *Router) prepare(actor string, request *pb.Request, reply func(*pb.Response)) intake {
+func (r *Router) prepare(actor string, request *pb.Request, now machine.Instant, reply func(*pb.Response)) intake {
 	id := request.Id
 	respond := func(response *pb.Response) {
 		response.Id = id
 		reply(response)
 	}
 	in := intake{request: request, respond: respond, account: quota.AccountFor(actor, request)}
+	if hasExpired(expiryOf(request), now) {
+		return in // In an overload most have, in their sockets.
+	}
 	if compressed := r.compressOnArrival(request); compressed != nil {
 		in.prepared = clientJob(r.local.shardOf(request.Tenant()), actor, request, respond)
 		in.prepared.compressed = compressed
