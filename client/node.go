@@ -23,15 +23,16 @@ type node struct {
 	wake    chan struct{} // there is something to send
 
 	// For choosing a node without a lock.
-	owed     atomic.Int32 // calls that are queued or sent
-	speed    speed
-	askedGap atomic.Int64             // between batches of reads
-	behind   atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
-	boarding atomic.Bool              // a batch is waiting to leave
-	reads    timetable                // also for the other replicas of its shards, if it has the lowest address of them
-	quiet    atomic.Int32             // ticks since it was heard, while it owed something
-	broke    atomic.Pointer[pb.Error] // why there is no connection, until there is one again
-	greeted  atomic.Bool              // there has been a connection
+	owed       atomic.Int32 // calls that are queued or sent
+	speed      speed
+	writeSpeed speed
+	askedGap   atomic.Int64             // between batches of reads
+	behind     atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
+	boarding   atomic.Bool              // a batch is waiting to leave
+	reads      timetable                // also for the other replicas of its shards, if it has the lowest address of them
+	quiet      atomic.Int32             // ticks since it was heard, while it owed something
+	broke      atomic.Pointer[pb.Error] // why there is no connection, until there is one again
+	greeted    atomic.Bool              // there has been a connection
 
 	saidRegion atomic.Int32 // a pb.Region, or zero until it has said
 
@@ -117,6 +118,9 @@ func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 	n.mu.Unlock()
 	if i := slices.IndexFunc(calls, func(k *call) bool { return k != nil && k.traits.prompt }); i >= 0 {
 		n.speed.observe(clock() - calls[i].left)
+	}
+	if i := slices.IndexFunc(calls, func(k *call) bool { return k != nil && k.traits.writes }); i >= 0 {
+		n.writeSpeed.observe(min(clock()-calls[i].left, 6*usualGap)) // A write that crossed the link must count for little.
 	}
 	n.deliver(calls, responses)
 }

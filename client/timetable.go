@@ -9,7 +9,8 @@ import (
 // timetable. A write can only go to the leader. A read can go to any replica, so it boards whichever
 // batch is about to leave for one of them, and the replicas share one timetable.
 const (
-	usualGap = 2 * time.Millisecond
+	usualGap         = 2 * time.Millisecond
+	shortestWriteGap = 500 * time.Microsecond
 	// The gap between reads widens as their answers slow down: the node is then short of CPU, and fewer packets save some.
 	widestGap = 3 * time.Millisecond
 	// So many batches may leave ahead of time, so that a client that is seldom busy never waits.
@@ -48,7 +49,7 @@ func (n *node) schedule(k *call) {
 	switch {
 	case n.alone(replicas):
 	case k.traits.writes:
-		due = n.writes.book(now, writeGap(replicas))
+		due = n.writes.book(now, n.writeGap())
 	default:
 		due = n.firstOf(replicas).reads.book(now, n.readGap())
 	}
@@ -60,14 +61,9 @@ func (n *node) schedule(k *call) {
 	n.signal()
 }
 
-// writeGap is a quarter of the gap between reads, since a write's wait matters most. The followers serve the reads,
-// so it is they who know how many clients their cell has.
-func writeGap(replicas []*node) time.Duration {
-	gap := usualGap
-	for _, n := range replicas {
-		gap = max(gap, time.Duration(n.askedGap.Load()))
-	}
-	return gap / 4
+// writeGap is in proportion to the time that writes take. Where that is short, packets are cheap.
+func (n *node) writeGap() time.Duration {
+	return min(max(shortestWriteGap, n.writeSpeed.get()/5), usualGap)
 }
 
 // readGap is the client's own choice, unless the node has so many clients that it asks for more.

@@ -23,6 +23,8 @@ type Machine interface {
 	Wall() time.Time
 	// Random returns 64 random bits. On a real machine they are good enough for a secret. On a real machine no outsider can predict them.
 	Random() uint64
+	// Cores is how many the process may use. No answer may depend on it. Safe from any goroutine.
+	Cores() int
 	// Log returns the process's logger. Safe from any goroutine.
 	Log() *slog.Logger
 	// Observe tells the metrics how long a stage of a write took.

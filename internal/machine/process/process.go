@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,6 +49,8 @@ type Process struct {
 	*loop
 	*workers
 	*transport
+
+	cores int // GOMAXPROCS at the start, before it follows the load
 }
 
 var _ machine.Machine = (*Process)(nil)
@@ -60,6 +63,7 @@ func Start(c Config) (*Process, error) {
 		return nil, errors.Join(err, c.Listener.Close())
 	}
 	p := &Process{loop: l, workers: newWorkers(l), transport: newTransport(c, l, metrics)}
+	p.cores = runtime.GOMAXPROCS(0)
 	go l.run()
 	p.running.Go(p.accept)
 	p.running.Go(p.closeIdle)
@@ -81,6 +85,7 @@ func (p *Process) Self() machine.Sender { return p.self }
 
 func (p *Process) Now() machine.Instant { return clock.Now() }
 func (p *Process) Wall() time.Time      { return time.Now() }
+func (p *Process) Cores() int           { return p.cores }
 func (p *Process) Log() *slog.Logger    { return p.config.Log }
 
 func (p *Process) Observe(stage machine.Stage, took time.Duration) {

@@ -148,6 +148,9 @@ func (m *Machine) Wall() time.Time   { return time.Unix(1_700_000_000, int64(m.N
 func (m *Machine) Random() uint64    { return m.world.Rand.Uint64() }
 func (m *Machine) Log() *slog.Logger { return m.log }
 
+// Cores is one, since a simulated machine does one thing at a time.
+func (m *Machine) Cores() int { return 1 }
+
 func (m *Machine) Observe(machine.Stage, time.Duration) {}
 
 func (m *Machine) Send(to machine.Peer, topic machine.Topic, body []byte) {

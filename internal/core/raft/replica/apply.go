@@ -27,6 +27,7 @@ const (
 	ownWorkerTime  = time.Millisecond
 	// No job of a worker's is answered until its last has ended. So the jobs that share one are those that lately took
 	// about this long together, and the rest go to other cores. Nobody but a few readers waits for a follower.
+	// Two cores have none to spare, and there each further worker would only send its answers in packets of their own.
 	leaderSharedTime   = 150 * time.Microsecond
 	followerSharedTime = 500 * time.Microsecond
 )
@@ -79,7 +80,8 @@ func (h *Host) startApplying() {
 			shared = append(shared, job)
 			sharedTime += g.applier.lastJobTook
 		}
-		if sharedTime >= followerSharedTime || sharedTime >= leaderSharedTime && g.lead != nil {
+		full := sharedTime >= followerSharedTime || sharedTime >= leaderSharedTime && g.lead != nil
+		if full && h.m.Cores() > 2 {
 			h.runJobs(shared)
 			shared, sharedTime = nil, 0
 		}

@@ -86,6 +86,7 @@ type Host struct {
 	watermark  watermark
 	disks      diskRecords
 	turnaround turnaround
+	commitTime time.Duration
 	rounds     *machine.Throttle
 	proposing  []*Group // in the next round
 	lingering  []*Group // for a later one

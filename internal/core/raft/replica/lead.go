@@ -24,9 +24,9 @@ type leadership struct {
 	// forks has, by node, when it first heard that a replica which has moved away is Forked. See rival.go.
 	forks map[string]heardFork
 
-	proposals []byte // this round's, as one entry's data
-	hurried   bool   // it has had an ordinary proposal since the last unhurried one
-	unapplied int    // bytes
+	proposals []byte          // this round's, as one entry's data
+	hurriedAt machine.Instant // when an ordinary proposal last joined a round
+	unapplied int             // bytes
 	stopwatch stopwatch
 	barriers  []barrier
 	rounds    uint64

@@ -35,8 +35,8 @@ const (
 func (g *Group) Propose(parts ...[]byte) error {
 	err := g.gather(parts...)
 	if err == nil {
-		g.lead.hurried = true
 		g.pipeline.joinRound()
+		g.lead.hurriedAt = g.pipeline.joinedAt
 	}
 	return err
 }

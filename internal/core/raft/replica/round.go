@@ -10,7 +10,8 @@ import (
 // submits the proposals of all the groups that it leads together, in rounds. A round is one sync on
 // each machine, and one packet to each follower and back. An idle node starts one at once.
 //
-// Rounds come as often as syncs come back. A node that is short of time is slow to notice that, and so has fewer.
+// The wait for a round is kept in proportion to the time that one takes to commit. That is long where packets and
+// syncs are dear, or where the nodes are short of time, and there the node has fewer.
 const (
 	shortestRound = 500 * time.Microsecond
 	longestRound  = 3 * time.Millisecond
@@ -24,7 +25,12 @@ const (
 )
 
 func (h *Host) roundTime() time.Duration {
-	return min(max(shortestRound, h.turnaround.mean), longestRound)
+	return min(max(shortestRound, h.commitTime*3/4), longestRound)
+}
+
+// noteCommitTime keeps a moving average, which a stall does not throw far off.
+func (h *Host) noteCommitTime(took time.Duration) {
+	h.commitTime += (min(took, 2*longestRound) - h.commitTime) / 64
 }
 
 // joinRound sees that the group's proposals are submitted in the next round.
@@ -43,10 +49,8 @@ func (pl *pipeline) joinRound() {
 // linger sees that the group's proposals are submitted within lingerTime and a round.
 func (pl *pipeline) linger() {
 	h, l := pl.host, pl.lead
-	hadCompany := l.hurried
-	l.hurried = false
 	switch {
-	case !hadCompany || len(l.proposals) > mostLingeringBytes:
+	case h.m.Now().Sub(l.hurriedAt) > 2*lingerTime || len(l.proposals) > mostLingeringBytes:
 		pl.joinRound()
 	case !pl.inRound:
 		if len(h.lingering) == 0 {

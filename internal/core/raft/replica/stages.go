@@ -21,14 +21,15 @@ type timedEntry struct {
 }
 
 // follow notes the entries that Raft has just appended, and its commit index.
-func (w *stopwatch) follow(m machine.Machine, appended []*raftpb.Entry, commit uint64) {
-	now := m.Now()
+func (w *stopwatch) follow(h *Host, appended []*raftpb.Entry, commit uint64) {
+	now := h.m.Now()
 	for _, e := range appended {
 		w.entries = append(w.entries, timedEntry{e.GetIndex(), now})
 	}
 	for ; w.committed < len(w.entries) && w.entries[w.committed].index <= commit; w.committed++ {
 		e := &w.entries[w.committed]
-		m.Observe(machine.StageReplication, now.Sub(e.since))
+		h.m.Observe(machine.StageReplication, now.Sub(e.since))
+		h.noteCommitTime(now.Sub(e.since))
 		e.since = now
 	}
 }

@@ -88,7 +88,7 @@ func (pl *pipeline) collect() {
 	}
 	pl.confirmBarriers(ready.ReadStates)
 	if pl.lead != nil {
-		pl.lead.stopwatch.follow(pl.host.m, ready.Entries, pl.log.head.Commit)
+		pl.lead.stopwatch.follow(pl.host, ready.Entries, pl.log.head.Commit)
 	}
 
 	for _, m := range ready.Messages {
