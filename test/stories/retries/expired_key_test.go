@@ -1,10 +1,12 @@
 package retries
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -179,7 +181,13 @@ func TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledge
 	c.Must(East, Put("acme", "a", "1", "hourly-job"))
 	c.Must(East, Put("acme", "a", "2", ""))
 	c.Run(20 * time.Minute)
-	c.DropFrom(West, CarriesEntries)
+	var crossed bool
+	c.Sent = func(from machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
+		crossed = crossed || from.Site == machine.East && topic == machine.TopicMirror && bytes.Contains(body, []byte("hourly-job"))
+	}
+	c.Blocked = func(from, to machine.Peer) bool {
+		return crossed && from.Site == machine.West && to.Site == machine.East
+	}
 	c.Eventually("West has the writes", func() bool { return c.Tenant(West, "acme").GetSeq() == 2 })
 	c.Cut()
 	c.Run(60 * time.Minute)
