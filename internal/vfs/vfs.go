@@ -54,6 +54,12 @@ type File interface {
 	Prefetch(offset, length int64) error
 }
 
+// Evicter is a File that the kernel caches.
+type Evicter interface {
+	// Evict hints that the file, which has been synced, will not be read soon.
+	Evict()
+}
+
 // DiskUsage says how full a disk is. The system may reserve some bytes, which are neither used nor available.
 type DiskUsage struct {
 	AvailBytes, TotalBytes, UsedBytes uint64

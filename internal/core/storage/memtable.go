@@ -30,6 +30,7 @@ type memtable struct {
 	uncounted bool        // in the store's unsaved bytes
 
 	written, committed extent
+	cold               []engine.Range // see Batch.Cool
 }
 
 // extent is how far a memtable had come at some moment.

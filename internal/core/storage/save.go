@@ -113,7 +113,7 @@ func (l *memtable) changes(keys []ref) engine.Changes {
 			}
 		}
 	}
-	return engine.Changes{Dropped: l.committed.dropped, Pairs: pairs, Bytes: l.committed.size}
+	return engine.Changes{Dropped: l.committed.dropped, Pairs: pairs, Bytes: l.committed.size, Cold: l.cold}
 }
 
 // NewBuilder begins contents for Replace.

@@ -131,6 +131,14 @@ func (b Batch) DeleteRange(start, end []byte) {
 	}
 }
 
+// Cool tells the next checkpoint which of its values will probably not be read, so that they displace no others from
+// the kernel's cache. It changes no key.
+func (b Batch) Cool(cold ...engine.Range) {
+	b.space.mu.Lock()
+	defer b.space.mu.Unlock()
+	b.space.open().cold = cold
+}
+
 // Size returns about how many bytes of memory the batch's changes take.
 func (b Batch) Size() int {
 	b.space.mu.Lock()

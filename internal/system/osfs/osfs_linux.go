@@ -39,6 +39,9 @@ func (f File) Prefetch(offset, length int64) error {
 	return unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_WILLNEED)
 }
 
+// Evict implements vfs.Evicter.
+func (f File) Evict() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
 func adviseRandomReads(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }
 
 func blockBytes(disk *unix.Statfs_t) uint64 { return uint64(disk.Frsize) }

@@ -61,4 +61,6 @@ type Changes struct {
 	Pairs iter.Seq2[[]byte, []byte]
 	// Bytes is about how much memory the Pairs take.
 	Bytes int
+	// Cold are ranges whose values will probably not be read.
+	Cold []Range
 }

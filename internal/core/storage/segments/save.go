@@ -2,6 +2,7 @@ package segments
 
 import (
 	"bytes"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/vfs"
@@ -54,12 +55,19 @@ func (s *Space) save(changes engine.Changes) error {
 		}
 		section = engine.SectionOf(key)
 		c.changes.add(key, c.store(key, value))
+		if len(value) > mostInlineBytes && isAmong(changes.Cold, key) {
+			c.values.coldBytes += keyLengthAt + len(key) + len(value)
+		}
 		c.job.Step()
 	}
 	for ; page < len(from.pages); page++ {
 		c.revise(page)
 	}
 	return s.conclude(c.draft)
+}
+
+func isAmong(ranges []engine.Range, key []byte) bool {
+	return slices.ContainsFunc(ranges, func(r engine.Range) bool { return r.Contains(key) })
 }
 
 // readAheadIfCold has the kernel start reading all the blocks that the checkpoint will need and that are not in memory. It

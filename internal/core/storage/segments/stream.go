@@ -31,10 +31,13 @@ type stream struct {
 	size     int    // with what is in the buffer
 	sum      uint32 // without it
 	buffer   []byte
+	// coldBytes is about how much of the segment will probably not be read.
+	coldBytes int
 }
 
 func (s *stream) begin() error {
 	s.segment, s.size, s.sum = s.space.lastSegment.Add(1), 0, 0
+	s.coldBytes = 0
 	s.buffer = strides.Get().(*[strideBytes]byte)[:0]
 	for _, path := range s.space.segmentPaths(s.segment, s.mirrored) {
 		file, err := s.space.store.fs.Create(path)
@@ -96,7 +99,21 @@ func (s *stream) end(footer []byte) error {
 			err = file.SyncData()
 		}
 	}
+	s.evictUnread()
 	return errors.Join(err, s.close())
+}
+
+// evictUnread leaves the kernel's cache to the files that will be read: never a mirror, nor a segment that is nearly all cold.
+func (s *stream) evictUnread() {
+	unread := s.files[1:]
+	if s.coldBytes > s.size/8*7 && !s.mirrored {
+		unread = s.files
+	}
+	for _, file := range unread {
+		if cached, can := file.(vfs.Evicter); can {
+			cached.Evict()
+		}
+	}
 }
 
 func (s *stream) close() (err error) {

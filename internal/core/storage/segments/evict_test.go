@@ -1,0 +1,41 @@
+package segments
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
+)
+
+// evictingDisk lists the files that are evicted.
+type evictingDisk struct {
+	vfs.FS
+	evicted []string
+}
+
+type evictingFile struct {
+	vfs.File
+	evict func()
+}
+
+func (f evictingFile) Evict() { f.evict() }
+
+func (d *evictingDisk) Create(name string) (vfs.File, error) {
+	file, err := d.FS.Create(name)
+	return evictingFile{file, func() { d.evicted = append(d.evicted, filepath.Base(name)) }}, err
+}
+
+func TestOnlyMirrorsAndColdSegmentsLeaveTheKernelsCache(t *testing.T) {
+	disk := &evictingDisk{FS: memfs.New()}
+	s := newSubject(t, 1, disk)
+	large := s.value(s.store.tuning.largeBytes)
+	changes := Edit{Pairs: map[string][]byte{"kesl1": large, "kesm1": large, "kesm2": large, "kesr1": large}}.Changes()
+	changes.Cold = []engine.Range{{Start: []byte("kesl"), End: []byte("kesm2")}}
+	s.must(s.space.Save(changes))
+	if want := []string{"27493-1.seg", "27493-4.seg.mirror"}; !slices.Equal(disk.evicted, want) {
+		t.Fatalf("%q were evicted, want %q", disk.evicted, want)
+	}
+}
