@@ -10,7 +10,7 @@ const (
 	// The share is what the node applies in shareTime. The most is 40,000 entries a second at a round of
 	// 6 ms, and more was no faster for its price. The least is one batch of the link.
 	shareTime                  = 2500 * time.Microsecond
-	leastShare, mostShare Cost = 64, 256
+	leastShare, mostShare Cost = 64, 640
 	// remoteShares is for a node whose clients are all in the other region, as in one that has just returned. They
 	// wait behind none of its work, but their own nodes read and send the backlog, and answer what is passed on.
 	remoteShares = 2
