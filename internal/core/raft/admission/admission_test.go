@@ -302,6 +302,18 @@ func TestAWriteWaitsBehindOneShareOfADrainAtMost(t *testing.T) {
 	}
 }
 
+func TestADrainsRateHardlyDependsOnHowLongARoundTakes(t *testing.T) {
+	for _, round := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond} {
+		n := newNode()
+		n.perUnit, n.roundTrip = 3*time.Microsecond, round
+		n.offer("t", 1000, capacity/10, 1)
+		drain := n.drain()
+		if n.settle(drain); drain.served() < fastestDrain*9/10 || drain.served() > 2*fastestDrain {
+			t.Errorf("with rounds of %v it drained %d a second", round, drain.served())
+		}
+	}
+}
+
 func TestADrainYieldsToAStrainedStoreButNeverStops(t *testing.T) {
 	n := newNode()
 	drain := n.drain()

@@ -2,15 +2,16 @@ package admission
 
 import "time"
 
-// What can wait has no pace. It may have a small amount under way, its share, and starts more as that is
-// applied. So it gets one share for each round of Raft, and a client's write, which takes one round too,
-// never waits behind more than one. Whatever slows the rounds slows it in proportion: clients' load, a slow
-// follower, a busy disk. No latency is learned, so nothing that has happened earlier can hold it back.
+// What can wait may have a small amount under way, its share, and starts more as that is applied. So it gets one share
+// for each round of Raft, and a client's write, which takes one round too, never waits behind more than one.
+// Nothing is compared with a usual latency, so nothing that has happened earlier can hold it back.
 const (
-	// The share is what the node applies in shareTime. The most is 40,000 entries a second at a round of
-	// 6 ms, and more was no faster for its price. The least is one batch of the link.
+	// The share is what the node applies in shareTime. The least is one batch of the link.
 	shareTime                  = 2500 * time.Microsecond
-	leastShare, mostShare Cost = 64, 640
+	leastShare, mostShare Cost = 64, 512
+	// While clients write, it is also no more than fastestDrain a second, at the time that their rounds take. Their wait follows
+	// the drain's rate, through its checkpoints. This rate drains a cut of 20 minutes at the peak in about two.
+	fastestDrain = 45_000
 	// remoteShares is for a node whose clients are all in the other region, as in one that has just returned. They
 	// wait behind none of its work, but their own nodes read and send the backlog, and answer what is passed on.
 	remoteShares = 2
@@ -28,7 +29,11 @@ func (c *Control) appliedIn(d time.Duration) Cost { return max(leastShare, Cost(
 // share goes by the speed of what can wait, where that is higher. A client's write reads the record that it replaces, perhaps from
 // the disk, and an entry of a backlog reads nothing. By the node's average, a drain would get least just where its entries are cheapest.
 func (c *Control) share() Cost {
-	return min(max(c.appliedIn(shareTime), c.Spare.speed.appliedIn(shareTime)), mostShare)
+	share := min(max(c.appliedIn(shareTime), c.Spare.speed.appliedIn(shareTime)), mostShare)
+	if round := c.writes.roundTime.mean; round > 0 && c.clientsWrite() {
+		return min(share, max(leastShare, Cost(fastestDrain*round.Seconds())))
+	}
+	return share
 }
 
 // speed is how fast a turn queue's own work has lately been applied. Both sums forget a little with each piece.
@@ -60,7 +65,7 @@ func (l *TurnQueue) window() Cost {
 	case c.clientsWrite():
 		return c.share()
 	case c.remoteClientsWrite():
-		return remoteShares * c.share()
+		return min(remoteShares*c.share(), mostShare)
 	default:
 		return min(c.window, c.appliedIn(windowTime))
 	}
