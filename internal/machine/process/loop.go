@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"tidewell.dev/homeport/internal/xsw"
+
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/system/clock"
 )
@@ -38,7 +40,9 @@ type loop struct {
 	stopped chan struct{}
 	metrics *metrics
 
-	// The rest belongs to the loop's goroutine.
+	// The rest belongs to whoever holds turning.
+	turning   sync.Mutex
+	events    []event
 	receivers [math.MaxUint8 + 1]func(machine.Sender, []byte)
 	timers    timers
 	backlog   []event // of callers' events
@@ -111,34 +115,69 @@ func (l *loop) run() {
 	defer close(l.stopped)
 	defer l.alarm.Close()
 	defer l.expectAt(never)
-	var events []event
-	for {
-		began := clock.Now()
-		l.mutex.Lock()
-		events, l.arrived = l.arrived, events[:0]
-		l.asleep = false
-		stopping := l.stopping
-		l.mutex.Unlock()
+	for locked := false; ; {
+		if want := xsw.Lock.Load() > 0; want != locked {
+			if locked = want; locked {
+				runtime.LockOSThread()
+			} else {
+				runtime.UnlockOSThread()
+			}
+		}
+		l.turning.Lock()
+		idle, stopping := l.turn()
 		if stopping {
 			return
 		}
-
-		for _, e := range events {
-			if e.forCallers {
-				l.backlog = append(l.backlog, e)
-			} else {
-				l.deliver(e)
-			}
+		l.turning.Unlock()
+		if idle {
+			<-l.wake
 		}
-		clear(events)
-		for l.timers.next() <= began {
-			l.timers.take()()
-		}
-		now := l.serveCallers(began)
-
-		l.metrics.turns.Observe(now.Sub(began).Seconds())
-		l.rest(now)
 	}
+}
+
+// bring is post, but the caller takes the turn itself if the loop is asleep.
+func (l *loop) bring(e event) {
+	if xsw.Combine.Load() == 0 || !l.turning.TryLock() {
+		l.post(e)
+		return
+	}
+	l.mutex.Lock()
+	l.arrived = append(l.arrived, e)
+	l.mutex.Unlock()
+	idle, _ := l.turn()
+	for i := 0; i < 2 && !idle; i++ {
+		idle, _ = l.turn()
+	}
+	l.turning.Unlock()
+	if !idle {
+		signal(l.wake)
+	}
+}
+
+func (l *loop) turn() (idle, stopping bool) {
+	began := clock.Now()
+	l.mutex.Lock()
+	l.events, l.arrived = l.arrived, l.events[:0]
+	l.asleep = false
+	stopping = l.stopping
+	l.mutex.Unlock()
+	if stopping {
+		return false, true
+	}
+	for _, e := range l.events {
+		if e.forCallers {
+			l.backlog = append(l.backlog, e)
+		} else {
+			l.deliver(e)
+		}
+	}
+	clear(l.events)
+	for l.timers.next() <= began {
+		l.timers.take()()
+	}
+	now := l.serveCallers(began)
+	l.metrics.turns.Observe(now.Sub(began).Seconds())
+	return l.rest(now), false
 }
 
 func (l *loop) deliver(e event) {
@@ -165,7 +204,7 @@ func (l *loop) serveCallers(began machine.Instant) machine.Instant {
 }
 
 // rest returns once there may be something to do.
-func (l *loop) rest(now machine.Instant) {
+func (l *loop) rest(now machine.Instant) bool {
 	due := min(l.timers.next(), now.Add(longestRest))
 	l.mutex.Lock()
 	idle := len(l.arrived)+len(l.backlog) == 0 && due > now && !l.stopping
@@ -173,7 +212,7 @@ func (l *loop) rest(now machine.Instant) {
 	l.mutex.Unlock()
 	if !idle {
 		l.expectAt(now)
-		return
+		return false
 	}
 	l.expectAt(due)
 	// Setting the alarm is a system call, so one that will ring in time is left alone.
@@ -181,7 +220,7 @@ func (l *loop) rest(now machine.Instant) {
 		l.alarmAt = due
 		l.alarm.Set(due)
 	}
-	<-l.wake
+	return true
 }
 
 func (l *loop) stop() {

@@ -11,6 +11,8 @@ import (
 	"runtime"
 	"time"
 
+	"tidewell.dev/homeport/internal/xsw"
+
 	"tidewell.dev/homeport/internal/system/usage"
 )
 
@@ -65,7 +67,11 @@ func (g *governor) run(ctx context.Context) {
 		time.Sleep(period)
 		took, used := time.Since(began), usage.CPU()-spent
 		began, spent = began.Add(took), spent+used
-		runtime.GOMAXPROCS(g.observe(float64(used)/float64(took), took-period))
+		n := g.observe(float64(used)/float64(took), took-period)
+		if x := xsw.Threads.Load(); x > 0 {
+			n = int(x)
+		}
+		runtime.GOMAXPROCS(n)
 	}
 }
 
