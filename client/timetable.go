@@ -3,8 +3,6 @@ package client
 import (
 	"sync/atomic"
 	"time"
-
-	"tidewell.dev/homeport/internal/xsw"
 )
 
 // A packet costs a node far more than a request in it does, so a busy client sends batches to a
@@ -65,9 +63,6 @@ func (n *node) schedule(k *call) {
 
 // writeGap is in proportion to the time that writes take. Where that is short, packets are cheap.
 func (n *node) writeGap() time.Duration {
-	if x := xsw.Gap.Load(); x > 0 {
-		return time.Duration(x * 1000)
-	}
 	return min(max(shortestWriteGap, n.writeSpeed.get()/5), usualGap)
 }
 

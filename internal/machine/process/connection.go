@@ -104,7 +104,7 @@ func (c *connection) receive() {
 			c.route.used.Store(true)
 		}
 		t.metrics.topic(f.topic).countReceived(f)
-		t.loop.bring(event{from: &c.peer, topic: f.topic, body: f.body, forCallers: c.lane.ForCallers()})
+		t.loop.post(event{from: &c.peer, topic: f.topic, body: f.body, forCallers: c.lane.ForCallers()})
 		ahead += f.weight()
 		if ahead > readAheadBytes {
 			t.loop.call(func() {}, c.lane.ForCallers())

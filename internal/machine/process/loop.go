@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"tidewell.dev/homeport/internal/xsw"
-
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/system/clock"
 )
@@ -40,9 +38,7 @@ type loop struct {
 	stopped chan struct{}
 	metrics *metrics
 
-	// The rest belongs to whoever holds turning.
-	turning   sync.Mutex
-	events    []event
+	// The rest belongs to the loop's goroutine.
 	receivers [math.MaxUint8 + 1]func(machine.Sender, []byte)
 	timers    timers
 	backlog   []event // of callers' events
@@ -115,69 +111,34 @@ func (l *loop) run() {
 	defer close(l.stopped)
 	defer l.alarm.Close()
 	defer l.expectAt(never)
-	for locked := false; ; {
-		if want := xsw.Lock.Load() > 0; want != locked {
-			if locked = want; locked {
-				runtime.LockOSThread()
-			} else {
-				runtime.UnlockOSThread()
-			}
-		}
-		l.turning.Lock()
-		idle, stopping := l.turn()
+	var events []event
+	for {
+		began := clock.Now()
+		l.mutex.Lock()
+		events, l.arrived = l.arrived, events[:0]
+		l.asleep = false
+		stopping := l.stopping
+		l.mutex.Unlock()
 		if stopping {
 			return
 		}
-		l.turning.Unlock()
-		if idle {
-			<-l.wake
-		}
-	}
-}
 
-// bring is post, but the caller takes the turn itself if the loop is asleep.
-func (l *loop) bring(e event) {
-	if xsw.Combine.Load() == 0 || !l.turning.TryLock() {
-		l.post(e)
-		return
-	}
-	l.mutex.Lock()
-	l.arrived = append(l.arrived, e)
-	l.mutex.Unlock()
-	idle, _ := l.turn()
-	for i := 0; i < 2 && !idle; i++ {
-		idle, _ = l.turn()
-	}
-	l.turning.Unlock()
-	if !idle {
-		signal(l.wake)
-	}
-}
-
-func (l *loop) turn() (idle, stopping bool) {
-	began := clock.Now()
-	l.mutex.Lock()
-	l.events, l.arrived = l.arrived, l.events[:0]
-	l.asleep = false
-	stopping = l.stopping
-	l.mutex.Unlock()
-	if stopping {
-		return false, true
-	}
-	for _, e := range l.events {
-		if e.forCallers {
-			l.backlog = append(l.backlog, e)
-		} else {
-			l.deliver(e)
+		for _, e := range events {
+			if e.forCallers {
+				l.backlog = append(l.backlog, e)
+			} else {
+				l.deliver(e)
+			}
 		}
+		clear(events)
+		for l.timers.next() <= began {
+			l.timers.take()()
+		}
+		now := l.serveCallers(began)
+
+		l.metrics.turns.Observe(now.Sub(began).Seconds())
+		l.rest(now)
 	}
-	clear(l.events)
-	for l.timers.next() <= began {
-		l.timers.take()()
-	}
-	now := l.serveCallers(began)
-	l.metrics.turns.Observe(now.Sub(began).Seconds())
-	return l.rest(now), false
 }
 
 func (l *loop) deliver(e event) {
@@ -204,7 +165,7 @@ func (l *loop) serveCallers(began machine.Instant) machine.Instant {
 }
 
 // rest returns once there may be something to do.
-func (l *loop) rest(now machine.Instant) bool {
+func (l *loop) rest(now machine.Instant) {
 	due := min(l.timers.next(), now.Add(longestRest))
 	l.mutex.Lock()
 	idle := len(l.arrived)+len(l.backlog) == 0 && due > now && !l.stopping
@@ -212,7 +173,7 @@ func (l *loop) rest(now machine.Instant) bool {
 	l.mutex.Unlock()
 	if !idle {
 		l.expectAt(now)
-		return false
+		return
 	}
 	l.expectAt(due)
 	// Setting the alarm is a system call, so one that will ring in time is left alone.
@@ -220,7 +181,7 @@ func (l *loop) rest(now machine.Instant) bool {
 		l.alarmAt = due
 		l.alarm.Set(due)
 	}
-	return true
+	<-l.wake
 }
 
 func (l *loop) stop() {

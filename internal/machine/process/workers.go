@@ -22,7 +22,7 @@ func newWorkers(l *loop) *workers { return &workers{loop: l, jobs: make(chan fun
 func (w *workers) Go(work, done func()) {
 	w.start(func() {
 		work()
-		w.loop.bring(event{run: done})
+		w.loop.Soon(done)
 	})
 }
 

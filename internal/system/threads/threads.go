@@ -11,8 +11,6 @@ import (
 	"runtime"
 	"time"
 
-	"tidewell.dev/homeport/internal/xsw"
-
 	"tidewell.dev/homeport/internal/system/usage"
 )
 
@@ -67,11 +65,7 @@ func (g *governor) run(ctx context.Context) {
 		time.Sleep(period)
 		took, used := time.Since(began), usage.CPU()-spent
 		began, spent = began.Add(took), spent+used
-		n := g.observe(float64(used)/float64(took), took-period)
-		if x := xsw.Threads.Load(); x > 0 {
-			n = int(x)
-		}
-		runtime.GOMAXPROCS(n)
+		runtime.GOMAXPROCS(g.observe(float64(used)/float64(took), took-period))
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewell.dev/homeport/internal/xsw"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
@@ -73,7 +71,7 @@ func (h *Host) startApplying() {
 		g.applier.listed = false
 		switch job := g.applier.nextJob(); {
 		case job == nil:
-		case g.id == DirectoryGroup || xsw.Inline.Load() > 0 && g.lead == nil:
+		case g.id == DirectoryGroup:
 			job.run()
 			job.finish()
 		case g.applier.lastJobTook >= ownWorkerTime || dataBytes(job.offered) >= ownWorkerBytes:
@@ -83,7 +81,7 @@ func (h *Host) startApplying() {
 			sharedTime += g.applier.lastJobTook
 		}
 		full := sharedTime >= followerSharedTime || sharedTime >= leaderSharedTime && g.lead != nil
-		if full && xsw.NoSplit.Load() == 0 && h.m.Cores() > 2 {
+		if full && h.m.Cores() > 2 {
 			h.runJobs(shared)
 			shared, sharedTime = nil, 0
 		}

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"tidewell.dev/homeport/internal/xsw"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/machine"
@@ -74,7 +72,7 @@ func (p *peer) add(e envelope) {
 
 func (p *peer) keepNews(e envelope) {
 	if len(p.news) == 0 {
-		p.due = p.host.m.Now().Add(max(commitNewsWait, time.Duration(xsw.News.Load()*1000), p.host.roundTime()))
+		p.due = p.host.m.Now().Add(max(commitNewsWait, p.host.roundTime()))
 	}
 	if p.newsOf == nil {
 		p.newsOf = map[GroupID]int{}

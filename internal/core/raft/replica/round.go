@@ -3,8 +3,6 @@ package replica
 import (
 	"time"
 
-	"tidewell.dev/homeport/internal/xsw"
-
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -27,9 +25,6 @@ const (
 )
 
 func (h *Host) roundTime() time.Duration {
-	if x := xsw.Round.Load(); x > 0 {
-		return time.Duration(x * 1000)
-	}
 	return min(max(shortestRound, h.commitTime*3/4), longestRound)
 }
 
@@ -55,7 +50,7 @@ func (pl *pipeline) joinRound() {
 func (pl *pipeline) linger() {
 	h, l := pl.host, pl.lead
 	switch {
-	case xsw.NoLinger.Load() > 0 || h.m.Now().Sub(l.hurriedAt) > 2*lingerTime || len(l.proposals) > mostLingeringBytes:
+	case h.m.Now().Sub(l.hurriedAt) > 2*lingerTime || len(l.proposals) > mostLingeringBytes:
 		pl.joinRound()
 	case !pl.inRound:
 		if len(h.lingering) == 0 {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewell.dev/homeport/internal/xsw"
-
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -78,7 +76,6 @@ func (p *peer) sendHellos() {
 }
 
 func (p *peer) sendData() {
-	p.data.Gap = max(envelopeGap, time.Duration(xsw.Envelope.Load()*1e6))
 	envelope, size := &mirrorpb.Envelope{}, 0
 	for _, s := range p.streams {
 		if !s.granted() {
