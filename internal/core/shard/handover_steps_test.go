@@ -250,3 +250,24 @@ func TestAFailbackThatIsCutShortCountsTheStepsThatStand(t *testing.T) {
 		t.Errorf("East has it as having moved %d, want %d", got, moved)
 	}
 }
+
+// BenchmarkHandovers takes over and fails back a shard of 20,000 tenants, half of which change their owner.
+func BenchmarkHandovers(b *testing.B) {
+	const tenants = 20_000
+	east, west := startLone(b, pb.East, 256<<20), startLone(b, pb.West, 256<<20)
+	for i := range tenants {
+		create := &shardpb.Create{Tenant: fmt.Sprint("tenant-", i), Home: pb.East + pb.Region(i%2)}
+		east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: create}})
+	}
+	exchange(east, west)
+	for term := uint64(2); b.Loop(); term++ {
+		west.takeOverIn(term)
+		west.finishHandovers()
+		east.rejoin(west)
+		order := &shardpb.Move{Order: term, To: pb.East, Failback: true, Logged: true}
+		for unfinished := true; unfinished; {
+			unfinished = failBack(east, west, order, true).Unfinished
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*tenants), "ns/tenant")
+}
