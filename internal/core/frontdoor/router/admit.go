@@ -146,5 +146,6 @@ func (w *writer) admitMove(j *job, s *shard.Shard) {
 	}
 }
 
-// handoversInAWrite is how many of a failback's handovers take about as long to apply as one write.
-const handoversInAWrite = 4
+// handoversInAWrite makes a whole step of a failback cost the least share, so that no rest follows it. Its shard rests
+// anyway, for two round trips.
+const handoversInAWrite = 16
