@@ -10,7 +10,7 @@ var stepMutants = []mutant{
 	{
 		"steps: take over without passing the claims that may have been made",
 		[]edit{{"shard/claims.go", "if c.shardState.Claimant.Valid() {", "if false {"}},
-		catcher{"internal/core/shard", "TestStepsGiveTheSameEpochsAsOneEntry"},
+		catcher{"internal/core/shard", "TestATakeoverInOneEntryPassesClaimsThatItLacks"},
 	},
 	{
 		"steps: give a tenant a takeover's margin twice",

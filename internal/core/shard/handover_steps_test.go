@@ -140,6 +140,18 @@ func TestStepsGiveTheSameEpochsAsOneEntry(t *testing.T) {
 	}
 }
 
+func TestATakeoverInOneEntryPassesClaimsThatItLacks(t *testing.T) {
+	east, west := manyTenantShards(t)
+	west.takeOverIn(5)
+	east.giveWayTo(west)
+	stranded := west.writeTo("t8")
+	east.StepTenants = 0
+	east.takeOverIn(6)
+	if epoch := east.writeTo("t8"); epoch <= stranded {
+		t.Errorf("t8 was written under epoch %d, and then under %d", stranded, epoch)
+	}
+}
+
 func TestTheLogListsEachTenantOfATakeoverOnceAndInSteps(t *testing.T) {
 	_, west := manyTenantShards(t)
 	west.takeOver()
