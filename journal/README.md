@@ -404,10 +404,11 @@ what that cost, which test shows it and who found it.
 - [243. Former machines called a write of their successors lost](bugs/243-former-machines-called-a-write-lost.md)
 - [244. Between two sites, one reboot during a restart needs an operator](bugs/244-one-reboot-during-a-restart-needs-an-operator.md)
 - [262. A node that runs twice raises no alarm](bugs/262-a-node-that-runs-twice-raises-no-alarm.md)
-- [267. A retry across a fork stayed open](bugs/267-a-retry-across-a-fork-stayed-open.md)
 - [266. A region never found the other's new addresses](bugs/266-a-region-never-found-the-others-new-addresses.md)
+- [267. A retry across a fork stayed open](bugs/267-a-retry-across-a-fork-stayed-open.md)
 - [260. `homeport recover` asked for a false word](bugs/260-recover-asked-for-a-false-word.md)
 - [268. `homeport recover` stopped at a wait that came late](bugs/268-recover-stopped-at-a-wait-that-came-late.md)
+- [270. A node that was cut off gave a healthy voter up](bugs/270-a-node-that-was-cut-off-gave-a-voter-up.md)
 
 ## Old words and new
 

@@ -32,6 +32,11 @@ var restartMutants = []mutant{
 		[]edit{{"frontdoor/router/inquiry.go", " && r.fence.granted(s)", ""}},
 		catcher{"test/stories/copies", "TestFormerMachinesCallNoWriteOfTheirSuccessorsLost"},
 	},
+	{
+		"restarts: take one's own isolation for a voter's silence",
+		[]edit{{"raft/replica/absent.go", "h.now-p.changedAt < latecomersWait", "false"}},
+		catcher{"test/stories/olddisks", "TestANodeThatRestartsCutOffGivesNoVoterUpAsItReturns"},
+	},
 }
 
 func init() { mutants = append(mutants, restartMutants...) }

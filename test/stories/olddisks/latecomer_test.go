@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -117,6 +118,21 @@ func TestBetweenTwoSitesOneRebootDuringARestartNeedsNobody(t *testing.T) {
 	c := NewClusterWithATenantEach(t, TwoSites)
 	c.Nodes[East][0].Kill()
 	c.StopFor(0, c.Crash, East)
+	c.DemandEveryTenantWritable()
+	Equal(c, "the possible losses", len(c.Losses(East)), 0)
+}
+
+// The node has heard nobody for longer than vouch-after, and then hears one voter a moment before the other.
+func TestANodeThatRestartsCutOffGivesNoVoterUpAsItReturns(t *testing.T) {
+	c := NewClusterWithATenantEach(t, TwoSites, StandingWord)
+	late, restarted := c.Nodes[East][0], c.Nodes[East][2]
+	c.Blocked = func(from, _ machine.Peer) bool { return from == restarted.Peer }
+	restarted.Crash()
+	startOnTheirDisks(c, restarted)
+	c.Run(c.Config.VouchAfter + time.Second)
+	c.Blocked = func(from, to machine.Peer) bool { return from == restarted.Peer && to == late.Peer }
+	c.Run(400 * time.Millisecond)
+	c.Heal()
 	c.DemandEveryTenantWritable()
 	Equal(c, "the possible losses", len(c.Losses(East)), 0)
 }

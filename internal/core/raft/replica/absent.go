@@ -142,7 +142,15 @@ func (vf *verifier) canSpare(node string, voters []string) bool {
 		return true
 	}
 	after := vf.host.config.VouchAfter
-	return after > 0 && time.Duration(waited)*tick >= after && len(vf.lacking(presumed, others)) == 0
+	silentForLong := time.Duration(waited)*tick >= after && !slices.ContainsFunc(others, vf.host.justHeard)
+	return after > 0 && silentForLong && len(vf.lacking(presumed, others)) == 0
+}
+
+// justHeard reports whether a peer has only just come up. This node may itself have been cut off, and be about to hear
+// the voter that it takes for silent.
+func (h *Host) justHeard(node string) bool {
+	p := h.peers[raftID(node)]
+	return p != nil && p.up() && h.now-p.changedAt < latecomersWait
 }
 
 // quorumOf returns those of the nodes that have answered, this one included, and whether they are
