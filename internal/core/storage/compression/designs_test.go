@@ -173,8 +173,8 @@ func BenchmarkCachedTenants(b *testing.B) {
 func timeBothWays(b *testing.B, shape string, prepare func([]byte) []byte,
 	compress func(tenant int, document []byte), decompress func(tenant int, to, compressed []byte) ([]byte, error),
 ) {
-	const stride = 7919 // a prime, so that the processor cannot fetch ahead
-	documents := shaped(shape, 2, 2000)
+	const stride = 7919                   // a prime, so that the processor cannot fetch ahead
+	documents := shaped(shape, 2, 10_000) // too many for the processor to learn their branches
 	var compressed [][]byte
 	for _, document := range documents {
 		compressed = append(compressed, prepare(document))
