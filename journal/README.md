@@ -81,6 +81,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What decoding and waiting may cost](decisions/decoding-and-waiting.md): a request is measured before it is decoded; closing a connection freed nothing; idle strangers; floods of creations (*partly superseded*)
 - [Waiting in front of Raft](decisions/admission.md): a lease lost to an overload; fairness between tenants; short pauses (*partly superseded*)
 - [Pacing catch-up](decisions/pacing-catch-up.md): fixed against adaptive (*superseded*)
+- [Catching up beside clients](decisions/catching-up-beside-clients.md): the window that closed on a survivor, what an event costs, and how fast to drain
 - [Bounding the lag of a healthy link](decisions/bounding-lag.md): windows that follow what is delivered, and who waits
 - [Room for the heal](decisions/room-for-the-heal.md): what a cut must leave on the disks
 - [A long outage](decisions/a-long-outage.md): budgets by need, a window for a re-seed, and what fifteen hours would take

@@ -11,7 +11,7 @@ And where the budget was larger than the disk, a survivor refused writes and kep
   Shares in proportion to each shard's rate were not built: one tenant could then shorten its neighbours' replay windows.
 - **A window of pieces** (`mirror/seed_pull.go`), by the same rule as [a stream's](bounding-lag.md). The survivor keeps each piece until it has arrived, so a lost one is simply asked for again. On a slow link, or with little room, it is one piece.
 
-`reseed.json` moved 829 MB in 14.6 s, which is 57 MB a second and 25 times as fast, in one run on eight crowded cores. No request was refused. The emulated link allows 90 MB a second.
+`reseed.json` moved 829 MB in 14.6 s, which is 57 MB a second and 25 times as fast, in one run on eight crowded cores. No request was refused.
 
 ## What a survivor keeps
 

@@ -5,7 +5,7 @@
 **The problem.** On `59cbc9ed` one tenant at 14,000 writes of 3 KB a second built up 20 s of lag, with idle cores and no refusal. East's death then stranded 214,573 writes. There were two causes.
 A shard had 2 MiB in flight, which is 21 MB a second over a round trip of 70 ms and a round of Raft. And a flood was held back only on a node where somebody had waited for the other region, and only by credential.
 
-**The limits.** 80 MB a second needs about 8 MB in flight. `homeport local` lets a connection have 6 MiB under way, which is 90 MB a second. Between real machines one connection carried 40.
+**The limits.** 80 MB a second needs about 8 MB in flight. Between real machines one connection carried 40.
 
 ## What we built
 
@@ -21,6 +21,7 @@ A shard had 2 MiB in flight, which is 21 MB a second over a round trip of 70 ms 
 | The hold. Real processes, `outrun-link.json` at 20 Mbit/s, seven times what that carries: lag | not run | 0.56 to 0.71 s |
 
 In that run, on a crowded machine, the other tenants' writes took 5 ms at the median and 34 at p99.
+With `one-shard-mirrors.json` one shard's 318 MB crossed in 5.9 and 5.1 s from the heal, which is 54 and 62 MB a second. **That misses 80.** The receiver's rounds took 30 to 45 ms there, and it was not run on a quiet machine.
 
 ## What failed
 
