@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -51,15 +52,18 @@ func reader(replicas []*node, shard uint32, avoid *node) *node {
 	return lessBusy(slices.DeleteFunc(slices.Clone(replicas), func(n *node) bool { return !n.serves(shard) }), avoid, answering)
 }
 
-// quickest returns a candidate that keeps up with all the replicas. Each shard prefers one, so that a node has to
-// cache the tenants, dictionaries and records of only some of its shards.
-func quickest(candidates, replicas []*node, shard uint32, avoid *node) *node {
-	first := int(shard * 0x9e3779b1 >> 16)
+// quickest returns a candidate that keeps up with all the replicas: the one whose batch is about to leave, or any.
+func quickest(candidates, replicas []*node, shard uint32, avoid *node) (chosen *node) {
+	first := rand.IntN(max(1, len(candidates)))
 	for i := range candidates {
 		n := candidates[(first+i)%len(candidates)]
-		if n != avoid && n.serves(shard) && n.keepsUpWith(replicas, shard) {
-			return n
+		boarding := n.boarding.Load()
+		if (chosen == nil || boarding) && n != avoid && n.serves(shard) && n.keepsUpWith(replicas, shard) {
+			chosen = n
+			if boarding {
+				break
+			}
 		}
 	}
-	return nil
+	return chosen
 }

@@ -51,7 +51,7 @@ func (n *node) schedule(k *call) {
 	case k.traits.writes:
 		due = n.writes.book(now, n.writeGap())
 	default:
-		due = n.reads.book(now, n.readGap())
+		due = n.firstOf(replicas).reads.book(now, n.readGap())
 	}
 	if first || due < n.due {
 		n.due = due
@@ -80,4 +80,14 @@ func (n *node) alone(replicas []*node) bool {
 		}
 	}
 	return owed <= 1
+}
+
+// firstOf returns the replica that keeps the timetable of reads for them all: the one with the lowest address.
+func (n *node) firstOf(replicas []*node) *node {
+	for _, other := range replicas {
+		if other.address < n.address {
+			n = other
+		}
+	}
+	return n
 }
