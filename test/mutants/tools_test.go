@@ -83,6 +83,16 @@ var toolMutants = []mutant{
 		catcher{"internal/operate/verify", "TestOnlyAnItemThatDiffersAtEveryLookIsNamed"},
 	},
 	{
+		"restore: fill room while it is still being freed",
+		[]edit{{"../operate/archive/restore.go", "freeing = len(commits)", "freeing = 0"}},
+		catcher{"internal/operate/archive", "TestARestoreFreesRoomBeforeItMakesCommitsSideBySide"},
+	},
+	{
+		"client: keep a refusal that lies in a frame",
+		[]edit{{"../../client/answers.go", "if response.GetError() == nil {", "if response != nil {"}},
+		catcher{"client", "TestOnlyWhatIsBorrowedSharesItsFrame"},
+	},
+	{
 		"tools: forget the token of a replay",
 		[]edit{{"../../client/ownership.go", "c.tokens.remember(item.Tenant, item.Made)", ""}},
 		catcher{"client", "TestAReadWaitsForTheClientsOwnReplay"},
