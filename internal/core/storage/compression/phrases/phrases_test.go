@@ -2,6 +2,7 @@ package phrases
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -58,6 +59,32 @@ func lines(n int) (samples [][]byte) {
 		samples = append(samples, fmt.Appendf(nil, `{"sku":"%08x","qty":%d}`, i*0x9e3779b1, i*37%500))
 	}
 	return samples
+}
+
+func TestATableKeepsNoWordOfOnlyTwoDocuments(t *testing.T) {
+	private := []byte(strings.Repeat(`"Okafor",`, 50))
+	if stored := Train(append(lines(20), private, private)); bytes.Contains(stored, []byte("Okafor")) {
+		t.Errorf("it would outlive them in %q", stored)
+	}
+}
+
+// Disks hold tables and codes, and a Raft log that is applied again must give the same code.
+func TestTheFormatStays(t *testing.T) {
+	const (
+		stored = "011030313233343536373839616263646566080000000004000001030000000203000000030300000803080500" +
+			"7b22736b75223a220803030700222c22717479223a01000000007d01000000007d"
+		document = `{"sku":"0badf00d","qty":7}{"sku":"a","qty":1234567, "Größe":"XL"}`
+		code     = "c06a3f408b2bfdbda8ccd7f522d2892e743f4286caaeb040a2f938921bb61dfe2c2b229da80acbac12f501"
+	)
+	raw, _ := hex.DecodeString(stored)
+	table, err := Parse(raw)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := table.Encode(nil, []byte(document)); hex.EncodeToString(got) != code {
+		t.Errorf("the code is now %x", got)
+	}
+	roundTrip(t, table, []byte(document))
 }
 
 func FuzzTrain(f *testing.F) {

@@ -8,14 +8,16 @@ import (
 
 // Train returns a stored table for documents like these, and always the same for the same samples.
 //
-// A word that the samples repeat becomes a phrase, with the separators around it. Any other word is a field of what
+// A word that several samples have becomes a phrase, with the separators around it. Any other word is a field of what
 // comes before it. If that is another field, the separators between the two are a phrase by themselves.
+//
+// A table outlives its samples. So a word that only one or two of them have is never kept, however often they repeat it.
 func Train(samples [][]byte) []byte {
-	tr := &trainer{samples: len(samples), words: make(map[string]int, 1024), byKey: map[candidateKey]*candidate{}}
+	tr := &trainer{samples: len(samples), words: make(map[string]wordCount, 1024), byKey: map[candidateKey]*candidate{}}
 	texts := make([]string, len(samples))
 	for i, sample := range samples {
 		texts[i] = string(sample)
-		tr.countWords(texts[i])
+		tr.countWords(texts[i], i+1)
 	}
 	start := &candidate{kept: true}
 	for _, text := range texts {
@@ -28,7 +30,7 @@ func Train(samples [][]byte) []byte {
 
 type trainer struct {
 	samples    int
-	words      map[string]int
+	words      map[string]wordCount
 	byKey      map[candidateKey]*candidate
 	candidates []*candidate
 	steps      []step
@@ -63,11 +65,16 @@ type step struct {
 	field            string
 }
 
-func (tr *trainer) countWords(text string) {
+// wordCount counts the samples that have a word, and names the last, from 1.
+type wordCount struct{ samples, last int }
+
+func (tr *trainer) countWords(text string, sample int) {
 	for at := 0; at < len(text); {
 		start := runEnd(text, at, false)
 		at = runEnd(text, start, true)
-		tr.words[text[start:at]]++
+		if count := tr.words[text[start:at]]; count.last != sample {
+			tr.words[text[start:at]] = wordCount{count.samples + 1, sample}
+		}
 	}
 }
 
@@ -78,9 +85,9 @@ func (tr *trainer) isCommon(word string) bool {
 	case word == "":
 		return false
 	case '0' <= word[0] && word[0] <= '9':
-		return len(word) > 3 && tr.words[word] >= max(repeats, tr.samples/4)
+		return len(word) > 3 && tr.words[word].samples >= max(repeats, tr.samples/4)
 	default:
-		return tr.words[word] >= repeats
+		return tr.words[word].samples >= repeats
 	}
 }
 
