@@ -67,7 +67,9 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The Raft log](decisions/raft-log.md): in Pebble, or on its own (*partly superseded*)
 - [A store without a memtable](decisions/no-memtable.md): recent changes in a hash table, and whole tables for Pebble (*partly superseded*)
 - [The store](decisions/the-store.md): Pebble, bbolt and our own, alone and on a cluster
-- [An index over segments](decisions/an-index-over-segments.md): the design of our own store, and the cache that it made needless
+- [An index over segments](decisions/an-index-over-segments.md): the design of our own store (*partly superseded*)
+- [The store's share](decisions/the-stores-share.md): a cache of values again, less compaction, and how checkpoints stopped a node
+- [Reads from the disk](decisions/reads-from-the-disk.md): prefetching by the batch, around the kernel's cache
 - [Compress a document once](decisions/packing-documents.md): dictionaries at the leader, and whether the full size fits its disks (*partly superseded*)
 - [Cells of three](decisions/placement-in-cells.md): placing shards so that a node has two peers (*partly superseded*)
 - [Following the load](decisions/following-the-load.md): leaderships that come to rest, and which shard leaves a busy cell (*superseded*)

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+> Partly superseded by [The store's share](the-stores-share.md): there is a cache of values again, and more garbage is tolerated.
+
 **The problem.** With no skew, Pebble's gets were 17% of a node's CPU and its compactions 18%. Its caches took so much memory that the
 records did not fit the kernel's. We need little of what it pays for: Raft has the log, [the layers](no-memtable.md) are the memtable, and changes
 arrive sorted and in bulk. This entry is about the design of [our own store](../../internal/core/storage/segments), which was then [tried against one on bbolt](the-store.md).
