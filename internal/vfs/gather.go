@@ -9,7 +9,8 @@ type Gatherer interface {
 	Missing() bool
 	// ReadCached makes a read if that needs no wait for the disk.
 	ReadCached(*Read)
-	// ReadAll makes those of some reads that are not done. Urgent ones overtake others that wait for the disk. It blocks.
+	// ReadAll makes those of some reads that are not done. Urgent ones overtake others that wait for the disk. It
+	// blocks.
 	ReadAll(reads []Read, urgent bool)
 }
 

@@ -17,7 +17,14 @@ go test ./internal/core/storage/segments -run - -bench IndexSearch -benchtime 1x
 
 ## All together
 
-RESULTS
+With uneven traffic, side by side, one run on a crowded machine. CPU is in µs.
+
+| | Get | List of 20; backward | Write | Bytes a byte | Bytes of disk a record: loaded; churned |
+|---|---|---|---|---|---|
+| `cf8b6e52` | 4.0 | 36; 38 | 19.0 | 4.0 | 279; 463 |
+| `8762f652` | 3.1 | 41; 43 | 13.2 | 1.8 | 279; 617 |
+
+With no skew a write now takes 2.4 bytes a byte. **Lists gained nothing, and a write is still far from its roofline.**
 
 ## Each change
 
@@ -46,7 +53,7 @@ It is also where [a prefetch](reads-from-the-disk.md) puts what it has read.
 ## Checkpoints in the tail
 
 A node runs Go on one or two threads when it can. A goroutine keeps its thread's processor through a system call until Go's monitor takes it away, and a quiet node's monitor looks every 10 ms. So each of a checkpoint's ten syncs could stop the node.
-`BenchmarkPauses` times work that arrives during a checkpoint, on one thread. Three runs on an idle machine:
+`BenchmarkPauses` times work that arrives during a checkpoint, on one thread. Three runs on an idle machine, of `504725e1` with these changes taken out again:
 
 | | p99, ms | The longest |
 |---|---|---|
@@ -56,7 +63,8 @@ A node runs Go on one or two threads when it can. A goroutine keeps its thread's
 
 We did not find what makes the longest.
 
-PEAK
+On a cell at the whole peak, with two cores a node, write p99 was 35, 30 and 27 ms without these changes. With them it was 926, 21 and 432. The host took 40 and 70 s of CPU from the machine in the first and the third pair, and none in the second.
+So that gain is not established.
 
 ## What is left
 

@@ -40,7 +40,8 @@ type sorter struct {
 	job *engine.Job
 }
 
-// sortFrom sorts items that start with so many bytes alike: by the first four that differ, and then each group that ties.
+// sortFrom sorts items that start with so many bytes alike: by the first four that differ, and then each group that
+// ties.
 func (s sorter) sortFrom(alike int, list []headed) {
 	if len(list) > fewItems {
 		alike += s.commonPrefix(alike, list)

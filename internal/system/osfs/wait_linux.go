@@ -5,10 +5,10 @@ import (
 	_ "unsafe" // for go:linkname
 )
 
-// A goroutine keeps its processor through a system call, until Go's monitor thread takes it away. On a node that
-// makes few such calls the monitor looks only every 10 ms. A node that runs Go on one or two threads then stands still
-// for as long as each sync of a checkpoint takes. So calls that are sure to wait for the disk give up their processor first.
-// The runtime keeps these two functions for that use: see go.dev/issue/67401.
+// A goroutine keeps its processor through a system call, until Go's monitor thread takes it away. On a node that makes
+// few such calls the monitor looks only every 10 ms. A node that runs Go on one or two threads then stands still for
+// as long as each sync of a checkpoint takes. So calls that are sure to wait for the disk give up their processor
+// first. The runtime keeps these two functions for that use: see go.dev/issue/67401.
 
 //go:linkname enterBlockingCall runtime.entersyscallblock
 func enterBlockingCall()

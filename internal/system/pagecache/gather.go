@@ -12,7 +12,8 @@ import (
 // a page for each, and later reclaim it. journal/decisions/reads-from-the-disk.md has the figures.
 
 const (
-	// calmReads is how many reads in a row must find their bytes in the cache before reads no longer count as missing it.
+	// calmReads is how many reads in a row must find their bytes in the cache before reads no longer count as missing
+	// it.
 	calmReads = 256
 	// If no more than fewReads wait for the disk, there is nothing to share. They go through the cache, which so fills
 	// again if the files fit in it.

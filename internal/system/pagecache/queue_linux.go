@@ -119,7 +119,8 @@ func asDirect(r *vfs.Read) (_ directRead, possible bool) {
 	}
 	f.direct.once.Do(f.openDirect)
 	start, end := widen(r.Offset, len(r.Data), f.direct.blockBytes)
-	return directRead{Read: r, fd: f.direct.fd, start: start, end: end}, f.direct.blockBytes > 0 && end-start <= slotBytes
+	possible = f.direct.blockBytes > 0 && end-start <= slotBytes
+	return directRead{Read: r, fd: f.direct.fd, start: start, end: end}, possible
 }
 
 func (q *queue) run() {

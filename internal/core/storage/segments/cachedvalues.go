@@ -8,9 +8,9 @@ import (
 )
 
 // Values that were read from files are kept by key, so that compaction does not disturb them. Of each space, the cache
-// agrees with one version at most: the one that is caching. A commit takes that from the old version, refreshes the keys
-// that it changed, and only then gives it to the new one. No version gets it twice. So if a version is caching both before
-// and after a lookup, the value is that version's.
+// agrees with one version at most: the one that is caching. A commit takes that from the old version, refreshes the
+// keys that it changed, and only then gives it to the new one. No version gets it twice. So if a version is caching
+// both before and after a lookup, the value is that version's.
 //
 // The cache cannot find the keys of a range. A change that drops one gives all the sections in it a new era.
 
@@ -27,7 +27,8 @@ func (v *version) beginEra(of engine.Range) {
 	}
 }
 
-// cacheKey keeps the two counts apart. Versions whose eras differ must never share a key, however often the space forgets.
+// cacheKey keeps the two counts apart. Versions whose eras differ must never share a key, however often the space
+// forgets.
 func (v *version) cacheKey(key []byte) valuecache.Key {
 	return valuecache.Key{Bytes: key, Era: uint64(v.space.forgettings.Load())<<32 | uint64(v.eras[sectionSlot(key)])}
 }
@@ -60,8 +61,9 @@ func (v *version) appendCached(to, key []byte) []byte {
 // checksAtATime cost about a millisecond in all.
 const checksAtATime = 256
 
-// CheckSomeHits sends the next reads that the cache could answer to the files. Called once a second, it keeps the cache from
-// hiding damage to the values that matter most, while other replicas can still mend them. It does not block.
+// CheckSomeHits sends the next reads that the cache could answer to the files. Called once a second, it keeps the
+// cache from hiding damage to the values that matter most, while other replicas can still mend them. It does not
+// block.
 func (st *Store) CheckSomeHits() { st.checks.Store(checksAtATime) }
 
 // takeCheck spares a disk that readers are waiting for. Most hits are then of values that have just been read from it.

@@ -93,7 +93,8 @@ func (s *Space) compact(c conditions) error {
 	if len(sw.remaining(from)) == 0 {
 		return nil
 	}
-	st := step{draft: newDraft(from, from.live < int64(s.store.tuning.largeBytes), s.store.NewJob()), sweep: sw, from: from}
+	small := from.live < int64(s.store.tuning.largeBytes)
+	st := step{draft: newDraft(from, small, s.store.NewJob()), sweep: sw, from: from}
 	st.compacts = true
 	ended := st.run()
 	if err := s.conclude(st.draft); err != nil {

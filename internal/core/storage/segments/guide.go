@@ -6,8 +6,8 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// guide is a hash table that says in which run of a block a key would be. A binary search misses the processor's cache at
-// every step, and this misses once. It is in memory only, and is made for a block that is being searched often.
+// guide is a hash table that says in which run of a block a key would be. A binary search misses the processor's cache
+// at every step, and this misses once. It is in memory only, and is made for a block that is being searched often.
 //
 // A slot is zero, or else a tag from the key's hash above the number of its run.
 type guide struct{ slots []uint16 }

@@ -16,8 +16,8 @@ const (
 	joinedBytes = 8 << 10
 )
 
-// Prefetch brings the values of many keys into the cache at once, so that the reads which follow need not wait for the disk
-// one after another. It is only a hint: no answer depends on it, and any failure is left for those reads to meet.
+// Prefetch brings the values of many keys into the cache at once, so that the reads which follow need not wait for the
+// disk one after another. It is only a hint: no answer depends on it, and any failure is left for those reads to meet.
 //
 // It is used by one goroutine at a time. Once the keys have been added, it must be Run, whole or in its two halves.
 type Prefetch struct {
@@ -55,7 +55,8 @@ type wantedValue struct {
 
 var prefetches = sync.Pool{New: func() any { return new(Prefetch) }}
 
-// NewPrefetch returns nil while reads are not waiting for the disk, since it would only add to their cost. It does not block.
+// NewPrefetch returns nil while reads are not waiting for the disk, since it would only add to their cost. It does not
+// block.
 func (st *Store) NewPrefetch() *Prefetch {
 	if !st.readsDisk() {
 		return nil
@@ -131,10 +132,11 @@ func (p *Prefetch) load(v *version, h *handle) bool {
 	if slices.Contains(p.blocks, h) {
 		return false
 	}
-	r := vfs.Read{File: v.segments[h.at.segment].file, Offset: int64(h.at.offset), Data: make([]byte, h.at.size), Keep: true}
-	if r.File == nil {
+	file := v.segments[h.at.segment].file
+	if file == nil {
 		return true
 	}
+	r := vfs.Read{File: file, Offset: int64(h.at.offset), Data: make([]byte, h.at.size), Keep: true}
 	p.store.gatherer.ReadCached(&r)
 	if r.Done {
 		p.admit(h, r)
@@ -187,8 +189,8 @@ func (p *Prefetch) want(v *version, key []byte, found payload) {
 	}
 }
 
-// Begin does all that needs no wait for the disk. It returns how many reads are left for Finish, and about how much memory
-// they hold. If there are none, it has ended the prefetch.
+// Begin does all that needs no wait for the disk. It returns how many reads are left for Finish, and about how much
+// memory they hold. If there are none, it has ended the prefetch.
 func (p *Prefetch) Begin() (reads, bytes int) {
 	p.planReads()
 	for _, r := range p.reads {

@@ -70,9 +70,10 @@ func isAmong(ranges []engine.Range, key []byte) bool {
 	return slices.ContainsFunc(ranges, func(r engine.Range) bool { return r.Contains(key) })
 }
 
-// readAheadIfCold has the kernel start reading all the blocks that the checkpoint will need and that are not in memory. It
-// would otherwise wait for a thousand of them one after another, on a disk that can read dozens at once.
-// That takes another pass over the changes, so it is done once at most, and not while reads find all in the kernel's cache.
+// readAheadIfCold has the kernel start reading all the blocks that the checkpoint will need and that are not in
+// memory. It would otherwise wait for a thousand of them one after another, on a disk that can read dozens at once.
+// That takes another pass over the changes, so it is done once at most, and not while reads find all in the kernel's
+// cache.
 func (c *checkpoint) readAheadIfCold(changes engine.Changes) {
 	v, gatherer := c.from, c.space.store.gatherer
 	if c.hasReadAhead || gatherer != nil && !gatherer.Missing() {
@@ -130,8 +131,8 @@ func (c *checkpoint) revise(index int) {
 	if drops {
 		base, delta = c.drop(base, delta), nil
 	}
-	// A deletion is shorter than the entry that it hides, so a page that has lost all its keys would never reach the rule
-	// above. It would count as live for ever, and every list would have to go through it.
+	// A deletion is shorter than the entry that it hides, so a page that has lost all its keys would never reach the
+	// rule above. It would count as live for ever, and every list would have to go through it.
 	if delta = c.amend(base, delta, changes); rewrites || deletes && 2*delta.deletions() > (base.runs()-1)*runLength {
 		c.rewrite(p, base, delta, func(_ []byte, p payload) payload { return p })
 	} else {

@@ -14,7 +14,8 @@ const (
 	segmentBytes = 8 << 20
 	// strideBytes is written in one system call, which costs more than a few values do.
 	strideBytes = 128 << 10
-	// writeBackBytes is how much may wait in the kernel's cache. A sync of Raft's log queues behind what is written back at once.
+	// writeBackBytes is how much may wait in the kernel's cache. A sync of Raft's log queues behind what is written
+	// back at once.
 	writeBackBytes = 512 << 10
 )
 
@@ -103,7 +104,8 @@ func (s *stream) end(footer []byte) error {
 	return errors.Join(err, s.close())
 }
 
-// evictUnread leaves the kernel's cache to the files that will be read: never a mirror, nor a segment that is nearly all cold.
+// evictUnread leaves the kernel's cache to the files that will be read: never a mirror, nor a segment that is nearly
+// all cold.
 func (s *stream) evictUnread() {
 	unread := s.files[1:]
 	if s.coldBytes > s.size/8*7 && !s.mirrored {

@@ -38,7 +38,8 @@ type Cache struct {
 	stripes    []stripe
 }
 
-// New returns a cache that takes its memory as it fills. The seed is secret, so that nobody can choose keys that collide.
+// New returns a cache that takes its memory as it fills. The seed is secret, so that nobody can choose keys that
+// collide.
 func New(bytes int64, seed uint64) *Cache {
 	c := &Cache{seed: seed, stripes: make([]stripe, bytes/stripeBytes+1)}
 	each := int(bytes) / len(c.stripes)
@@ -80,8 +81,8 @@ func (c *Cache) Keep(key Key) bool {
 	return s.use(h, key) != nil
 }
 
-// Add offers a value that has been read, which is taken only while it is current. Whoever changes a value clears that flag,
-// and then calls Refresh. So either that finds the old value here, or the old value is never added.
+// Add offers a value that has been read, which is taken only while it is current. Whoever changes a value clears that
+// flag, and then calls Refresh. So either that finds the old value here, or the old value is never added.
 func (c *Cache) Add(key Key, value []byte, current *atomic.Bool) { c.add(noted, key, value, current) }
 
 // Stage is Add for a value that is about to be read, and so must be kept for a while even if it is cold.
