@@ -1,6 +1,6 @@
 # 124. Processes that return seconds apart count as a possible loss
 
-**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). The directory knows whether a shard has had a successor, and the witness whether the directory has, so neither suspects a loss. `TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss` passes. Between two sites, the other region rules a successor out after a brief restart ([bug 244](244-one-reboot-during-a-restart-needs-an-operator.md)), and `TestProcessesThatRestartSecondsApartBetweenTwoSitesListNoLoss` passes. The rest of this page is what came before.
+**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). The directory knows whether a shard has had a successor, and the witness whether the directory has, so neither suspects a loss. `TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss` passes. Between two sites, the other region rules a successor out after a brief restart ([bug 244](244-one-reboot-during-a-restart-needs-an-operator.md)), and `TestProcessesThatRestartSecondsApartBetweenTwoSitesListNoLoss` passes. At first the 3 s wait for the latecomer counted as downtime, so a first process that took 1.5 s still listed a loss (`TestTheWaitForALatecomerIsNoDowntime`). Downtime now ends when the voters meet. The rest of this page is what came before.
 
 **How it showed.** In a cut, two processes of a shard were stopped on machines that stayed up, and started 5 s apart. The region listed a possible loss, and waited for `vouch region` or the heal.
 Promise D14 says that it goes on by itself, and lists no loss.

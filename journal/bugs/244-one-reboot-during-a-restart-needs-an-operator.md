@@ -9,7 +9,7 @@ So a process that started within 5 s of that has had no successor but one that t
 
 It would be simpler to trust any peer that holds its lease. But that has not heard of a successor which was vouched for in a cut, and which may still be granting its own lease beside the missing voter.
 
-**What still waits,** by rule 2: a process that starts later than that, while another voter is missing or has rebooted. And by rule 3, a directory that had no quorum for over 5 s lists a possible loss.
+**What still waits,** by rule 2: a process that starts later than that, while another voter is missing or has rebooted. And by rule 3, a directory most of whose processes were down for over 5 s lists a possible loss.
 
 **Tests.** `TestBetweenTwoSitesOneRebootDuringARestartNeedsNobody` and `TestBetweenTwoSitesTwoFormerMachinesWaitForTheWord`, in `test/stories`.
 

@@ -126,3 +126,25 @@ func TestBetweenTwoSitesAnyMachineMayRebootDuringABriefRestart(t *testing.T) {
 		})
 	}
 }
+
+// The first process waits 3 s for the second before it goes on, which is no time for a successor.
+func TestTheWaitForALatecomerIsNoDowntime(t *testing.T) {
+	t.Parallel()
+	for _, down := range []time.Duration{1500 * time.Millisecond, 3 * time.Second, 4200 * time.Millisecond} {
+		t.Run(down.String(), func(t *testing.T) {
+			c := NewClusterWithATenantEach(t, TwoSites)
+			restarted := c.Nodes[East][:2]
+			for _, n := range restarted {
+				n.Crash()
+			}
+			c.Run(down)
+			for _, n := range restarted {
+				c.StartNode(East, n, n.Disk)
+				c.Run(6 * time.Second)
+			}
+			c.DemandEveryTenantWritable()
+			Equal(c, "the epoch", c.EpochOfAWrite(East, "acme"), 1)
+			Equal(c, "the possible losses", len(c.Losses(East)), 0)
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 // presumedRestarts bounds the power losses in a row that the standing word covers, if none of them is confirmed.
@@ -24,6 +25,9 @@ func (s *state) beginHistory(r replica.Restart) {
 // ProvedRestart returns the nonce of the directory's last restart, or zero if that began a history.
 // Call it at the leader.
 func (s *Service) ProvedRestart() uint64 { return s.state.counters.ProvedRestart }
+
+// VotersMetAt is replica.Group.VotersMetAt. Call it at the leader.
+func (s *Service) VotersMetAt() machine.Instant { return s.state.group.VotersMetAt() }
 
 // MarkUptime is replica.Host.MarkUptime.
 func (s *Service) MarkUptime(date time.Time) { s.host.MarkUptime(date) }

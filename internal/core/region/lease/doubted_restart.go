@@ -21,7 +21,7 @@ const successorNeeds = time.Duration(Longest)
 type lastRestart struct {
 	// provedRestart is its nonce, or zero if a history has begun since.
 	provedRestart uint64
-	// downtime is set if, as this leadership began, the region had not been known to be up for successorNeeds.
+	// downtime is set if, as its voters met, the region had not been known to be up for successorNeeds.
 	downtime *leasepb.Downtime
 	// witnessKnew says that the witness, in its first answer, had this history as the present one.
 	witnessKnew bool
@@ -41,7 +41,9 @@ func (s *Service) lastRestart() lastRestart {
 	if from.UnixMilli() == 0 && s.view.link.startedInTime { // This machine has rebooted, and has no mark.
 		from = now.Add(s.view.link.lastLed.Sub(s.m.Now()))
 	}
-	if kept && now.Sub(from).Abs() >= successorNeeds {
+	// The voters may have waited for a latecomer since they met. They were not running elsewhere meanwhile.
+	met := now.Add(max(s.started, s.directory.VotersMetAt()).Sub(s.m.Now()))
+	if kept && max(met.Sub(from), from.Sub(now)) >= successorNeeds {
 		r.downtime = &leasepb.Downtime{Restart: r.provedRestart, FromUnixMs: from.UnixMilli(), ToUnixMs: now.UnixMilli()}
 	}
 	return r
