@@ -36,8 +36,6 @@ const (
 const (
 	// The gate looks at the processors every watchPeriod, for as long as somebody waits.
 	watchPeriod = time.Millisecond
-	// mostSlotsPerProcessor are reached only while processors are idle.
-	mostSlotsPerProcessor = 4
 	// manyGoroutines is more than wait for a thread on a node that keeps up.
 	manyGoroutines = 16
 	lookPeriod     = 5 * time.Millisecond
@@ -79,7 +77,7 @@ type queue struct {
 // New returns the gate of a node that has so many processors, and memory for so many reads at once.
 func New(usage *quota.Usage, processors, reads int) *Gate {
 	g := &Gate{usage: usage, processors: processors, started: time.Now(), usual: max(2, processors-1)}
-	g.slots, g.most = g.usual, max(mostSlotsPerProcessor*processors, reads)+1
+	g.slots, g.most = g.usual, max(g.usual, reads+1)
 	for kind, most := range [kinds]int{Serving: g.most, Reading: reads, Stranger: max(1, processors/4)} {
 		g.queues[kind] = queue{Queue: quota.Queue[*Turn]{Usage: usage}, most: most}
 	}
@@ -379,9 +377,8 @@ func (g *Gate) watchSoon() {
 	time.AfterFunc(watchPeriod, g.watch)
 }
 
-// watch keeps one processor free. It adds a slot while more are idle, as when turns wait for the disk or are
-// so short that their slots are held mostly by goroutines being woken. It takes slots away while no processor is idle.
-// Reads that are stuck always leave one, or a disk that hangs would keep the operator out of a busy node.
+// watch keeps one processor free. It adds a slot while more are idle, as when turns wait for the disk, and takes slots
+// away while none is. Reads that are stuck always leave one, or a disk that hangs would keep the operator out of a busy node.
 func (g *Gate) watch() {
 	busy, longest := busyGoroutines(), longestTurn
 	if busy < max(1, runtime.GOMAXPROCS(0)-1) {
