@@ -69,6 +69,8 @@ type job struct {
 	forgottenTerm uint64
 	// inboxAwaited is where the peer shard's log ended, after a move had arrived.
 	inboxAwaited uint64
+	// stepItems is how many items of the ledger a step of a bulk replay was admitted for.
+	stepItems uint32
 	// fallback is the answer if time runs out.
 	fallback *pb.Response
 	// out says that an attempt that may take effect is under way, and uncertain that an earlier one

@@ -1,20 +1,25 @@
 package router
 
 import (
-	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// replayStepItems is how many open items one step of a bulk replay goes through.
-const replayStepItems = 64
+const (
+	// replayCost is that of one item of a bulk replay, which reads more than a write does, and stores the item again.
+	replayCost = 2
+	// mostStepItems keeps an idle node's step short, since a client may arrive just after it has begun.
+	mostStepItems = 256
+)
 
 // admitReplayStep proposes a step of a bulk replay when there is capacity to spare, so that it yields to clients.
 func (w *writer) admitReplayStep(j *job, s *shard.Shard) {
-	turns, cost := w.admission.Spare, admission.Cost(replayStepItems)
+	turns := w.admission.Spare
 	turns.Await(func() {
 		if !j.answered() && w.mayReplay(j, s) {
+			cost := min(turns.Room(), replayCost*mostStepItems)
+			j.stepItems = uint32(cost / replayCost)
 			turns.Begin(cost)
 			w.propose(j, s, func(result shard.Result) {
 				turns.Applied(cost, result.Took)
@@ -39,9 +44,10 @@ func (w *writer) mayReplay(j *job, s *shard.Shard) bool {
 	return false
 }
 
-func (w *writer) replayStep(step *pb.ReplayStep, actor string) *shardpb.Command {
+func (w *writer) replayStep(j *job) *shardpb.Command {
 	replay := &shardpb.ReplayClean{
-		Step: step, Actor: actor, Items: replayStepItems, MayAwaitDelivery: w.lease.Standing().LinkUp,
+		Step: j.GetRequest().GetReplayStep(), Actor: j.Actor, Items: j.stepItems,
+		MayAwaitDelivery: w.lease.Standing().LinkUp,
 	}
 	return &shardpb.Command{Body: &shardpb.Command_ReplayClean{ReplayClean: replay}}
 }

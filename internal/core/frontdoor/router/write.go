@@ -265,7 +265,7 @@ func (w *writer) command(j *job) *shardpb.Command {
 		resolve := &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor, AwaitDelivery: body.Resolve.Discard}
 		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: resolve}, Scope: j.GetRequest().Scope}
 	case *pb.Request_ReplayStep:
-		return w.replayStep(body.ReplayStep, j.Actor)
+		return w.replayStep(j)
 	case *pb.Request_ClearLosses:
 		return &shardpb.Command{Body: &shardpb.Command_ClearLosses{ClearLosses: &shardpb.ClearLosses{Ids: body.ClearLosses.GetIds(), Actor: j.Actor}}}
 	default:

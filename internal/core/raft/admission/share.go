@@ -71,6 +71,9 @@ func (l *TurnQueue) window() Cost {
 	}
 }
 
+// Room is how much a turn should begin, if its work can be cut to any size.
+func (l *TurnQueue) Room() Cost { return max(l.window()-l.flying, leastShare) }
+
 func (c *Control) clientsWrite() bool { return c.m.Now().Sub(c.wrote) < period }
 
 func (c *Control) remoteClientsWrite() bool {
