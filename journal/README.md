@@ -34,6 +34,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [A replay undoes nothing](decisions/a-replay-undoes-nothing.md): telling a later write from equal bytes, stranded tenants, and items too large to show
 - [The owner works changes out](decisions/the-owner-works-changes-out.md): adds and merges on a document's text, conflicts by field, and an order from both coasts
 - [One write, one fate](decisions/one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
+- [Reconciling in bulk](decisions/reconciling-in-bulk.md): steps that judge as one replay does, and a summary by trial
 - [Old and empty disks](decisions/old-and-empty-disks.md): one way back into a Raft group, for any disk (*partly superseded*)
 - [A directory that may have forgotten](decisions/a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it
 - [A re-seed keeps the old records](decisions/a-re-seed-keeps-the-old-records.md): two banks of keys, one switch, and a few shards at a time (*partly superseded*)
