@@ -8,6 +8,16 @@ var dictionaryMutants = []mutant{
 		catcher{"test/stories/damage", "TestAWriteNeedsNoDictionaryThatOnlyItsOwnRegionHas"},
 	},
 	{
+		"dictionaries: compress with one that is only in memory",
+		[]edit{{"shard/compress.go", "if current != nil && s.onlyInMemory(", "if false && s.onlyInMemory("}},
+		catcher{"test/stories/damage", "TestNoNewWriteDependsOnALostDictionary"},
+	},
+	{
+		"dictionaries: let a lost one fail a page of the ledger",
+		[]edit{{"shard/listing.go", "unreadable := r.passOverLostDictionary()", "unreadable := false"}},
+		catcher{"test/stories/damage", "TestALostDictionaryHidesNoStrandedWrite"},
+	},
+	{
 		"dictionaries: accept a commit whose dictionary is missing",
 		[]edit{{"shard/commit.go", "if c.cannotRead(r.Tenant, r.Ops) {", "if false {"}},
 		catcher{"internal/core/shard", "TestACommitIsRefusedIfItsDictionaryIsMissing"},

@@ -113,6 +113,10 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 		} else if item := r.itemAskedFor(q, value); item != nil && !foreign(item) {
 			fetched := r.fetched
 			described := r.describeListed(r.rest(key), item, lacksItems)
+			unreadable := r.passOverLostDictionary()
+			if unreadable {
+				r.describeReadableOps(described, item)
+			}
 			work.bytes -= r.fetched - fetched
 			if size := described.SizeVT() + limits.DecodedItemBytes*(len(described.Ops)+len(described.Asked)); len(list.Items) > 0 && size > room.bytes {
 				list.Next = described.Id

@@ -55,6 +55,13 @@ func (s *Shard) lostDictionary(tenant string) bool {
 	})
 }
 
+// onlyInMemory reports whether both copies of a cached dictionary are lost. No document that it compressed could be
+// read after a restart. Safe from any goroutine.
+func (s *Shard) onlyInMemory(tenant string, id compression.ID) bool {
+	mayBeSound := func(key []byte) bool { return !s.group.IsLost(&engine.Damage{Key: key}) }
+	return s.group.MayHaveLostValues() && !slices.ContainsFunc(s.shownBank().dictionaryKeys(tenant, id), mayBeSound)
+}
+
 // documentBytes returns the length of a record's document, given its start and its stored size, or zero if too little is left.
 func documentBytes(start []byte, storedBytes uint32) uint32 {
 	if len(parseRecord(start).compressed) < 1+binary.MaxVarintLen32 { // a compressed document begins with a tag and its length

@@ -125,6 +125,9 @@ func (g *Group) LostValue(key []byte) (_ *engine.Damage, writtenOff bool) {
 	return nil, false
 }
 
+// MayHaveLostValues costs less than IsLost, and is false on a sound replica. Safe from any goroutine.
+func (g *Group) MayHaveLostValues() bool { return g.repairer.lostValues.Load() != nil }
+
 // IsLost reports whether damage is to one of them. Safe from any goroutine.
 func (g *Group) IsLost(d *engine.Damage) bool {
 	lost := g.repairer.lostValues.Load()

@@ -1,0 +1,56 @@
+package damage
+
+import (
+	"testing"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+// storeDictionary leaves acme a dictionary that no log has.
+func storeDictionary(c *Cluster) {
+	c.ShareDictionary("old")
+	c.PushOutOfTheRaftLog()
+	c.Checkpoint()
+}
+
+// loseDictionary damages every copy on some nodes alike, and waits until their region says so.
+func loseDictionary(c *Cluster, region pb.Region, nodes []*Node) {
+	for _, n := range nodes {
+		c.SpoilText(n, "oldwarehouse")
+	}
+	c.RestartInTurn(West)
+	c.Do(West, Get("acme", "old7", ""))
+	c.Eventually("an alarm names it", func() bool { return c.HasAlarm(region, "a dictionary of tenant acme") })
+	c.Run(5 * time.Second)
+}
+
+// East's nodes still have it in memory.
+func TestNoNewWriteDependsOnALostDictionary(t *testing.T) {
+	c := Stocked(t)
+	storeDictionary(c)
+	loseDictionary(c, East, c.EveryNode())
+	c.Must(East, Put("acme", "later", Shaped("old", 1000), ""))
+	c.RestartInTurn(East)
+	c.ReadsEverywhere(East, "later", Shaped("old", 1000))
+}
+
+func TestALostDictionaryHidesNoStrandedWrite(t *testing.T) {
+	c := Stocked(t)
+	c.Create("bolt", East)
+	storeDictionary(c)
+	loseDictionary(c, East, c.EveryNode())
+	c.Cut()
+	c.Must(East, Put("acme", "old7", "1", ""))
+	c.Must(East, Put("bolt", "b", "2", ""))
+	c.Isolate(East)
+	c.AwaitOwner("acme", West)
+	c.Heal()
+	c.Eventually("both regions are at rest", func() bool { return c.AtRest(East) && c.AtRest(West) })
+	items := c.Ledger(West)
+	Equal(c, "the items", len(items), 2)
+	Equal(c, "what acme wrote", string(items[0].Ops[0].Value), "1")
+	Equal(c, "that what it overwrote is said to be left out", items[0].BeforeOmitted, true)
+	Equal(c, "what bolt wrote", string(items[1].Ops[0].Value), "2")
+}
