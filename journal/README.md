@@ -413,6 +413,9 @@ what that cost, which test shows it and who found it.
 - [260. `homeport recover` asked for a false word](bugs/260-recover-asked-for-a-false-word.md)
 - [268. `homeport recover` stopped at a wait that came late](bugs/268-recover-stopped-at-a-wait-that-came-late.md)
 - [270. A node that was cut off gave a healthy voter up](bugs/270-a-node-that-was-cut-off-gave-a-voter-up.md)
+- [310. New writes depended on a lost dictionary](bugs/310-new-writes-depended-on-a-lost-dictionary.md)
+- [312. A lost dictionary hid the whole ledger](bugs/312-a-lost-dictionary-hid-the-ledger.md)
+- [313. A witness on an old disk hides a successor](bugs/313-a-witness-on-an-old-disk-hid-a-successor.md)
 
 ## Old words and new
 
