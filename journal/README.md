@@ -72,6 +72,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The store's share](decisions/the-stores-share.md): a cache of values again, less compaction, and how checkpoints stopped a node
 - [Reads from the disk](decisions/reads-from-the-disk.md): prefetching by the batch, around the kernel's cache
 - [Compress a document once](decisions/packing-documents.md): dictionaries at the leader, and whether the full size fits its disks (*partly superseded*)
+- [A dictionary for each tenant](decisions/a-dictionary-for-each-tenant.md): five ways to compress so that tenants share nothing, and how often a document is written
 - [Cells of three](decisions/placement-in-cells.md): placing shards so that a node has two peers (*partly superseded*)
 - [Following the load](decisions/following-the-load.md): leaderships that come to rest, and which shard leaves a busy cell (*superseded*)
 - [Who leads a shard](decisions/who-leads.md): one policy in place of five rules, and why nothing moves for load

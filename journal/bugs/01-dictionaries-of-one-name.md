@@ -23,4 +23,6 @@ Other fixes then [raised the disk format](../decisions/a-new-format-for-the-fixe
 **What it cost.** Disk, and bytes on the link and in the kernel's cache. After a load of 600,000 of the benchmark's orders, with the logs trimmed, a node's store took 321 MiB
 where it had taken 133: one run each. The figures in `docs/performance.md` were measured before this change.
 
+**Since then** each tenant has [a dictionary of its own](../decisions/a-dictionary-for-each-tenant.md), which its node names.
+
 **Found by** an independent review of `cd3f5b49`.

@@ -13,4 +13,6 @@ only to a token that may read every tenant anyway, and gives the disk's free roo
 
 **What it cost.** The disk that 01 gives. The dashboard's panel of bytes over the link is empty unless Prometheus scrapes with a token.
 
+**Since then** each tenant has [a dictionary of its own](../decisions/a-dictionary-for-each-tenant.md) (`TestATenantsDictionaryNeverTouchesANeighboursDocument`).
+
 **Found by** an independent review of `cd3f5b49`.

@@ -3,7 +3,7 @@
 2027-01-04
 
 > Partly superseded by [An index over segments](an-index-over-segments.md): Pebble and the cache of records are gone. Documents are still compressed once.
-> Dictionaries were later [taken out](../bugs/01-dictionaries-of-one-name.md), so small documents are stored as they came.
+> Dictionaries were later [taken out](../bugs/01-dictionaries-of-one-name.md), and came back as [one for each tenant](a-dictionary-for-each-tenant.md).
 
 **The problem.** A node of the full-size cluster holds 15 million records, 8 GB raw, on an 8 GiB disk.
 The baseline used 3.5 GB a node when 32% was loaded. In a profile of a bulk load, compaction was 48% of
