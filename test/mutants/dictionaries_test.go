@@ -24,7 +24,7 @@ var dictionaryMutants = []mutant{
 	},
 	{
 		"dictionaries: accept an entry whose dictionary is missing",
-		[]edit{{"shard/inbox.go", "if c.cannotRead(e.Tenant, e.Ops) &&", "if false &&"}},
+		[]edit{{"shard/inbox.go", "if c.canNeverRead(e.Tenant, e.Ops) &&", "if false &&"}},
 		catcher{"internal/core/shard", "TestAnEntryHaltsTheShardIfItsDictionaryIsMissing"},
 	},
 	{
@@ -51,6 +51,17 @@ var dictionaryMutants = []mutant{
 		"dictionaries: propose a merge that needs one which is lost",
 		[]edit{{"shard/lost.go", "if commit.WorkedOut() &&", "if false &&"}},
 		catcher{"test/stories/damage", "TestALostDictionaryCostsOnlyTheRecordsThatNeedIt"},
+	},
+	{
+		"dictionaries: merge into a document that was read as empty",
+		[]edit{{"shard/asked.go", "if len(document) != size {", "if false {"}},
+		catcher{"test/stories/damage", "TestAReseedGoesOnWithoutALostDictionaryAndTakesItWhenItIsFound"},
+	},
+	{
+		"dictionaries: hold up a re-seed for one that is lost",
+		[]edit{{"shard/schema/tables.go", `"tenant_dictionaries", Derived, ByTenant, Labelled, Dispensable`,
+			`"tenant_dictionaries", Derived, ByTenant, Labelled, Essential`}},
+		catcher{"test/stories/damage", "TestAReseedGoesOnWithoutALostDictionaryAndTakesItWhenItIsFound"},
 	},
 	{
 		"dictionaries: let a tenant have any number",

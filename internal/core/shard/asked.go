@@ -101,6 +101,9 @@ func (w *working) apply(r *edit.Record, stored []byte) (document []byte, _ *pb.E
 			return nil, tooMuch("look into", limits.InspectedBytes)
 		}
 		document = w.decompress(w.tenant, compressed)
+		if len(document) != size { // Its dictionary is lost.
+			return nil, damagedRecord(r.Key)
+		}
 		w.charge(size)
 	}
 	for _, op := range r.Ops {

@@ -150,5 +150,6 @@ func (s *source) compressedBefore(w *shardpb.Entry, op int) (compressed []byte, 
 // holdsAsShown reports whether stored records have the documents that a currentDigest names.
 func (s *source) holdsAsShown(tenant string, stored [][]byte, digest string) bool {
 	document := func(op int) []byte { return s.decompress(tenant, parseRecord(stored[op]).compressed) }
-	return !slices.ContainsFunc(stored, isStandIn) && digest == currentDigest(len(stored), document)
+	lost := func(r []byte) bool { return isStandIn(r) || s.lacksDictionary(tenant, parseRecord(r).compressed) }
+	return !slices.ContainsFunc(stored, lost) && digest == currentDigest(len(stored), document)
 }

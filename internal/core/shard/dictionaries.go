@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -20,7 +21,9 @@ import (
 //     twice, on either side of the records, so that no one bad sector costs a tenant all its records.
 //  2. A command or an entry carries every dictionary that it needs, unless both regions are known to have that: it is
 //     then shared. A small commit has no room for one, so it stays plain until its tenant's dictionary is shared.
-//  3. Nothing enters a bank that lacks its dictionary. A commit is refused, and an entry halts the shard.
+//  3. Nothing enters a bank that lacks its dictionary. A commit is refused, and an entry halts the shard. Only a
+//     re-seed may go without one that is lost everywhere, and leaves a note of it (lacking.go). Its documents are then
+//     refused as damaged, until it is found.
 //
 // The second is what lets repair go on as if there were no dictionaries. Say that one arrives in entry 7 during a cut,
 // that entry 8 needs it without carrying it, and that all three Raft logs then lose entry 7. The write of entry 8 would
@@ -115,7 +118,7 @@ func (ds *dictionaries) cached(tenant string, id compression.ID) *compression.Di
 	return ds.library.Find(ds.name(tenant, id))
 }
 
-// dictionary returns nil for an ID of zero, or if the source then has an error.
+// dictionary returns nil for an ID of zero, or if the source then has an error or has met a lost one.
 func (s *source) dictionary(tenant string, id compression.ID) *compression.Dictionary {
 	if id == 0 {
 		return nil
@@ -123,13 +126,32 @@ func (s *source) dictionary(tenant string, id compression.ID) *compression.Dicti
 	if d := s.dictionaries.cached(tenant, id); d != nil {
 		return d
 	}
-	d, err := compression.Parse(s.storedDictionary(tenant, id))
+	stored := s.storedDictionary(tenant, id)
+	if stored == nil && s.awaitsDictionary(tenant, id) {
+		s.meetLostDictionary(tenant, id)
+		return nil
+	}
+	d, err := compression.Parse(stored)
 	if err != nil {
 		s.check(fmt.Errorf("dictionary %08x: %w", id, err))
 		return nil
 	}
 	s.dictionaries.library.Add(s.dictionaries.name(tenant, id), d)
 	return d
+}
+
+// awaitsDictionary reports whether a re-seed has gone without it.
+func (s *source) awaitsDictionary(tenant string, id compression.ID) bool {
+	return id.OfTenant() && s.get(s.noteOf(s.dictionaryKeys(tenant, id)[0])) != nil
+}
+
+// meetLostDictionary fails a read. A command must go on, and refuses whatever it would decide on such a document, as it
+// does for a lost item (lostitems.go).
+func (s *source) meetLostDictionary(tenant string, id compression.ID) {
+	s.metHidden, s.metLostDictionary = true, true
+	if s.applying == nil {
+		s.check(&engine.Damage{Key: s.dictionaryKeys(tenant, id)[0], Cause: errStandIn})
+	}
 }
 
 // storedDictionary returns either copy, or nil. It does not count in source.fetched, which must be the same on every
@@ -166,12 +188,26 @@ func dictionariesNeeded(ops []*pb.Op, except compression.ID) (needed []compressi
 
 // cannotRead reports whether some operations need a dictionary that neither the bank nor the command has.
 func (c *change) cannotRead(tenant string, ops []*pb.Op) bool {
+	return len(c.missingDictionaries(tenant, ops)) > 0
+}
+
+// canNeverRead is like cannotRead, but allows for a dictionary that is still being sought.
+func (c *change) canNeverRead(tenant string, ops []*pb.Op) bool {
+	unheardOf := func(id compression.ID) bool { return !c.awaitsDictionary(tenant, id) }
+	return slices.ContainsFunc(c.missingDictionaries(tenant, ops), unheardOf)
+}
+
+func (c *change) missingDictionaries(tenant string, ops []*pb.Op) []compression.ID {
 	if !needsDictionary(ops) {
-		return false
+		return nil
 	}
-	return slices.ContainsFunc(dictionariesNeeded(ops, c.current(tenant).dictionary.id), func(id compression.ID) bool {
+	var surelyHere compression.ID
+	if !c.state.MayHaveStandIns {
+		surelyHere = c.current(tenant).dictionary.id
+	}
+	return slices.DeleteFunc(dictionariesNeeded(ops, surelyHere), func(id compression.ID) bool {
 		offered := c.offered != nil && id == compression.IDOf(c.offered)
-		return !offered && c.storedDictionary(tenant, id) == nil
+		return offered || c.storedDictionary(tenant, id) != nil
 	})
 }
 
@@ -238,7 +274,7 @@ func (c *change) takeOffered(e *shardpb.Entry) {
 func (c *change) attachDictionaries(e *shardpb.Entry) {
 	c.takeOffered(e)
 	known := c.sharedDictionary(e.Tenant)
-	if d := c.current(e.Tenant).dictionary; d.id != 0 && d.offset == 0 {
+	if d := c.current(e.Tenant).dictionary; d.id != 0 && d.offset == 0 && !c.awaitsDictionary(e.Tenant, d.id) {
 		e.Dictionaries, e.RenewsDictionary = [][]byte{c.storedDictionary(e.Tenant, d.id)}, true
 		known = d.id
 	}

@@ -25,7 +25,12 @@ func (s *source) decompress(tenant string, compressed []byte) []byte {
 }
 
 func (s *source) appendDecompressed(to []byte, tenant string, compressed []byte) []byte {
-	to, err := compression.Decompress(to, s.dictionary(tenant, compression.Needs(compressed)), compressed)
+	id := compression.Needs(compressed)
+	d := s.dictionary(tenant, id)
+	if d == nil && id != 0 {
+		return to
+	}
+	to, err := compression.Decompress(to, d, compressed)
 	s.check(err)
 	return to
 }

@@ -87,7 +87,7 @@ func (w *inboxWriter) misfit(c *change, b *shardpb.Batch, raw []byte, e *shardpb
 	if !c.keepCarried(e) {
 		return fmt.Errorf("it brings a dictionary, and another here has the same name")
 	}
-	if c.cannotRead(e.Tenant, e.Ops) && c.err == nil {
+	if c.canNeverRead(e.Tenant, e.Ops) && c.err == nil {
 		return fmt.Errorf("it needs a dictionary of tenant %q that is not here", e.Tenant)
 	}
 	if b.StrandedBy != 0 {

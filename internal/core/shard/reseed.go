@@ -247,7 +247,7 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 func (c *change) giveUpUnreadable(s *shardpb.Salvage) {
 	for i, e := range s.Entries {
 		kept := c.keepCarried(e)
-		if !kept && needsDictionary(e.Ops) || c.cannotRead(e.Tenant, e.Ops) {
+		if !kept && needsDictionary(e.Ops) || c.canNeverRead(e.Tenant, e.Ops) {
 			s.Entries[i], s.Incomplete = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}, true
 			stamp(s.Entries[i], stamped(s.Origin, s.First+uint64(i), e))
 		}

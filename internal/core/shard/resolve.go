@@ -72,7 +72,9 @@ func (c *change) describeResolved(name []byte, brief bool) *pb.Response {
 	described := s.describeItem(name, item, c)
 	described.Made = c.madeBy(s, item)
 	if !brief {
-		if s.describeOps(described, item); s.err != nil {
+		s.metLostDictionary = false
+		s.describeOps(described, item)
+		if s.err != nil || s.metLostDictionary {
 			described.Ops, described.BeforeOmitted, described.CurrentOmitted = nil, true, true
 		}
 	}
@@ -148,7 +150,8 @@ func (v verdict) refusal(r *pb.ResolveRequest) *pb.Error {
 // client's retry are between them applied once.
 func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *shardpb.Resolve) *pb.Error {
 	w := item.Write
-	if c.loadOps(item); !hasOps(w) {
+	c.loadOps(item)
+	if !hasOps(w) || c.cannotRead(w.Tenant, w.Ops) {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that write's documents were lost before the other region sent the shard; try again once the alarm has ended, or discard it")
 	}
 	for _, op := range w.Ops {

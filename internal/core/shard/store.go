@@ -17,10 +17,12 @@ type source struct {
 	judgingListed bool
 	// metHidden says that a read has taken an item that has a note for missing.
 	metHidden bool
-	memo      *memo
-	err       error
-	fetched   int // bytes, by get
-	charged   int // the part of those that stands for working commits out (asked.go)
+	// metLostDictionary says that a document has been read as empty, since a re-seed went without its dictionary.
+	metLostDictionary bool
+	memo              *memo
+	err               error
+	fetched           int // bytes, by get
+	charged           int // the part of those that stands for working commits out (asked.go)
 }
 
 // apart returns a source of the same keys whose errors are its own.

@@ -79,7 +79,8 @@ func (s *source) forLedger(tenant string, undo *shardpb.Undo) *shardpb.Undo {
 	short := &shardpb.Undo{LastOrigin: undo.LastOrigin, LastOffset: undo.LastOffset, DocumentHashes: make([]uint64, len(undo.Before))}
 	var document []byte
 	for i, stored := range undo.Before {
-		if compressed := parseRecord(stored).compressed; len(compressed) > 0 && !isStandIn(stored) {
+		compressed := parseRecord(stored).compressed
+		if len(compressed) > 0 && !isStandIn(stored) && !s.lacksDictionary(tenant, compressed) {
 			document = s.appendDecompressed(document[:0], tenant, compressed)
 			short.DocumentHashes[i], stored = hashDocument(document), stored[:len(stored)-len(compressed)]
 		}

@@ -15,9 +15,9 @@ var (
 	// Creators maps a credential to the HandoverBytes of the tenants that it has created in this region.
 	Creators = declare('c', "creators", Derived, Mixed, Unlabelled, Essential)
 	// TenantDictionaries maps a tenant, 0 and an ID to a dictionary that some of the tenant's documents may need.
-	TenantDictionaries = declare('D', "tenant_dictionaries", Derived, ByTenant, Labelled, Essential)
+	TenantDictionaries = declare('D', "tenant_dictionaries", Derived, ByTenant, Labelled, Dispensable)
 	// SpareDictionaries has the same, on the other side of the records.
-	SpareDictionaries = declare('{', "spare_dictionaries", Derived, ByTenant, Labelled, Essential)
+	SpareDictionaries = declare('{', "spare_dictionaries", Derived, ByTenant, Labelled, Dispensable)
 	// Dictionaries maps an ID to a dictionary that earlier versions compressed with.
 	Dictionaries = declare('d', "dictionaries", Derived, Mixed, Unlabelled, Essential)
 )
