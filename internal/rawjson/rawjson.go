@@ -1,7 +1,8 @@
-// Package rawjson checks JSON without decoding it. It accepts exactly what json.Valid does, several times as fast.
+// Package rawjson checks JSON without decoding it. It accepts exactly what json.Valid does, in about half the time.
 //
-// Every byte of every document passes through here. The libraries that come near this speed recurse without a limit, so
-// a document of brackets would take a caller's stack far beyond its charge (journal/decisions/checking-json.md).
+// Every byte of every document passes through here. The one library that we found to be as fast recurses without a
+// limit, so a document of brackets would take a caller's stack far beyond its charge
+// (journal/decisions/checking-json.md).
 package rawjson
 
 import (
