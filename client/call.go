@@ -37,8 +37,8 @@ type Call struct {
 	// Lapsed is for the client of a gateway, and is asked before each attempt at a change. Once it is true, the call has reached its Expiry.
 	Lapsed func() bool
 	// Borrows lends Done the response to a read: it and all its bytes and strings are overwritten once Done returns.
-	// It is off, since that is easy to get wrong. Set it if Done only looks at the answer, to spare every allocation and
-	// copy for it. See journal/decisions/cheaper-reads.md for the gain.
+	// It is off, since that is easy to get wrong. Set it if Done only looks at the answer, which is then
+	// not copied. See journal/decisions/cheaper-reads.md for the gain.
 	Borrows bool
 	// Done runs exactly once, perhaps before Send returns. It must not block.
 	Done func(Result)

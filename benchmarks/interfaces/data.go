@@ -56,7 +56,8 @@ func (d *dataset) lines() (text []byte) {
 var (
 	members = []string{"id", "amount", "supplier", "ship_to", "notes", "tax", "variants", "updated_at", "dimensions"}
 	phrases = []string{
-		"linen apron", "crème fraîche", `12\" skillet`, "手ぬぐい", `leave at the side door\nring twice`, `caf\u00e9`,
+		"linen apron", "crème fraîche", `12\" skillet`, "手ぬぐい",
+		`leave at the side door\nring twice`, `caf\u00e9`,
 		"hand-thrown stoneware with a matte glaze, safe in the dishwasher", "https://example.com/catalogue/spring",
 	}
 )

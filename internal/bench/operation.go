@@ -30,7 +30,9 @@ func (o *operation) remote() bool { return o.region != o.tenant.owner() }
 // region that fails is the client's business: the generator does not know of any fault.
 func (o *operation) send(request *pb.Request, done func(client.Result)) {
 	o.run.unanswered.Add(1)
-	o.run.Buyers.Send(client.Call{Request: request, Prefer: o.region, Timeout: answerTimeout, Borrows: true, Done: done})
+	o.run.Buyers.Send(client.Call{
+		Request: request, Prefer: o.region, Timeout: answerTimeout, Borrows: true, Done: done,
+	})
 }
 
 // answeredIn returns the region that answered. A target that has only one way to go does not say.

@@ -80,8 +80,8 @@ func (c *Config) HighestRate() (highest float64) {
 	return highest
 }
 
-// LeaveRoom has the process collect its garbage about every ten seconds, until ctx ends. While it collects, its requests
-// leave late, and that counts against the servers.
+// LeaveRoom has the process collect its garbage about every ten seconds, until ctx ends. While it collects,
+// its requests leave late, and that counts against the servers.
 func (c *Config) LeaveRoom(ctx context.Context) {
 	const leastBytes, bytesPerRate = 64 << 20, 4 << 10
 	memory.LeaveRoom(ctx, min(leastBytes+memory.Bytes(c.HighestRate()*bytesPerRate), memory.Share(8)))

@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// Answers are encoded in buffers that are used again, since fresh memory must be cleared and is in no cache. A connection
-// is charged for all of a buffer, so there is a size for each power of two.
+// Answers are encoded in buffers that are used again, since fresh memory must be cleared and is in no cache.
+// A connection is charged for all of a buffer, so there is a size for each power of two.
 const (
 	bufferSizes   = 9
 	largestBuffer = smallAnswer << (bufferSizes - 1)

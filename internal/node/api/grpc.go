@@ -34,7 +34,8 @@ const (
 	readBufferBytes      = 8 << 10
 	writeBufferBytes     = 64 << 10
 	streamsPerConnection = 256
-	// So many goroutines serve one call after another, and any further call gets its own. A new one must grow its stack.
+	// So many goroutines serve one call after another, and any further call gets its own.
+	// A new one must grow its stack.
 	callWorkers = 128
 )
 

@@ -7,7 +7,7 @@
 // All of that is done in turns, which package gate gives out. A turn begins beneath the protocols, when bytes are read from a
 // socket (connection.go), and the memory that gRPC and net/http hold is counted there too (connections.go). A new connection is a
 // stranger's until it has shown a token (probation.go), and waits for room among the others (lobby.go).
-// Package lean serves the plainest HTTP requests in place of net/http, on the same connections and with the same handler.
+// Package lean serves the plainest HTTP requests in place of net/http, with the same connections and handler.
 //
 // It holds no data and decides nothing about it. Its invariants:
 //

@@ -106,7 +106,8 @@ func (im *importer) enqueue(ctx context.Context, b *batch) {
 	})
 }
 
-// dequeue joins as many of a tenant's batches as one commit has room for. Where tenants' lines are mixed, each has only one.
+// dequeue joins as many of a tenant's batches as one commit has room for.
+// Where tenants' lines are mixed, each batch has only one line.
 func (im *importer) dequeue(tenant string) *batch {
 	im.mu.Lock()
 	defer im.mu.Unlock()

@@ -146,7 +146,8 @@ func (w *writer) commitAll(ctx context.Context, tenant string, commits []*batch)
 }
 
 // differences returns the commits that turn one set of records into another, in steps. Those of one step may be made in
-// any order. The changes that free room come first, so a tenant that fits its quota before and after also fits it in between.
+// any order. The changes that free room come first, so a tenant that fits its quota before and after
+// also fits it in between.
 func differences(present, wanted map[string][]byte) (steps [][]*batch) {
 	var shrinking, growing []string
 	for key, document := range present {

@@ -15,7 +15,9 @@ type writer struct {
 }
 
 func (c Cluster) newWriter() *writer {
-	return &writer{Cluster: c, held: newWindow(heldBytes), sent: newWindow(sentBytes), done: counter{progress: c.Progress}}
+	return &writer{
+		Cluster: c, held: newWindow(heldBytes), sent: newWindow(sentBytes), done: counter{progress: c.Progress},
+	}
 }
 
 // commit makes one, counts it and keeps its receipt.

@@ -132,7 +132,8 @@ type Turn struct {
 	running   atomic.Bool
 	paidUntil atomic.Int64 // a machine.Instant
 
-	// mu is taken before the gate's lock, and both are held to change these. So a turn can be paid for outside the gate's.
+	// mu is taken before the gate's lock, and both are held to change these.
+	// So a turn can be paid for outside the gate's.
 	mu      sync.Mutex
 	kind    Kind
 	account quota.Account
