@@ -96,7 +96,8 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		n.log.Warn("no memory outlives this process, so a restart of most of its cell will be reported as a possible loss", "error", err)
 	}
 	return core.Start(p, core.Config{
-		FS: direct.New(pagecache.New(osfs.FS{})), NewJob: pace.Debt(n.debt).NewJob, Dir: c.Data, Watermark: watermark,
+		FS:     direct.New(pagecache.New(osfs.FS{}, memory.Ample)),
+		NewJob: pace.Debt(n.debt).NewJob, Dir: c.Data, Watermark: watermark,
 		MemoryBytes: int64(memory.Store(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)),
 		TenantCacheBytes: int(memory.TenantCache(c.Memory)), HandoverBytes: int(memory.Handovers(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Remote: c.Remote, Witness: c.Witness,

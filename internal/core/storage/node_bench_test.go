@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
+	"tidewell.dev/homeport/internal/system/memory"
 	"tidewell.dev/homeport/internal/system/osfs"
 	"tidewell.dev/homeport/internal/system/pagecache"
 	"tidewell.dev/homeport/internal/system/usage"
@@ -41,7 +42,7 @@ type node struct {
 func startNode(b *testing.B) *node {
 	n := &node{B: b, dir: b.TempDir(), random: rand.New(rand.NewPCG(1, 1))}
 	e, err := segments.Open(engine.Config{
-		FS: pagecache.New(osfs.FS{}), Dir: n.dir, Log: slog.Default(), NewJob: n.newJob,
+		FS: pagecache.New(osfs.FS{}, memory.Ample), Dir: n.dir, Log: slog.Default(), NewJob: n.newJob,
 		MemoryBytes: int64(*shards * shardMemoryBytes), UnsavedBytes: int64(*shards * shardUnsavedBytes),
 		Labelled: func(key []byte) bool { return key[3] != 'k' },
 	})

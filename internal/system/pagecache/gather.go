@@ -45,7 +45,7 @@ func (g *gatherer) ReadCached(r *vfs.Read) {
 	switch {
 	case !ours:
 	case !r.Keep && f.knownUncached(r.Offset, len(r.Data)):
-		g.note(false)
+		f.note(false)
 	default:
 		r.Done = f.readCached(r.Data, r.Offset)
 	}

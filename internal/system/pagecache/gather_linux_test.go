@@ -18,7 +18,7 @@ import (
 func TestGatheredReadsGetTheirOwnBytesOrPassTheEnd(t *testing.T) {
 	contents, path := make([]byte, 1<<20+77), filepath.Join(t.TempDir(), "file")
 	_, _ = rand.NewChaCha8([32]byte{}).Read(contents)
-	fs := New(osfs.FS{})
+	fs := New(osfs.FS{}, never)
 	if err := durable.WriteFile(fs, path, contents); err != nil {
 		t.Fatal(err)
 	}
@@ -50,5 +50,30 @@ func TestGatheredReadsGetTheirOwnBytesOrPassTheEnd(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAMissBringsItsWholeFileIntoTheCacheOnlyIfMemoryIsFree(t *testing.T) {
+	const size = 3 * warmStrideBytes
+	for _, ample := range []bool{false, true} {
+		fs, path := New(osfs.FS{}, func() bool { return ample }), filepath.Join(t.TempDir(), "file")
+		if err := durable.WriteFile(fs, path, make([]byte, size)); err != nil {
+			t.Fatal(err)
+		}
+		opened, err := fs.OpenForRandomReads(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { opened.Close() })
+		f := opened.(*file)
+		f.File.(vfs.Evicter).Evict()
+		if !f.knownUncached(0, 1) || !f.knownUncached(size-1, 1) {
+			t.Skip("this kernel or file system does not show what it has cached")
+		}
+		fs.Gatherer().ReadCached(&vfs.Read{File: f, Data: make([]byte, 1)})
+		f.fs.warmer.busy.Lock()
+		if cached := !f.knownUncached(size-1, 1); cached != ample {
+			t.Errorf("with memory free (%v), the file's end is cached: %v", ample, cached)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"tidewell.dev/homeport/internal/system/osfs"
 	"tidewell.dev/homeport/internal/vfs"
@@ -17,13 +18,17 @@ const mostBytes = 256 << 10
 
 // New wraps the real file system. A file that is opened for random reads is read quietly when the kernel's
 // cache has the bytes, and as usual when that would block. It must not be closed during a read.
-func New(fs osfs.FS) vfs.FS { return &fileSystem{FS: fs} }
+// It asks ample whether there is free memory for the kernel to cache more in.
+func New(fs osfs.FS, ample func() bool) vfs.FS {
+	return &fileSystem{FS: fs, warmer: warmer{ample: ample}}
+}
 
 type fileSystem struct {
 	osfs.FS
 	// unable says that this file system or this kernel cannot promise not to block.
 	unable   atomic.Bool
 	gatherer gatherer
+	warmer   warmer
 }
 
 func (fs *fileSystem) OpenForRandomReads(name string) (vfs.File, error) {
@@ -36,9 +41,10 @@ func (fs *fileSystem) OpenForRandomReads(name string) (vfs.File, error) {
 
 type file struct {
 	vfs.File
-	fs     *fileSystem
-	fd     uintptr
-	direct directFile
+	fs       *fileSystem
+	fd       uintptr
+	direct   directFile
+	warmedAt time.Time
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
@@ -59,8 +65,15 @@ func (f *file) readCached(p []byte, offset int64) bool {
 		return false
 	}
 	hit := errno == 0 && n == len(p)
-	f.fs.gatherer.note(hit)
+	f.note(hit)
 	return hit
+}
+
+func (f *file) note(hit bool) {
+	f.fs.gatherer.note(hit)
+	if !hit {
+		f.fs.warmer.noteMiss(f)
+	}
 }
 
 func (f *file) Close() error { return errors.Join(f.closeDirect(), f.File.Close()) }

@@ -15,7 +15,7 @@ func TestAReadIsWholeOrSaysWhereTheFileEnds(t *testing.T) {
 	if err := os.WriteFile(path, []byte("0123456789"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	file, err := New(osfs.FS{}).OpenForRandomReads(path)
+	file, err := New(osfs.FS{}, never).OpenForRandomReads(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,3 +28,5 @@ func TestAReadIsWholeOrSaysWhereTheFileEnds(t *testing.T) {
 		t.Errorf("at the end: %q, %v", got[:n], err)
 	}
 }
+
+func never() bool { return false }
