@@ -32,3 +32,7 @@ Unary gRPC passes the same gate, and also uses its goroutines again. It went fro
 
 A gateway serves 128 closed-loop callers about 40,000 gets a second, before and after. By arithmetic that is the 2 ms between its batches, and not its CPU.
 A commit of several operations is still decoded by `encoding/json`.
+
+**At full size, followers of two cores refused reads while their processes used one core,** with two slots held and up to 270 turns waiting. We suspected the gate, which on two cores adds a slot only when no goroutine is busy.
+With nodes on two crowded cores, records in memory and 45,000 lists a second offered, this gate served 30,500 and 32,300. One that adds a slot below two busy goroutines served 26,200 and 30,100, and the wide gate 29,000 and 29,300.
+So more slots do not help a node that is short of CPU. Turns that wait for a disk were not tried, and the cause is not known.
