@@ -37,9 +37,6 @@ func (w *writer) admit(j *job, s *shard.Shard) {
 		tenant = "its creations"
 	}
 	cost := admission.CostOf(len(request.GetCommit().GetOps()), j.size)
-	if len(j.members) > 0 {
-		tenant, cost = request.GetCommit().IdempotencyKey, cost+admission.Cost(len(j.members))
-	}
 	c := &candidate{writer: w, job: j, shard: s, mayRead: s.MayRead(request), checked: true}
 	w.admission.Write(j.Actor, tenant, cost, j.deadline, c)
 	c.checked = false

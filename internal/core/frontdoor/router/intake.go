@@ -28,9 +28,6 @@ func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Respo
 		return
 	}
 	posted := r.m.Now()
-	if bundling && len(requests) > 64 {
-		requests = r.postBundles(actor, requests, posted, reply)
-	}
 	for some := range slices.Chunk(requests, leastPerTurn) {
 		batch := make([]intake, len(some))
 		for i, request := range some {

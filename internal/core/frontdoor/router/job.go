@@ -41,8 +41,7 @@ type job struct {
 	began, deadline    machine.Instant
 	timeout            *machine.Deadline
 	// size is that of its request, encoded.
-	size    int
-	members []*member
+	size int
 	// A job has one of these: reply if a node or the directory asks, and respond if a client does.
 	reply   func(*routerpb.Answer)
 	respond func(*pb.Response)

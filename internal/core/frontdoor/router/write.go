@@ -237,13 +237,6 @@ func (w *writer) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 		ended(result)
 		w.applied(j, s, result)
 	}
-	for _, m := range j.members {
-		s.ProposeCommit(m.compressed, func(result shard.Result) {
-			if !j.answered() {
-				m.response = result.Response
-			}
-		})
-	}
 	if j.compressed != nil {
 		j.compressed.Scope = j.GetRequest().GetScope()
 		s.ProposeCommit(j.compressed, done)
