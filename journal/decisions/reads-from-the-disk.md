@@ -58,7 +58,7 @@ At ten times memory most of it must therefore come from the kernel's cache, 12 K
 - **Reads around the kernel's cache never filled it.** At full size, nodes had 1.5 GB cached and 5 GB free after the load, and went on reading the disk. While an eighth of the memory is free, a miss now has its whole file read in the background
   ([warm.go](../../internal/system/pagecache/warm.go)): 104 MB of records were back within 5 s. That is not done in a container with a limit of its own, and the results above are from before it.
   We did not find why so little was cached. In a small load no record was evicted; those hosts reclaim idle pages.
-- **Half of a load's log still stays cached.** A checkpoint's dictionaries share a segment with the log that follows them, which is then not cold enough.
+- **Half of a load's log stayed cached,** and on the disk after it was trimmed, since a checkpoint's few dictionaries shared its segment. In a large checkpoint the log now begins its own.
 - **The first rate was more than the disk had.** At 75,000 reads a second the new code refused 79%, on a disk that others were using too. So the 70% above is not a fair baseline, and the old code was not run at the lower rate.
 - **Writes then waited 370 ms,** where the old code gave 30. They shared a queue with 2,000 of callers' reads, and 256 were at the disk at once.
   Commits now go first, and the depth falls while reads take over 2 ms. That overload was not run again.

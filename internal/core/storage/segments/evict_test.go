@@ -39,3 +39,16 @@ func TestOnlyMirrorsAndColdSegmentsLeaveTheKernelsCache(t *testing.T) {
 		t.Fatalf("%q were evicted, want %q", disk.evicted, want)
 	}
 }
+
+// Otherwise the few values would keep the whole segment on the disk after the log was trimmed, until a sweep moved them.
+func TestALargeCheckpointsLogSharesNoSegmentWithTheFewValuesBeforeIt(t *testing.T) {
+	s := newSubject(t, 1, memfs.New())
+	log, logBytes := engine.Range{Start: []byte("kesl"), End: []byte("kesm")}, bulkyShares*s.store.tuning.largeBytes
+	changes := Edit{Pairs: map[string][]byte{"kesD1": s.value(100), "kesl1": s.value(logBytes)}}.Changes()
+	changes.Cold = []engine.Range{log}
+	s.must(s.space.Save(changes))
+	s.save(Edit{Dropped: []engine.Range{log}})
+	if size := s.space.current.Load().size; size >= int64(logBytes) {
+		t.Fatalf("%d bytes are left on the disk", size)
+	}
+}

@@ -49,8 +49,7 @@ func (s *Space) save(changes engine.Changes) error {
 			c.readAheadIfCold(changes)
 			c.revise(page)
 		}
-		// A large section's values end their segment. So a log has segments to itself, which trimming empties whole.
-		if engine.SectionOf(key) != section && c.values.size >= large {
+		if engine.SectionOf(key) != section && c.beginsSegment(key, changes) {
 			c.endSegment(c.values)
 		}
 		section = engine.SectionOf(key)
@@ -64,6 +63,17 @@ func (s *Space) save(changes engine.Changes) error {
 		c.revise(page)
 	}
 	return s.conclude(c.draft)
+}
+
+// bulkyShares times tuning.largeBytes make a checkpoint bulky: one more file is nothing beside its work.
+const bulkyShares = 16
+
+// beginsSegment takes the first key of a section. A large section's values end their segment, and a bulky checkpoint's
+// cold ones begin theirs. So a log has segments to itself, which trimming empties whole.
+func (c *checkpoint) beginsSegment(key []byte, changes engine.Changes) bool {
+	large := c.space.store.tuning.largeBytes
+	turnsCold := c.values.coldBytes == 0 && isAmong(changes.Cold, key)
+	return c.values.size >= large || turnsCold && changes.Bytes >= bulkyShares*large
 }
 
 func isAmong(ranges []engine.Range, key []byte) bool {
