@@ -44,6 +44,7 @@ type governor struct {
 
 	threads, periods int
 	cores            float64 // summed over the periods
+	waited           bool    // a tick was late in them, so the process may have wanted more than it used
 }
 
 // newGovernor returns nil if there is nothing to choose.
@@ -72,16 +73,18 @@ func (g *governor) run(ctx context.Context) {
 // observe takes the cores that were used in one period, and returns the threads for the next.
 func (g *governor) observe(cores float64, delay time.Duration) int {
 	g.periods, g.cores = g.periods+1, g.cores+cores
+	g.waited = g.waited || delay > late
 	switch mean := g.cores / float64(g.periods); {
 	case cores > full*float64(g.threads) || delay > late && g.threads <= 2:
 		g.threads = min(max(2*g.threads, g.several), g.most)
 	case g.periods < calmPeriods:
 		return g.threads
-	case mean < g.light:
+	case mean < g.light && !g.waited:
 		g.threads = 1 // which will need up to a third less, with nobody to wake
 	default:
 		g.threads = max(g.several, min(g.threads, int(math.Ceil(mean/targetLoad))))
 	}
+	g.waited = false
 	g.periods, g.cores, g.threads = 0, 0, max(g.threads, g.least)
 	return g.threads
 }

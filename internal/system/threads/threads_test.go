@@ -48,3 +48,11 @@ func TestTwoCoresHaveOneThreadOrThree(t *testing.T) {
 		{"a burst", 1, 0.95, 0, 3},
 	})
 }
+
+func TestAProcessThatWaitsForCoresIsNotTakenForALightOne(t *testing.T) {
+	follow(t, newGovernor(1, 2, 2), []step{
+		{"a wait for a core", 1, 0.4, 2 * late, 3},
+		{"the rest of that second", calmPeriods - 1, 0.4, 0, 3},
+		{"a second with no wait", calmPeriods, 0.4, 0, 1},
+	})
+}
