@@ -64,7 +64,7 @@ A node runs Go on one or two threads when it can. A goroutine keeps its thread's
 We did not find what makes the longest.
 
 On a cell at the whole peak, with two cores a node, write p99 was 35, 30 and 27 ms without these changes. With them it was 926, 21 and 432. The host took 40 and 70 s of CPU from the machine in the first and the third pair, and none in the second.
-So that gain is not established.
+So that gain is not established. At full size, on saturated hosts, write p99 still reached 2 s now and then, and we did not find why.
 
 ## What is left
 
