@@ -378,8 +378,9 @@ func (g *Gate) watchSoon() {
 	time.AfterFunc(watchPeriod, g.watch)
 }
 
-// watch keeps one processor free. It adds a slot while more are idle, as when turns wait for the disk, and takes slots
-// away while none is. Reads that are stuck always leave one, or a disk that hangs would keep the operator out of a busy node.
+// watch aims at as many busy goroutines as there are usually slots. It adds a slot while there are fewer, as when turns
+// wait for the disk, and takes slots away while there are more.
+// Reads that are stuck always leave one, or a disk that hangs would keep the operator out of a busy node.
 func (g *Gate) watch() {
 	busy, longest := busyGoroutines(), longestTurn
 	if busy < max(1, runtime.GOMAXPROCS(0)-1) {
@@ -398,9 +399,9 @@ func (g *Gate) watch() {
 		}
 	}
 	switch {
-	case busy >= g.processors && g.slots > g.usual:
+	case busy > g.usual && g.slots > g.usual:
 		g.slots--
-	case busy < max(1, g.processors-1) && len(g.holders) >= g.slots:
+	case busy < g.usual && len(g.holders) >= g.slots:
 		g.slots = min(g.most, g.slots+1)
 	}
 	g.slots = max(g.slots, stuck+1)
