@@ -180,6 +180,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [An outside audit](findings/an-outside-audit.md): a second checker, written from the documents alone, and what it found
 - [The checker's allowances, looked at again](findings/loose-ends-sweep.md): one that is gone, four that stay and why, and when the simulator's operator may vouch
 - [What stays undefended, and why](findings/loose-ends-door.md): the limits of the front door that were looked at again
+- [Figures from before the dictionaries returned](findings/figures-before-the-dictionaries-returned.md)
 - [The peak on small machines, with dictionaries back](findings/the-peak-on-small-machines.md)
 - [What stays undefended, and why](findings/loose-ends-door.md)
 - [Loose ends about moves and rival takeovers](findings/loose-ends-moves.md): which of the undone answers no design avoids

@@ -8,7 +8,7 @@
 machines, and fresh machines were no better. `ddda5ad` took 18 cores on them. So we gave up the targets, and used the machines to see how both commits behave when processors are scarce.
 A control belongs in the first minute of a measurement, before most of the machines are started.
 
-**The newer commit behaved worse, above all with cold caches.** [performance.md](../../docs/performance.md#at-full-size-on-overloaded-hosts) has the figures. It took a tenth more cores, its write p99 was twice as high, and after
+**The newer commit behaved worse, above all with cold caches.** [performance.md](figures-before-the-dictionaries-returned.md#at-full-size-on-overloaded-hosts) has the figures. It took a tenth more cores, its write p99 was twice as high, and after
 some idle minutes it refused up to a tenth of the reads. Our measurements on one cell had shown none of this, since they had warm caches, small stores and cores to spare.
 
 - **It is not the larger checkpoints.** Without them write p99 was 95, 85 and 85 ms, on other machines.

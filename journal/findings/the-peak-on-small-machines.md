@@ -3,3 +3,36 @@
 **The question.** One machine of 32 cores has memory for every record, and its packets cost little. So it cannot show whether 15 million orders again fit a node of 8 GiB,
 nor where the cycles and the tail go on two cores with a real network. One cell a region, at a quarter of the peak, is the smallest cluster that can.
 Whether the busiest of four cells holds the whole peak then takes all 24 machines.
+
+**The answer: not yet.** Every row is one run, on shared virtual machines whose network is a tunnel that takes their own cores. No answer was wrong.
+
+| 90 s of the peak | Missed | Write p50; p99, ms | Read p50; p99 | Cores | Missed at twice the peak | Loading; a node's folder then |
+|---|---|---|---|---|---|---|
+| One cell, `ddda5ad` | none | 9.4; 28 | 6.0; 14 | 4.37 | none | 143 s; 4.9 GiB |
+| One cell, `c9fd1ee1` | none | 10.9; 38 | 7.2; 18 | 5.11 | none | 152 s; 6.5 GiB |
+| Full size, `ddda5ad`, just loaded | none | 24; 112 | 7.4; 41 | 20.5 | 8% | 162 s; 5.1 GiB |
+| `7d816618`, just loaded | 5.8% | 54; 2,750 | 16; 620 | 22.6 | 52% | 165 s; 6.5 GiB |
+| The same, restarted with its files in the kernel's cache | 3.0% | 36; 2,420 | 8.6; 500 | 22.1 | 40% | |
+| `636df519` and more slots at the gate, likewise | 0.8% | 31; 557 | 7.1; 334 | 21.4 | 21% | |
+
+At twice the peak the generators were late in every run, so that column shows little.
+
+**What was seen.**
+
+- A process gets about one of its machine's two cores. The rest goes to the network and to the host. So a tenth more work overloads the busiest cell, and in the last run only that cell's nodes refused reads.
+- After the load the kernel cached 1.5 GB of the store, with 5 GB free. Misses were read past the cache, so it never filled. `03242671` mends that, but no run began cold afterwards. These machines also drop pages that are idle.
+- In the last run each node wrote 16 to 32 MB a second to its disk, against 7 in the first. The cause is not known. The disks then also held the other commit's data.
+- At one leader, only the wait for admission passed 250 ms. A guess is that the busiest tenant outruns its allowance when rounds are slow.
+- The folder fell to 5.2 to 5.6 GiB once the load had left the logs.
+- The gate's slots were not timed apart from the store's changes. On one machine with starved cores and no disk reads they gained nothing.
+
+**What did not help.** One run took six settings in turn, 5 s each, and every one had a write p99 of 0.3 s or more.
+
+| | Cores | Missed |
+|---|---|---|
+| As shipped | 21.9 | 3.3% |
+| One thread; two | 16.4; 21.7 | 15%; 9.5% |
+| Fewer hand-overs between threads | 22.0 | 5.0% |
+| Rounds of 1.5 ms; of 5 ms | 22.0; 21.9 | 2.7%; 2.5% |
+
+**The wrong guess** was that fitting in memory again would be enough, and that what halves the wait on 32 idle cores would help on two busy ones.
