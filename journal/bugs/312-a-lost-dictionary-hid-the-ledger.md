@@ -6,6 +6,6 @@
 
 **Fix.** Such an item is listed with `before_omitted`, `current_omitted` and the conflict `unknown`, and as `incomplete` if some of its own documents cannot be read (`shard/lost_dictionaries.go`).
 
-**The test** is `TestALostDictionaryHidesNoStrandedWrite` in `test/stories/damage`.
+**The tests** are `TestALostDictionaryHidesNoStrandedWrite` and `TestADictionaryThatAReseedWentWithoutHidesNoStrandedWrite`, in `test/stories/damage`.
 
 **Found by** an independent review.

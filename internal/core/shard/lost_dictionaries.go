@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"errors"
+
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -11,7 +13,8 @@ import (
 // passOverLostDictionary clears the read's error if that is such a loss, and reports whether it was.
 func (r *reading) passOverLostDictionary() bool {
 	d := engine.DamagedValue(r.err)
-	lost := d != nil && r.holds(d.Key) && hasTenantDictionaries(r.tableOf(d.Key)) && r.shard.group.IsLost(d)
+	isDictionary := d != nil && r.holds(d.Key) && hasTenantDictionaries(r.tableOf(d.Key))
+	lost := isDictionary && (r.shard.group.IsLost(d) || errors.Is(d.Cause, errStandIn))
 	if lost {
 		r.err = nil
 	}

@@ -54,3 +54,28 @@ func TestALostDictionaryHidesNoStrandedWrite(t *testing.T) {
 	Equal(c, "that what it overwrote is said to be left out", items[0].BeforeOmitted, true)
 	Equal(c, "what bolt wrote", string(items[1].Ops[0].Value), "2")
 }
+
+// East's snapshot has only a note of the dictionary, and a stranded document needs it.
+func TestADictionaryThatAReseedWentWithoutHidesNoStrandedWrite(t *testing.T) {
+	c := Stocked(t)
+	storeDictionary(c)
+	c.Cut()
+	c.PutWithDictionary(East, "x", Shaped("old", 1000))
+	c.Must(East, Put("acme", "y", "2", ""))
+	c.Isolate(East)
+	c.AwaitOwner("acme", West)
+	c.Heal()
+	c.Converge()
+	c.Kill(East)
+	c.AwaitOwner("acme", West)
+	loseDictionary(c, West, c.Nodes[West])
+	c.RestartWith(East, nil)
+	c.Run(time.Minute)
+	c.Eventually("East is re-seeded", func() bool { return c.AtRest(East) && c.AtRest(West) })
+	for _, region := range []pb.Region{West, East} {
+		items := c.Ledger(region)
+		Equal(c, "the items", len(items), 2)
+		Equal(c, "that the unreadable write is incomplete", items[0].Incomplete && len(items[0].Ops) == 0, true)
+		Equal(c, "what the other wrote", string(items[1].Ops[0].Value), "2")
+	}
+}
