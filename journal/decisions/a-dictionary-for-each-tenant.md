@@ -71,6 +71,18 @@ We first made a dictionary essential to a re-seed, like a tenant's row. A review
 | A node's store, in bytes a record | 610 | 264 |
 | Bytes that a node writes for each byte overwritten | 9.4 | 3.3 |
 
+With the store's later changes, `c5494a44` gave 268 bytes a record and 2.65 for each byte overwritten, so **the target of 2 is missed.** Two runs on slightly earlier commits gave 1.85 and 1.98, but they were starved of
+processors, which probably spared them syncs.
+
+**Reads of data that fits in memory got dearer.** These are `dba3c85c` without dictionaries and with them, three times in turn, on 32 cores that ran nothing else of ours. The host disturbed the third pair.
+Each is `benchmarks/cell/run -tenants 10000 -records 400000 -seconds 4 -rate N`, in µs of server CPU.
+
+| | Without | With | Target |
+|---|---|---|---|
+| A get, at 600,000 a second | 6.4, 5.7, 8.6 | 7.5, 7.9, 9.9 | 4 |
+| A list of 20, at 40,000 | 51, 48, 63 | 69, 73, 85 | 50 |
+| A write on all six copies, at 60,000 | 149, 147, 171 | 137, 138, 146 | 65 |
+
 To decompress with one of 10,000 open dictionaries (`BenchmarkCachedTenants`) took 5.1 µs, five times as long as with one, which we had not expected. Touching the table's cache lines first brought that to 3.0 (`e5e13437`).
 Three more things were tried in a copy and dropped. A decoder without branches was 35% slower, since each step then waits for the last. Constant shifts for the common widths, and the table inside the library's entry, were within the noise.
 
