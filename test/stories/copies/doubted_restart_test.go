@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -131,20 +132,28 @@ func TestBetweenTwoSitesAnyMachineMayRebootDuringABriefRestart(t *testing.T) {
 func TestTheWaitForALatecomerIsNoDowntime(t *testing.T) {
 	t.Parallel()
 	for _, down := range []time.Duration{1500 * time.Millisecond, 3 * time.Second, 4200 * time.Millisecond} {
-		t.Run(down.String(), func(t *testing.T) {
-			c := NewClusterWithATenantEach(t, TwoSites)
-			restarted := c.Nodes[East][:2]
-			for _, n := range restarted {
-				n.Crash()
-			}
-			c.Run(down)
-			for _, n := range restarted {
-				c.StartNode(East, n, n.Disk)
-				c.Run(6 * time.Second)
-			}
-			c.DemandEveryTenantWritable()
-			Equal(c, "the epoch", c.EpochOfAWrite(East, "acme"), 1)
-			Equal(c, "the possible losses", len(c.Losses(East)), 0)
-		})
+		t.Run(down.String(), func(t *testing.T) { restartTwoAndListNoLoss(t, down, 6*time.Second) })
 	}
+}
+
+// Two of three voters have met after 3.5 s, but the downtime is counted until the third comes.
+func TestALatecomerThatIsStillAwaitedAddsNoDowntime(t *testing.T) {
+	knownissue.Expect(t, 124, "the epoch is|the possible losses is")
+	restartTwoAndListNoLoss(t, 3500*time.Millisecond, 2*time.Second)
+}
+
+func restartTwoAndListNoLoss(t *testing.T, down, apart time.Duration) {
+	c := NewClusterWithATenantEach(t, TwoSites)
+	restarted := c.Nodes[East][:2]
+	for _, n := range restarted {
+		n.Crash()
+	}
+	c.Run(down)
+	for _, n := range restarted {
+		c.StartNode(East, n, n.Disk)
+		c.Run(apart)
+	}
+	c.DemandEveryTenantWritable()
+	Equal(c, "the epoch", c.EpochOfAWrite(East, "acme"), 1)
+	Equal(c, "the possible losses", len(c.Losses(East)), 0)
 }
