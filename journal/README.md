@@ -416,6 +416,9 @@ what that cost, which test shows it and who found it.
 - [266. A region never found the other's new addresses](bugs/266-a-region-never-found-the-others-new-addresses.md)
 - [267. A retry across a fork stayed open](bugs/267-a-retry-across-a-fork-stayed-open.md)
 - [260. `homeport recover` asked for a false word](bugs/260-recover-asked-for-a-false-word.md)
+- [272. A false conflict after damage](bugs/272-a-false-conflict-after-damage.md)
+- [273. Two sites did not come to rest](bugs/273-two-sites-did-not-come-to-rest.md)
+- [271. A waiting shard was not in `waits`](bugs/271-a-waiting-shard-was-not-in-waits.md)
 - [268. `homeport recover` stopped at a wait that came late](bugs/268-recover-stopped-at-a-wait-that-came-late.md)
 - [270. A node that was cut off gave a healthy voter up](bugs/270-a-node-that-was-cut-off-gave-a-voter-up.md)
 - [310. New writes depended on a lost dictionary](bugs/310-new-writes-depended-on-a-lost-dictionary.md)

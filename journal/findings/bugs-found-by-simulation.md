@@ -263,3 +263,14 @@ On the commits up to `63d2b5c`, about one seed in 10,000 failed. Each led to a m
 A change of timing gives a seed another path, so more seeds would probably find more. 
 With the present store, and with fewer allowances, two sweeps of 30,132 fresh seeds each had one failure. Both are mended: seed 5204909 of `6274a57`, and
 [seed 6126064](a-late-ask-and-two-vouches.md) of `0c46151`.
+
+## The first sweeps with the rules of recovery
+
+These were fresh seeds, on a succession of commits that have all five rules, up to about `77f74498`. No one commit has run them all.
+
+| Seeds | Run | Failed | Why |
+|---|---|---|---|
+| Only copies | 5,600 | **9** | [Bug 232](../bugs/232-originals-listed-no-loss-for-their-copies-writes.md); [bug 233](../bugs/233-a-leader-that-copies-had-elected-stayed-in-office.md); and seven mistakes of the checker or the simulator. None had two writers |
+| Plain | 300 | 0 | |
+| Damaged disks | 70 | 0 | |
+| Stories | 48 | **1** | The simulator gave a new machine stale addresses |

@@ -1,0 +1,9 @@
+# 272. A false conflict after damage
+
+**How it showed.** With damaged disks, an item of the ledger said that a record of stock had been written since the takeover. The checker found no write that clashes with it.
+
+**Open.** Not traced. It may be the checker that is wrong.
+
+**Test.** `TestDamageGivesAStrandedEditNoFalseConflict`, which is expected to fail.
+
+**Found by** the simulator on `636df519`: 71081000152 and 71081000242.

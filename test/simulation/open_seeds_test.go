@@ -1,0 +1,30 @@
+package simulation
+
+import (
+	"log/slog"
+	"testing"
+
+	"tidewell.dev/homeport/test/knownissue"
+)
+
+// These bugs have no story yet. A change of timing can make a seed pass, and that is no fix: write the story then.
+
+func TestTheStatusAsksForTheWordThatAShardWaitsFor(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, 271, "wait for a word that the status does not ask for")
+	runSeed(t, 81000370)
+}
+
+func TestDamageGivesAStrandedEditNoFalseConflict(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, 272, "has been written, and no write clashes with it")
+	runSeed(t, 71081000152)
+}
+
+func TestTwoSitesComeToRestAfterFullDisks(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, 273, "rest after the faults")
+	runSeed(t, 71081000109)
+}
+
+func runSeed(t *testing.T, seed uint64) { judge(t, seed, Run(seed, slog.DiscardHandler)) }
