@@ -419,6 +419,7 @@ what that cost, which test shows it and who found it.
 - [272. A false conflict after damage](bugs/272-a-false-conflict-after-damage.md)
 - [273. Two sites did not come to rest](bugs/273-two-sites-did-not-come-to-rest.md)
 - [271. A waiting shard was not in `waits`](bugs/271-a-waiting-shard-was-not-in-waits.md)
+- [274. A chain of resolving commits made a write twice](bugs/274-a-chain-of-resolving-commits-made-a-write-twice.md)
 - [268. `homeport recover` stopped at a wait that came late](bugs/268-recover-stopped-at-a-wait-that-came-late.md)
 - [270. A node that was cut off gave a healthy voter up](bugs/270-a-node-that-was-cut-off-gave-a-voter-up.md)
 - [310. New writes depended on a lost dictionary](bugs/310-new-writes-depended-on-a-lost-dictionary.md)

@@ -55,19 +55,29 @@ func isDisplaced(item *shardpb.Item, fingerprint uint64) bool {
 }
 
 // unresolvable finds an id that is not that of an open write of the tenant's. One that has been made again counts as
-// closed, even if the owner has yet to notice.
+// closed, even if the owner has yet to notice. The items that those resolve must be open too:
+//
+//  1. X is stranded. R1 resolves it, and is stranded too. X is replayed.
+//  2. If R2 could resolve R1, it would be in force beside X, whose place it takes.
 func (s *source) unresolvable(tenant string, ids []string, scope *pb.TenantScope, now present) (id string, found bool) {
 	if len(ids) == 0 {
 		return "", false
 	}
 	foreign := s.foreignItems(scope, tenant, now.storedRow(tenant))
-	for _, id := range ids {
+	seen := map[string]bool{}
+	for ids = slices.Clone(ids); len(ids) > 0; ids = ids[1:] {
+		id := ids[0]
+		if seen[id] {
+			continue
+		}
+		seen[id] = true
 		item := &shardpb.Item{}
 		name, of, ok := parseItemID(id)
 		known := ok && of == tenant && s.load(s.item(name), item) && s.err == nil
 		if !known || item.State != open || isCreation(item) || foreign(item) || s.judgeRetry(item, now).made {
 			return id, true
 		}
+		ids = append(ids, item.Write.Resolves...)
 	}
 	return "", false
 }

@@ -74,6 +74,7 @@ func TestOfAStrandedCommitAndTheWriteThatItResolvesOnlyOneIsMade(t *testing.T) {
 		c.Done(East, c.Begin(East, ReplayClean("")), 1)
 		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, Force(commit))
 		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, mergedOrder("merge", order))
+		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, mergedOrder("", commit))
 		Equal(c, "the ledger", c.Outline(), "replayed, open guard")
 		c.WantRecord("merged", "")
 	})
