@@ -420,6 +420,9 @@ what that cost, which test shows it and who found it.
 - [273. Two sites did not come to rest](bugs/273-two-sites-did-not-come-to-rest.md)
 - [271. A waiting shard was not in `waits`](bugs/271-a-waiting-shard-was-not-in-waits.md)
 - [274. A chain of resolving commits made a write twice](bugs/274-a-chain-of-resolving-commits-made-a-write-twice.md)
+- [276. A missed conflict after damage](bugs/276-a-missed-conflict-after-damage.md)
+- [277. A lag that was too low](bugs/277-a-lag-that-was-too-low.md)
+- [275. A former machine took its name back](bugs/275-a-former-machine-took-its-name-back.md)
 - [268. `homeport recover` stopped at a wait that came late](bugs/268-recover-stopped-at-a-wait-that-came-late.md)
 - [270. A node that was cut off gave a healthy voter up](bugs/270-a-node-that-was-cut-off-gave-a-voter-up.md)
 - [310. New writes depended on a lost dictionary](bugs/310-new-writes-depended-on-a-lost-dictionary.md)

@@ -6,4 +6,4 @@
 
 **Test.** `TestDamageGivesAStrandedEditNoFalseConflict`, which is expected to fail.
 
-**Found by** the simulator on `636df519`: 71081000152 and 71081000242.
+**Found by** the simulator on `636df519`: 71081000152 and 71081000242. Later, 61081000061 and 61081000163.

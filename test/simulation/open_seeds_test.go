@@ -18,13 +18,25 @@ func TestTheStatusAsksForTheWordThatAShardWaitsFor(t *testing.T) {
 func TestDamageGivesAStrandedEditNoFalseConflict(t *testing.T) {
 	t.Parallel()
 	knownissue.Expect(t, 272, "has been written, and no write clashes with it")
-	runSeed(t, 71081000152)
+	runSeed(t, 61081000061)
 }
 
 func TestTwoSitesComeToRestAfterFullDisks(t *testing.T) {
 	t.Parallel()
 	knownissue.Expect(t, 273, "rest after the faults")
 	runSeed(t, 71081000109)
+}
+
+func TestDamageHidesNoConflictOfAStrandedEdit(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, 276, "does not say that .* has been written since")
+	runSeed(t, 61081000087)
+}
+
+func TestLagCoversWhatARegionLacksAfterItsDisksFailed(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, 277, "a lag of")
+	runSeed(t, 61081000012)
 }
 
 func runSeed(t *testing.T, seed uint64) { judge(t, seed, Run(seed, slog.DiscardHandler)) }

@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -36,8 +37,8 @@ func demandNoBorrowedLease(c *Cluster, tenant string, first []*Node, getLease bo
 		c.Run(50 * time.Millisecond)
 		leased = leased || HoldsLease(first)
 	}
-	Equal(c, "that the first East's machines got the second's lease", leased, getLease)
 	Equal(c, "that they acknowledged a write under an older epoch than West's", acknowledged, false)
+	Equal(c, "that the first East's machines got the second's lease", leased, getLease)
 }
 
 // addUnheard makes members of nodes that are out of reach.
@@ -49,6 +50,7 @@ func addUnheard(c *Cluster, nodes []*Node) {
 
 // Two of East's machines move during a cut. The second founding has their former addresses, and the third machine.
 func TestAReplacedEastDoesNotWriteOnItsSuccessorsLease(t *testing.T) {
+	knownissue.Expect(t, 275, "got the second's lease is true")
 	c := NewCluster(t, ManualFailover)
 	c.Create("acme", East)
 	c.Cut()
