@@ -2,7 +2,7 @@
 
 **How it showed.** With damaged disks, an item of the ledger said that a record of stock had been written since the takeover. The checker found no write that clashes with it.
 
-**Open.** Not traced. It may be the checker that is wrong.
+**Open.** Not traced. In seed 61081000163 the write had a `check` with an ETag and an `add`, both of that record, so damage may have no part in it.
 
 **Test.** `TestDamageGivesAStrandedEditNoFalseConflict`, which is expected to fail.
 
