@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/history"
 )
 
 // mustRecover runs the command once, and returns what it said.
@@ -71,6 +72,7 @@ func TestOneCommandRecoversFromTheDeathOfTheSurvivor(t *testing.T) {
 	restart()
 	r.waits(east, pb.WaitRegionUnconfirmed)
 	r.refusedByAll(east, r.newWrite(eastShop))
+	r.Fault(history.Rivals, "west") // East is to take over without having rejoined West's takeover.
 	if said := mustRecover(t, r.cluster); !strings.Contains(said, "west is down") || strings.Contains(said, "the witness is") {
 		t.Errorf("it must assume that West is down, and nothing of the witness:\n%s", said)
 	}
