@@ -14,6 +14,11 @@ var editMutants = []mutant{
 		stockSeeds,
 	},
 	{
+		"take a check's ETag for that of an add beside it",
+		[]edit{{"shard/rework.go", "!op.Check && namesETag(op.Op)", "namesETag(op.Op)"}},
+		catcher{shardTests, "TestTheETagOfACheckIsNotThatOfAnAddBesideIt"},
+	},
+	{
 		"let an add overflow",
 		[]edit{{"../edit/operations.go", "(sum > was) != (add.By > 0)", "false"}},
 		badEdits,

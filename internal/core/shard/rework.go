@@ -120,7 +120,8 @@ func (j judging) judgeAsked(now present) (v verdict, made outcome) {
 func (j judging) judgeEdits(op int, r *edit.Record, stored []byte) pb.StrandedConflict {
 	w, current := j.item.Write, parseRecord(stored)
 	asFound := current.place() == parseRecord(w.Undo.Before[op]).place()
-	if stored == nil || asFound || slices.ContainsFunc(r.Ops, func(op *edit.Op) bool { return namesETag(op.Op) }) {
+	editsByETag := slices.ContainsFunc(r.Ops, func(op *edit.Op) bool { return !op.Check && namesETag(op.Op) })
+	if stored == nil || asFound || editsByETag {
 		return j.judgeRecord(op, stored)
 	}
 	own, minded := j.ownMark(w.Tenant, r.Key, current.seq), marksMinded(r)

@@ -102,6 +102,18 @@ func TestWhatAStrandedChangeConflictsWith(t *testing.T) {
 	}
 }
 
+func TestTheETagOfACheckIsNotThatOfAnAddBesideIt(t *testing.T) {
+	east, west, etag := stocked(t)
+	east.make(&pb.Op{Key: "a", Check: true, IfMatch: etag}, addOp("a", "/n", -4))
+	west.takeOver()
+	west.make(addOp("a", "/n", 1))
+	east.rejoin(west)
+	bothSay(t, east, west, conflictGuard)
+	if refusal := west.tryReplay(west.ledger()[0], true).GetError(); len(refusal.GetFailed()) != 1 {
+		t.Errorf("force was answered %v", refusal)
+	}
+}
+
 func TestStrandedOrdersComeBackWithTheStockRight(t *testing.T) {
 	for _, note := range []string{"", strings.Repeat("a large item has its parts apart ", 1000)} {
 		east, west, _ := stocked(t)
