@@ -1,9 +1,12 @@
 # 276. A missed conflict after damage
 
-**How it showed.** With damaged disks and a false `confirm_down`, an item of the ledger did not say that a record of stock had been written since.
+**How it showed.** With damaged disks and a false `confirm_down`, an item of the ledger showed `guard` with no key, where the checker wanted `written`.
 
-**Open.** The item showed `guard` with no key, which says that a `resolves` excludes it, so no replay of it is made. `checkVerdict` in the checker does not allow for that, and is probably what is wrong.
+**Cause.** The checker was wrong. The item was the stranded retry of a stranded write, which a surviving commit had since resolved. So `resolves` excludes it, and it cannot be replayed even by force.
+That conflict comes before any of a record, and `checkVerdict` took it for a record's guard.
 
-**Test.** `TestDamageHidesNoConflictOfAStrandedEdit`, which is expected to fail.
+**Fix.** The checker accepts `guard` over a later write only if it has no key and the history has a commit or a closed item that excludes it.
+
+**Test.** One history in `TestAllowed`, and two in `TestViolations`. `TestAStrandedRetryOfAResolvedWriteIsNotMade` has the system's part.
 
 **Found by** the simulator: seed 61081000087.

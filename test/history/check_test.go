@@ -180,6 +180,9 @@ func TestAllowed(t *testing.T) {
 		"a discard of a stranded replay that closes its request": func(s *story) {
 			s.discardsRequestAfterStrandedReplay("second", "rescued:7:f", "5")
 		},
+		"a commit that resolves excludes, over a later write": func(s *story) {
+			s.strandsResolvingCommit("", discarded)
+		},
 		"a failed precondition": func(s *story) {
 			s.commit(pb.West, "", &pb.Op{Key: "a", IfMatch: "etag-1.1"}, refused(pb.Code_CODE_PRECONDITION_FAILED))
 		},
@@ -293,6 +296,12 @@ var violations = []struct {
 		s.ledgerSays(replayed)
 	}},
 	{ruleConflict, "an item hides a later write of the same document", func(s *story) { s.goesBack(); s.conflictIs(0) }},
+	{ruleConflict, "a record's guard hides a later write", func(s *story) {
+		s.strandsResolvingCommit("stock-1", discarded)
+	}},
+	{ruleConflict, "resolves excludes a commit for no reason", func(s *story) {
+		s.strandsResolvingCommit("", pb.StrandedState_STRANDED_STATE_OPEN)
+	}},
 	{ruleConflict, "an item is in doubt for no reason", func(s *story) { s.conflictIs(pb.StrandedConflict_STRANDED_CONFLICT_UNKNOWN) }},
 	{ruleConflict, "a later branch is refused for the replay of an earlier one", func(s *story) {
 		s.replaysBeforeStrandedDelete(pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN)

@@ -173,7 +173,9 @@ func (k stockKeeper) checkVerdict(w *write, key string) {
 	says, ofRecord := w.item.Conflict, w.item.ConflictKey == key
 	guard := says == pb.StrandedConflict_STRANDED_CONFLICT_GUARD
 	clashing, later := k.clashingWrites(w, key, k.trunk.end())
-	if later != nil && (guard || hidesWrites(w.item)) {
+	// No replay of an excluded item is made, even by force, so that conflict comes before any of a record.
+	excluded := guard && w.item.ConflictKey == "" && k.mayBeExcluded(w.item)
+	if later != nil && !excluded && (guard || hidesWrites(w.item)) {
 		k.violate(ruleConflict, "an item does not say that "+key+" has been written since", w.item, later)
 	}
 	now, sure := k.trunk.at(key, k.trunk.end())

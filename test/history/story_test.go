@@ -140,6 +140,31 @@ func (s *story) strandsInWest(key, value string, state pb.StrandedState, conflic
 	})
 }
 
+// strandsResolvingCommit strands a commit that resolves a=3 and puts a record of stock, which a client then puts again.
+// The commit is listed with the conflict `guard`, on that key. If that state is discarded, so is a=3.
+func (s *story) strandsResolvingCommit(key string, state pb.StrandedState) {
+	stock := put("stock-1", `{"n":1}`)
+	first := s.commit(pb.West, "k5", put("c", "5"), acknowledged(2, 5)).Request.GetCommit()
+	first.Ops = append(first.Ops, stock)
+	first.Resolves = []string{"item"}
+	s.strandsInWest("k5", "5", pb.StrandedState_STRANDED_STATE_OPEN, pb.StrandedConflict_STRANDED_CONFLICT_GUARD)
+	later := put("stock-1", `{"n":2}`)
+	s.commit(pb.West, "k6", later, unknown())
+	s.survives(later)
+	s.inBoth(func(e *ending) {
+		e.logs[pb.West][2].Epoch = 4
+		item := e.ledger[1]
+		item.ConflictKey, item.Resolves = key, first.Resolves
+		item.Ops = []*pb.StrandedOp{
+			{Key: "c", Value: []byte("5")}, {Key: stock.Key, Value: stock.Value, Current: later.Value},
+		}
+	})
+	if state == discarded {
+		s.resolve(&pb.ResolveRequest{Discard: true}, discarded)
+		s.ledgerSays(discarded)
+	}
+}
+
 // filesRequest sends a write that is refused, and has the ledger list one of some value with an unknown outcome.
 func (s *story) filesRequest(value string, state pb.StrandedState) {
 	s.commit(pb.West, "k5", put("c", "5"), refused(pb.Code_CODE_QUOTA_EXCEEDED))

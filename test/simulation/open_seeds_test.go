@@ -15,22 +15,10 @@ func TestTheStatusAsksForTheWordThatAShardWaitsFor(t *testing.T) {
 	runSeed(t, 81000370)
 }
 
-func TestDamageGivesAStrandedEditNoFalseConflict(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, 272, "has been written, and no write clashes with it")
-	runSeed(t, 61081000061)
-}
-
 func TestTwoSitesComeToRestAfterFullDisks(t *testing.T) {
 	t.Parallel()
 	knownissue.Expect(t, 273, "rest after the faults")
 	runSeed(t, 71081000109)
-}
-
-func TestDamageHidesNoConflictOfAStrandedEdit(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, 276, "does not say that .* has been written since")
-	runSeed(t, 61081000087)
 }
 
 func TestLagCoversWhatARegionLacksAfterItsDisksFailed(t *testing.T) {
