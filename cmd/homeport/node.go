@@ -18,6 +18,7 @@ import (
 func nodeCommand() *cobra.Command {
 	c := node.Config{Memory: memory.Share(1), LogBudget: core.DefaultLogBudgetBytes}
 	c.NameIsNew = os.Getenv(local.NewNameVariable) != ""
+	c.AllWereDown = os.Getenv(local.AllWereDownVariable) != ""
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node of a region",

@@ -53,6 +53,7 @@ type Config struct {
 	ManualFailover bool
 	Lease          lease.Length
 	NameIsNew      bool
+	AllWereDown    bool
 
 	LogRetention       time.Duration
 	LogBudgetBytes     uint64
@@ -87,7 +88,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	l := lease.New(m, d, lease.Config{
 		Length: c.Lease, Witness: c.Witness, ManualFailover: c.ManualFailover, NameIsNew: c.NameIsNew,
-		DisksNeverRestored: c.VouchAfter > 0,
+		DisksNeverRestored: c.VouchAfter > 0, AllWereDown: c.AllWereDown,
 	})
 	var host *replica.Host
 	control := admission.New(m, func() admission.Conditions {

@@ -22,6 +22,11 @@ import (
 // See journal/bugs/26-a-region-was-founded-twice.md.
 const NewNameVariable = "HOMEPORT_LOCAL_NEW_NAME"
 
+// AllWereDownVariable is set for the processes that Up starts, since nothing has run while the cluster was down.
+// They then list no possible loss for that time. It is unset by default, since a deployed region may have run on other
+// machines. Leave it to `homeport local`. See journal/bugs/313-a-witness-on-an-old-disk-hid-a-successor.md.
+const AllWereDownVariable = "HOMEPORT_LOCAL_ALL_WERE_DOWN"
+
 // launchMembers launches those that are not running.
 func (c *Cluster) launchMembers(s *state, members []member) error {
 	// A node takes threads as its load grows. This keeps one from crowding out the others altogether.
@@ -34,6 +39,9 @@ func (c *Cluster) launchMembers(s *state, members []member) error {
 			command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
 			if s.nameIsNew {
 				command.Env = append(command.Env, NewNameVariable+"=1")
+			}
+			if s.allWereDown {
+				command.Env = append(command.Env, AllWereDownVariable+"=1")
 			}
 			err = c.launch(m.name, command)
 		}

@@ -42,6 +42,8 @@ type state struct {
 	Unfounded bool
 	// nameIsNew is never saved, so only the first launch has it.
 	nameIsNew bool
+	// allWereDown is never saved either, so only Up's launch has it.
+	allWereDown bool
 }
 
 // member is a node, the witness or a gateway.

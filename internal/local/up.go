@@ -98,6 +98,7 @@ func (c *Cluster) launchAll(o Options) error {
 			return err
 		}
 	}
+	s.allWereDown = true
 	return c.launchMembers(s, s.members())
 }
 

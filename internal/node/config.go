@@ -62,8 +62,8 @@ type Config struct {
 	LogBudget      memory.Bytes
 	DefaultQuota   memory.Bytes
 
-	// NameIsNew is no setting, since it is true of one start only. See lease.Config.
-	NameIsNew bool
+	// NameIsNew and AllWereDown are no settings, since each is true of one start only. See lease.Config.
+	NameIsNew, AllWereDown bool
 }
 
 // problems gathers all that is wrong, so that one attempt to start reports all of it.

@@ -102,7 +102,8 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		TenantCacheBytes: int(memory.TenantCache(c.Memory)), HandoverBytes: int(memory.Handovers(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Remote: c.Remote, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
-		ReplaceAfter: c.ReplaceAfter, VouchAfter: c.VouchAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease), NameIsNew: c.NameIsNew,
+		ReplaceAfter: c.ReplaceAfter, VouchAfter: c.VouchAfter, ManualFailover: c.ManualFailover,
+		Lease: lease.Length(c.Lease), NameIsNew: c.NameIsNew, AllWereDown: c.AllWereDown,
 		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget), DefaultMaxBytes: uint64(c.DefaultQuota),
 		Version: release.Version(), AtLevel: p.RequireLevel, Mismatches: p.Mismatches, Traffic: n.traffic.read,
 	})

@@ -8,7 +8,7 @@ The tests are `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasLostItsF
 At first a needless doubt, which had cost only an alarm, stopped a survivor: its restarted leader went by its calendar, though a voter had stayed up. And a word that came before the restart was judged had to be repeated.
 
 **What is left** takes a false `former_machines_off`, as every form does, and is a limit of that word. Former machines that never stop see only a cut, so no wait of theirs can help.
-A witness on an old copy of its file says that it knows them, and no loss is listed: that is [bug 313](313-a-witness-on-an-old-disk-hid-a-successor.md). And the raise does not pass the generation of a dated takeover that only the successor knew: epochs then fall, and a possible loss is listed.
+A witness on an old copy of its file hid them until [bug 313](313-a-witness-on-an-old-disk-hid-a-successor.md) was fixed. The raise does not pass the generation of a dated takeover that only the successor knew: epochs then fall, and a possible loss is listed.
 Those last two look exactly like a restart of every process, so to wait there would make that restart need an operator.
 
 The rest of this page is what came before.

@@ -75,6 +75,11 @@ var successionMutants = []mutant{
 		catcher{"test/stories/copies", "TestBetweenTwoSitesAReturnToFormerMachinesListsALoss"},
 	},
 	{
+		"succession: trust the file of a witness that has restarted",
+		[]edit{{"region/lease/doubted_restart.go", "|| k.config.AllWereDown", "|| true"}},
+		catcher{"test/stories/copies", "TestFormerMachinesDoNotPassForCurrentWithAWitnessOnAnOldDisk"},
+	},
+	{
 		"succession: raise no epoch after a long restart that no witness knows of",
 		[]edit{{"region/lease/doubted_restart.go", "c.AwaitsEpochBump = k.wordGiven == 0", ""}},
 		catcher{"test/stories/copies", "TestFormerMachinesUseNoEpochAgain"},

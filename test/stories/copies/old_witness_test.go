@@ -4,13 +4,11 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/vfs/memfs"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
 // The witness's file is from before the successor, so it has the former machines' history as the present one.
 func TestFormerMachinesDoNotPassForCurrentWithAWitnessOnAnOldDisk(t *testing.T) {
-	knownissue.Expect(t, 313, "that a possible loss is listed")
 	c := NewClusterWithATenantEach(t, ManualFailover)
 	old := giveTheWitnessADisk(c).CrashClone(memfs.Crash{})
 	lost := runElsewhereInACut(c)

@@ -131,6 +131,8 @@ func TestBetweenTwoSitesAReturnToFormerMachinesListsALoss(t *testing.T) {
 func TestOnlyALongRestartThatNoWitnessKnowsOfListsALoss(t *testing.T) {
 	t.Parallel()
 	const long = 20 * time.Second
+	allWereDown := func(config *core.Config) { config.AllWereDown = true }
+	reboot := func(c *Cluster, disk *memfs.FS) { bootWitnessOn(c, disk) }
 	for name, story := range map[string]struct {
 		configure func(*core.Config)
 		down      time.Duration
@@ -140,7 +142,9 @@ func TestOnlyALongRestartThatNoWitnessKnowsOfListsALoss(t *testing.T) {
 		"a short one between two sites": {TwoSites, 0, nil, false},
 		"a long one between two sites":  {TwoSites, long, nil, true},
 
-		"the witness has its file": {WithWitness, long, func(c *Cluster, disk *memfs.FS) { bootWitnessOn(c, disk) }, false},
+		"the witness has run on":   {WithWitness, long, func(*Cluster, *memfs.FS) {}, false},
+		"all are known to be down": {allWereDown, long, reboot, false},
+		"the witness has its file": {WithWitness, long, reboot, true},
 		"it has lost that":         {WithWitness, long, func(c *Cluster, _ *memfs.FS) { c.BootWitnessAgain() }, true},
 		"it is dead":               {WithWitness, long, func(c *Cluster, _ *memfs.FS) { c.Witness.Kill() }, true},
 	} {

@@ -105,7 +105,7 @@ func TestOneRebootInAWholeRestartWaitsAWhileForTheWitness(t *testing.T) {
 		c := restart(t)
 		c.RebootWitnessOnItsDisk()
 		c.DemandEveryTenantWritable()
-		Equal(c, "the possible losses", len(c.Losses(East)), 0)
+		Equal(c, "that a loss is listed for what the witness missed", len(c.Losses(East)) > 0, true)
 	})
 	t.Run("it stays down", func(t *testing.T) {
 		c := restart(t)

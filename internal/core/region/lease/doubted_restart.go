@@ -7,8 +7,8 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// Only the witness can tell of the successor in retired.go. If there is none, or it is silent, or it does not know this
-// history, the directory goes on: a successor needed the word that these machines were powered off, and they were not.
+// Only the witness can tell of the successor in retired.go. If there is none, or it is silent, or it has restarted
+// too, the directory goes on: a successor needed the word that these machines were powered off, and they were not.
 // But that word may have been false, and the successor's writes are then on no disk that runs. So if the region was
 // down for long enough, each of its shards lists a possible loss. It also takes no lease until the other region has
 // agreed an epoch bump, or it would give the successor's epochs and seqs out again. It stays absent meanwhile
@@ -23,7 +23,7 @@ type lastRestart struct {
 	provedRestart uint64
 	// downtime is set if, as its voters met, the region had not been known to be up for successorNeeds.
 	downtime *leasepb.Downtime
-	// witnessKnew says that the witness, in its first answer, had this history as the present one.
+	// witnessKnew says that the witness's first answer ruled a successor out.
 	witnessKnew bool
 }
 
@@ -47,6 +47,13 @@ func (s *Service) lastRestart() lastRestart {
 		r.downtime = &leasepb.Downtime{Restart: r.provedRestart, FromUnixMs: from.UnixMilli(), ToUnixMs: now.UnixMilli()}
 	}
 	return r
+}
+
+// rulesOutSuccessor reports whether the witness has run since before the region went down, and has seen no later
+// history. A boot that the lease record does not name knows that time only from its file, which may be an old copy.
+func (k *keeper) rulesOutSuccessor(a *leasepb.WitnessAnswer) bool {
+	missedNothing := a.GetStamp().GetBootId() == k.leaseRecord.GetWitness() || k.config.AllWereDown
+	return missedNothing && a.GetOwnHistory() == k.incarnation
 }
 
 func (k *keeper) restartJudged() bool {

@@ -242,7 +242,7 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 		return
 	}
 	if k.witnessAnswered == 0 {
-		k.witnessKnew = a.GetOwnHistory() == k.incarnation
+		k.witnessKnew = k.rulesOutSuccessor(a)
 	}
 	k.witnessStamp, k.witnessAnswered = a.GetStamp(), asked
 	if a.GetDisowns() {

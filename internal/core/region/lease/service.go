@@ -42,6 +42,8 @@ type Config struct {
 	ManualFailover bool
 	// NameIsNew says that the cluster's name was made up for this start, so that there is no earlier lease to wait out.
 	NameIsNew bool
+	// AllWereDown says that whoever starts the cluster's processes knows that none has run since they were stopped.
+	AllWereDown bool
 	// DisksNeverRestored is the standing word of vouch-after.
 	DisksNeverRestored bool
 }
