@@ -74,6 +74,7 @@ type call struct {
 	poll      *pb.Request // the request, if it waits for a log's next entry
 	token     string
 	tenant    string
+	holder    string // of the moment that it reads at, if any
 	traits    traits
 	once      bool
 	isGet     bool
@@ -134,7 +135,7 @@ func (c *Client) Send(spec Call) {
 		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
 		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone, lapsed: spec.Lapsed,
 		isGet: request.GetGet() != nil, borrows: spec.Borrows && !request.Writes(),
-		started: now, deadline: now.Add(timeout), region: c.region(name),
+		started: now, deadline: now.Add(timeout), region: c.region(name), holder: request.Moment().Holder,
 	}
 	if k.expiry = k.deadline; !spec.Expiry.IsZero() && spec.Expiry.Before(k.deadline) {
 		k.expiry = spec.Expiry

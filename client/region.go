@@ -34,6 +34,7 @@ type routes struct {
 	nodes  []*node
 	shards [][]*node // the likely leader first; empty until a node has told
 	copies []int     // by shard, counting those that are down
+	named  map[string]*node
 }
 
 // replicas returns the nodes that hold a tenant, if they are known, and its shard.
@@ -62,6 +63,11 @@ func (r *region) choose(k *call, worst health) *node {
 			if n != k.node && n.health() <= worst {
 				return n
 			}
+		}
+	}
+	if k.holder != "" {
+		if n := routes.named[k.holder]; n != nil && n != k.node && n.health() <= worst {
+			return n
 		}
 	}
 	if n := reader(replicas, shard, k.node); n != nil {
@@ -137,7 +143,7 @@ func (r *region) adopt(told *pb.RoutesResponse) {
 	for _, n := range r.routes.Load().nodes {
 		leaving[n.address] = n
 	}
-	next, staying := &routes{}, map[string]*node{}
+	next, staying := &routes{named: map[string]*node{}}, map[string]*node{}
 	keep := func(address string) *node {
 		if staying[address] == nil {
 			n := leaving[address]
@@ -165,7 +171,7 @@ func (r *region) adopt(told *pb.RoutesResponse) {
 	// A node that its region thinks down may only be cut off from it, and may owe this client answers.
 	for _, member := range told.GetNodes() {
 		if member.Grpc != "" {
-			keep(member.Grpc)
+			next.named[member.Name] = keep(member.Grpc)
 		}
 	}
 	r.routes.Store(next)

@@ -27,7 +27,7 @@ func traitsOf(r *pb.Request) traits {
 	t := traits{writes: r.Writes(), repeatable: true, prompt: r.GetGet() != nil && r.Token() == ""}
 	t.appliedOnce = r.GetCommit() != nil || r.GetCreateTenant() != nil || r.GetResolve() != nil
 	switch r.Body.(type) {
-	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_GetMany, *pb.Request_List,
+	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_GetMany, *pb.Request_List, *pb.Request_Snapshot,
 		*pb.Request_CreateTenant, *pb.Request_GetTenant, *pb.Request_SetQuota:
 		t.roams, t.patient = true, true
 	case *pb.Request_Resolve, *pb.Request_ReadLog, *pb.Request_ListTenants, *pb.Request_ListStranded,

@@ -35,6 +35,8 @@ const (
 	PageBytes        = 4 << 20
 	// DecodedItemBytes is what an operation or a tenant counts for besides its own bytes. A delete can be five bytes on the wire.
 	DecodedItemBytes = 256
+	// SnapshotPageItems is never reached before PageBytes.
+	SnapshotPageItems = PageBytes / DecodedItemBytes
 )
 
 // StrandedContextBytes bounds the documents that an item of the ledger shows beside its own: what it

@@ -60,6 +60,9 @@ const (
 	RemoteWriteWait  = 900 * time.Millisecond
 )
 
+// MomentIdle is how long a node holds the moment of a snapshot that nobody reads.
+const MomentIdle = 30 * time.Second
+
 // How long a caller waits.
 const (
 	// SendTimeout is how long the Go client waits for the answer to one attempt.

@@ -1532,6 +1532,210 @@ func (x *GetManyResponse) GetSeq() uint64 {
 	return 0
 }
 
+// SnapshotRequest reads a page of a tenant's records. All the pages of one moment show the tenant after the same write.
+// Once a moment is no longer held, its pages are refused as trimmed, unless the tenant has not been written since.
+type SnapshotRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// For the first page, as in GetRequest.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// For every later page, the first one's.
+	Moment string `protobuf:"bytes,3,opt,name=moment,proto3" json:"moment,omitempty"`
+	// As in ListRequest.
+	Start string `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	End   string `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	// Zero means as many records as fit in 4 MiB.
+	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Hold the moment even if the first page is the last.
+	Hold bool `protobuf:"varint,7,opt,name=hold,proto3" json:"hold,omitempty"`
+	// Give 16 bytes that stand for each document, in its place.
+	Digests       bool `protobuf:"varint,8,opt,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRequest) Reset() {
+	*x = SnapshotRequest{}
+	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRequest) ProtoMessage() {}
+
+func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SnapshotRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *SnapshotRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *SnapshotRequest) GetMoment() string {
+	if x != nil {
+		return x.Moment
+	}
+	return ""
+}
+
+func (x *SnapshotRequest) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *SnapshotRequest) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
+func (x *SnapshotRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
+}
+
+func (x *SnapshotRequest) GetDigests() bool {
+	if x != nil {
+		return x.Digests
+	}
+	return false
+}
+
+type SnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Puts, in the order of their keys.
+	Ops    []*Op  `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	Moment string `protobuf:"bytes,2,opt,name=moment,proto3" json:"moment,omitempty"`
+	// The start of the next page, or empty after the last.
+	Next string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// As in GetResponse.
+	Token string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seq   uint64 `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
+	// Rising keys after next. They cut what follows into parts of a few thousand records, which may be read side by side.
+	Ahead         []string `protobuf:"bytes,7,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotResponse) Reset() {
+	*x = SnapshotResponse{}
+	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotResponse) ProtoMessage() {}
+
+func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
+func (*SnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SnapshotResponse) GetOps() []*Op {
+	if x != nil {
+		return x.Ops
+	}
+	return nil
+}
+
+func (x *SnapshotResponse) GetMoment() string {
+	if x != nil {
+		return x.Moment
+	}
+	return ""
+}
+
+func (x *SnapshotResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *SnapshotResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *SnapshotResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SnapshotResponse) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *SnapshotResponse) GetAhead() []string {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1552,7 +1756,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1768,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1781,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{17}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRequest) GetTenant() string {
@@ -1656,7 +1860,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1872,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1885,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{18}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Record) GetKey() string {
@@ -1726,7 +1930,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1942,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1955,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{19}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListResponse) GetItems() []*Record {
@@ -1808,7 +2012,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +2024,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +2037,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{20}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadLogRequest) GetOrigin() Region {
@@ -1891,7 +2095,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2107,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2120,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{21}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadLogResponse) GetItems() []*LogEntry {
@@ -1964,7 +2168,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2180,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2193,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{22}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogEntry) GetOffset() uint64 {
@@ -2077,7 +2281,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2293,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2306,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{23}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{25}
 }
 
 // RoutesResponse says where this region keeps each shard. ShardOf maps a tenant to its shard.
@@ -2122,7 +2326,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[24]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2338,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[24]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2351,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{24}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RoutesResponse) GetRegion() Region {
@@ -2197,7 +2401,7 @@ type RouteNode struct {
 
 func (x *RouteNode) Reset() {
 	*x = RouteNode{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2413,7 @@ func (x *RouteNode) String() string {
 func (*RouteNode) ProtoMessage() {}
 
 func (x *RouteNode) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2426,7 @@ func (x *RouteNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteNode.ProtoReflect.Descriptor instead.
 func (*RouteNode) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{25}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RouteNode) GetName() string {
@@ -2263,7 +2467,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2479,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2492,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{26}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Route) GetCopies() []uint32 {
@@ -2417,7 +2621,24 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.RecordR\x05items\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x04 \x01(\x04R\x03seq\"\xdc\x01\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\"\xc3\x01\n" +
+	"\x0fSnapshotRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x16\n" +
+	"\x06moment\x18\x03 \x01(\tR\x06moment\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\tR\x05start\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\tR\x03end\x12\x14\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04hold\x18\a \x01(\bR\x04hold\x12\x18\n" +
+	"\adigests\x18\b \x01(\bR\adigests\"\xb5\x01\n" +
+	"\x10SnapshotResponse\x12!\n" +
+	"\x03ops\x18\x01 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12\x16\n" +
+	"\x06moment\x18\x02 \x01(\tR\x06moment\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x10\n" +
+	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x14\n" +
+	"\x05ahead\x18\a \x03(\tR\x05ahead\"\xdc\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -2521,7 +2742,7 @@ func file_proto_homeportv1_data_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_proto_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_proto_homeportv1_data_proto_goTypes = []any{
 	(Region)(0),                  // 0: homeport.v1.Region
 	(Code)(0),                    // 1: homeport.v1.Code
@@ -2542,16 +2763,18 @@ var file_proto_homeportv1_data_proto_goTypes = []any{
 	(*GetResponse)(nil),          // 16: homeport.v1.GetResponse
 	(*GetManyRequest)(nil),       // 17: homeport.v1.GetManyRequest
 	(*GetManyResponse)(nil),      // 18: homeport.v1.GetManyResponse
-	(*ListRequest)(nil),          // 19: homeport.v1.ListRequest
-	(*Record)(nil),               // 20: homeport.v1.Record
-	(*ListResponse)(nil),         // 21: homeport.v1.ListResponse
-	(*ReadLogRequest)(nil),       // 22: homeport.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),      // 23: homeport.v1.ReadLogResponse
-	(*LogEntry)(nil),             // 24: homeport.v1.LogEntry
-	(*RoutesRequest)(nil),        // 25: homeport.v1.RoutesRequest
-	(*RoutesResponse)(nil),       // 26: homeport.v1.RoutesResponse
-	(*RouteNode)(nil),            // 27: homeport.v1.RouteNode
-	(*Route)(nil),                // 28: homeport.v1.Route
+	(*SnapshotRequest)(nil),      // 19: homeport.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),     // 20: homeport.v1.SnapshotResponse
+	(*ListRequest)(nil),          // 21: homeport.v1.ListRequest
+	(*Record)(nil),               // 22: homeport.v1.Record
+	(*ListResponse)(nil),         // 23: homeport.v1.ListResponse
+	(*ReadLogRequest)(nil),       // 24: homeport.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),      // 25: homeport.v1.ReadLogResponse
+	(*LogEntry)(nil),             // 26: homeport.v1.LogEntry
+	(*RoutesRequest)(nil),        // 27: homeport.v1.RoutesRequest
+	(*RoutesResponse)(nil),       // 28: homeport.v1.RoutesResponse
+	(*RouteNode)(nil),            // 29: homeport.v1.RouteNode
+	(*Route)(nil),                // 30: homeport.v1.Route
 }
 var file_proto_homeportv1_data_proto_depIdxs = []int32{
 	1,  // 0: homeport.v1.Error.code:type_name -> homeport.v1.Code
@@ -2568,20 +2791,21 @@ var file_proto_homeportv1_data_proto_depIdxs = []int32{
 	11, // 11: homeport.v1.Op.add:type_name -> homeport.v1.Add
 	10, // 12: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
 	12, // 13: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
-	20, // 14: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
-	20, // 15: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
-	0,  // 16: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
-	24, // 17: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
-	10, // 18: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
-	4,  // 19: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
-	0,  // 20: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
-	27, // 21: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
-	28, // 22: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 14: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
+	10, // 15: homeport.v1.SnapshotResponse.ops:type_name -> homeport.v1.Op
+	22, // 16: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
+	0,  // 17: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
+	26, // 18: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
+	10, // 19: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
+	4,  // 20: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
+	0,  // 21: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
+	29, // 22: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
+	30, // 23: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_data_proto_init() }
@@ -2593,14 +2817,14 @@ func file_proto_homeportv1_data_proto_init() {
 	file_proto_homeportv1_data_proto_msgTypes[3].OneofWrappers = []any{}
 	file_proto_homeportv1_data_proto_msgTypes[9].OneofWrappers = []any{}
 	file_proto_homeportv1_data_proto_msgTypes[10].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[20].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_data_proto_rawDesc), len(file_proto_homeportv1_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -175,6 +175,7 @@ type Request struct {
 	//	*Request_Resolve
 	//	*Request_SetQuota
 	//	*Request_GetMany
+	//	*Request_Snapshot
 	//	*Request_Routes
 	//	*Request_ReadLog
 	//	*Request_ListTenants
@@ -353,6 +354,15 @@ func (x *Request) GetGetMany() *GetManyRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetMany); ok {
 			return x.GetMany
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSnapshot() *SnapshotRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Snapshot); ok {
+			return x.Snapshot
 		}
 	}
 	return nil
@@ -638,6 +648,10 @@ type Request_GetMany struct {
 	GetMany *GetManyRequest `protobuf:"bytes,9,opt,name=get_many,json=getMany,proto3,oneof"`
 }
 
+type Request_Snapshot struct {
+	Snapshot *SnapshotRequest `protobuf:"bytes,27,opt,name=snapshot,proto3,oneof"`
+}
+
 type Request_Routes struct {
 	// Of the region's shards.
 	Routes *RoutesRequest `protobuf:"bytes,16,opt,name=routes,proto3,oneof"`
@@ -765,6 +779,8 @@ func (*Request_SetQuota) isRequest_Body() {}
 
 func (*Request_GetMany) isRequest_Body() {}
 
+func (*Request_Snapshot) isRequest_Body() {}
+
 func (*Request_Routes) isRequest_Body() {}
 
 func (*Request_ReadLog) isRequest_Body() {}
@@ -836,6 +852,7 @@ type Response struct {
 	//	*Response_Tenant
 	//	*Response_Resolved
 	//	*Response_GetMany
+	//	*Response_Snapshot
 	//	*Response_Routes
 	//	*Response_ReadLog
 	//	*Response_ListTenants
@@ -985,6 +1002,15 @@ func (x *Response) GetGetMany() *GetManyResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_GetMany); ok {
 			return x.GetMany
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetSnapshot() *SnapshotResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Snapshot); ok {
+			return x.Snapshot
 		}
 	}
 	return nil
@@ -1197,6 +1223,10 @@ type Response_GetMany struct {
 	GetMany *GetManyResponse `protobuf:"bytes,9,opt,name=get_many,json=getMany,proto3,oneof"`
 }
 
+type Response_Snapshot struct {
+	Snapshot *SnapshotResponse `protobuf:"bytes,27,opt,name=snapshot,proto3,oneof"`
+}
+
 type Response_Routes struct {
 	Routes *RoutesResponse `protobuf:"bytes,16,opt,name=routes,proto3,oneof"`
 }
@@ -1292,6 +1322,8 @@ func (*Response_Tenant) isResponse_Body() {}
 func (*Response_Resolved) isResponse_Body() {}
 
 func (*Response_GetMany) isResponse_Body() {}
+
+func (*Response_Snapshot) isResponse_Body() {}
 
 func (*Response_Routes) isResponse_Body() {}
 
@@ -1397,7 +1429,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x10R\x05clock\x12+\n" +
-	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\xfe\x12\n" +
+	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\xba\x13\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
@@ -1414,7 +1446,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"get_tenant\x18\x06 \x01(\v2\x1d.homeport.v1.GetTenantRequestH\x00R\tgetTenant\x127\n" +
 	"\aresolve\x18\a \x01(\v2\x1b.homeport.v1.ResolveRequestH\x00R\aresolve\x12;\n" +
 	"\tset_quota\x18\b \x01(\v2\x1c.homeport.v1.SetQuotaRequestH\x00R\bsetQuota\x128\n" +
-	"\bget_many\x18\t \x01(\v2\x1b.homeport.v1.GetManyRequestH\x00R\agetMany\x124\n" +
+	"\bget_many\x18\t \x01(\v2\x1b.homeport.v1.GetManyRequestH\x00R\agetMany\x12:\n" +
+	"\bsnapshot\x18\x1b \x01(\v2\x1c.homeport.v1.SnapshotRequestH\x00R\bsnapshot\x124\n" +
 	"\x06routes\x18\x10 \x01(\v2\x1a.homeport.v1.RoutesRequestH\x00R\x06routes\x128\n" +
 	"\bread_log\x18\x11 \x01(\v2\x1b.homeport.v1.ReadLogRequestH\x00R\areadLog\x12D\n" +
 	"\flist_tenants\x18\x12 \x01(\v2\x1f.homeport.v1.ListTenantsRequestH\x00R\vlistTenants\x12G\n" +
@@ -1447,7 +1480,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAudit\x126\n" +
 	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmI\x12J\n" +
 	"\x0efinish_upgrade\x187 \x01(\v2!.homeport.v1.FinishUpgradeRequestH\x00R\rfinishUpgradeB\x06\n" +
-	"\x04body\"\xf3\r\n" +
+	"\x04body\"\xb0\x0e\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x124\n" +
@@ -1460,7 +1493,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\rcreate_tenant\x18\x05 \x01(\v2!.homeport.v1.CreateTenantResponseH\x00R\fcreateTenant\x12-\n" +
 	"\x06tenant\x18\x06 \x01(\v2\x13.homeport.v1.TenantH\x00R\x06tenant\x128\n" +
 	"\bresolved\x18\a \x01(\v2\x1a.homeport.v1.StrandedWriteH\x00R\bresolved\x129\n" +
-	"\bget_many\x18\t \x01(\v2\x1c.homeport.v1.GetManyResponseH\x00R\agetMany\x125\n" +
+	"\bget_many\x18\t \x01(\v2\x1c.homeport.v1.GetManyResponseH\x00R\agetMany\x12;\n" +
+	"\bsnapshot\x18\x1b \x01(\v2\x1d.homeport.v1.SnapshotResponseH\x00R\bsnapshot\x125\n" +
 	"\x06routes\x18\x10 \x01(\v2\x1b.homeport.v1.RoutesResponseH\x00R\x06routes\x129\n" +
 	"\bread_log\x18\x11 \x01(\v2\x1c.homeport.v1.ReadLogResponseH\x00R\areadLog\x12E\n" +
 	"\flist_tenants\x18\x12 \x01(\v2 .homeport.v1.ListTenantsResponseH\x00R\vlistTenants\x12H\n" +
@@ -1527,60 +1561,62 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*ResolveRequest)(nil),            // 11: homeport.v1.ResolveRequest
 	(*SetQuotaRequest)(nil),           // 12: homeport.v1.SetQuotaRequest
 	(*GetManyRequest)(nil),            // 13: homeport.v1.GetManyRequest
-	(*RoutesRequest)(nil),             // 14: homeport.v1.RoutesRequest
-	(*ReadLogRequest)(nil),            // 15: homeport.v1.ReadLogRequest
-	(*ListTenantsRequest)(nil),        // 16: homeport.v1.ListTenantsRequest
-	(*ListStrandedRequest)(nil),       // 17: homeport.v1.ListStrandedRequest
-	(*ListTakeoversRequest)(nil),      // 18: homeport.v1.ListTakeoversRequest
-	(*StatusRequest)(nil),             // 19: homeport.v1.StatusRequest
-	(*DigestRequest)(nil),             // 20: homeport.v1.DigestRequest
-	(*SummarizeStrandedRequest)(nil),  // 21: homeport.v1.SummarizeStrandedRequest
-	(*ReplayStep)(nil),                // 22: homeport.v1.ReplayStep
-	(*ListLossesRequest)(nil),         // 23: homeport.v1.ListLossesRequest
-	(*ClearLossesRequest)(nil),        // 24: homeport.v1.ClearLossesRequest
-	(*MoveRequest)(nil),               // 25: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),           // 26: homeport.v1.FailoverRequest
-	(*FailbackRequest)(nil),           // 27: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),              // 28: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),       // 29: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),     // 30: homeport.v1.ListOperationsRequest
-	(*InitRequest)(nil),               // 31: homeport.v1.InitRequest
-	(*ReplayStrandedRequest)(nil),     // 32: homeport.v1.ReplayStrandedRequest
-	(*ListNodesRequest)(nil),          // 33: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),         // 34: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),      // 35: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil),   // 36: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),    // 37: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),          // 38: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),             // 39: homeport.v1.WhoAmIRequest
-	(*FinishUpgradeRequest)(nil),      // 40: homeport.v1.FinishUpgradeRequest
-	(*Error)(nil),                     // 41: homeport.v1.Error
-	(*CommitResponse)(nil),            // 42: homeport.v1.CommitResponse
-	(*GetResponse)(nil),               // 43: homeport.v1.GetResponse
-	(*ListResponse)(nil),              // 44: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),      // 45: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                    // 46: homeport.v1.Tenant
-	(*StrandedWrite)(nil),             // 47: homeport.v1.StrandedWrite
-	(*GetManyResponse)(nil),           // 48: homeport.v1.GetManyResponse
-	(*RoutesResponse)(nil),            // 49: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),           // 50: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),       // 51: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),      // 52: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),     // 53: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),            // 54: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),            // 55: homeport.v1.DigestResponse
-	(*SummarizeStrandedResponse)(nil), // 56: homeport.v1.SummarizeStrandedResponse
-	(*ReplayedStep)(nil),              // 57: homeport.v1.ReplayedStep
-	(*ListLossesResponse)(nil),        // 58: homeport.v1.ListLossesResponse
-	(*Operation)(nil),                 // 59: homeport.v1.Operation
-	(*FailoverPlan)(nil),              // 60: homeport.v1.FailoverPlan
-	(*Done)(nil),                      // 61: homeport.v1.Done
-	(*ListOperationsResponse)(nil),    // 62: homeport.v1.ListOperationsResponse
-	(*InitResponse)(nil),              // 63: homeport.v1.InitResponse
-	(*ListNodesResponse)(nil),         // 64: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil),   // 65: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),         // 66: homeport.v1.ListAuditResponse
-	(*Credential)(nil),                // 67: homeport.v1.Credential
+	(*SnapshotRequest)(nil),           // 14: homeport.v1.SnapshotRequest
+	(*RoutesRequest)(nil),             // 15: homeport.v1.RoutesRequest
+	(*ReadLogRequest)(nil),            // 16: homeport.v1.ReadLogRequest
+	(*ListTenantsRequest)(nil),        // 17: homeport.v1.ListTenantsRequest
+	(*ListStrandedRequest)(nil),       // 18: homeport.v1.ListStrandedRequest
+	(*ListTakeoversRequest)(nil),      // 19: homeport.v1.ListTakeoversRequest
+	(*StatusRequest)(nil),             // 20: homeport.v1.StatusRequest
+	(*DigestRequest)(nil),             // 21: homeport.v1.DigestRequest
+	(*SummarizeStrandedRequest)(nil),  // 22: homeport.v1.SummarizeStrandedRequest
+	(*ReplayStep)(nil),                // 23: homeport.v1.ReplayStep
+	(*ListLossesRequest)(nil),         // 24: homeport.v1.ListLossesRequest
+	(*ClearLossesRequest)(nil),        // 25: homeport.v1.ClearLossesRequest
+	(*MoveRequest)(nil),               // 26: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),           // 27: homeport.v1.FailoverRequest
+	(*FailbackRequest)(nil),           // 28: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),              // 29: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),       // 30: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),     // 31: homeport.v1.ListOperationsRequest
+	(*InitRequest)(nil),               // 32: homeport.v1.InitRequest
+	(*ReplayStrandedRequest)(nil),     // 33: homeport.v1.ReplayStrandedRequest
+	(*ListNodesRequest)(nil),          // 34: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),         // 35: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),      // 36: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil),   // 37: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),    // 38: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),          // 39: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),             // 40: homeport.v1.WhoAmIRequest
+	(*FinishUpgradeRequest)(nil),      // 41: homeport.v1.FinishUpgradeRequest
+	(*Error)(nil),                     // 42: homeport.v1.Error
+	(*CommitResponse)(nil),            // 43: homeport.v1.CommitResponse
+	(*GetResponse)(nil),               // 44: homeport.v1.GetResponse
+	(*ListResponse)(nil),              // 45: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),      // 46: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                    // 47: homeport.v1.Tenant
+	(*StrandedWrite)(nil),             // 48: homeport.v1.StrandedWrite
+	(*GetManyResponse)(nil),           // 49: homeport.v1.GetManyResponse
+	(*SnapshotResponse)(nil),          // 50: homeport.v1.SnapshotResponse
+	(*RoutesResponse)(nil),            // 51: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),           // 52: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),       // 53: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),      // 54: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),     // 55: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),            // 56: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),            // 57: homeport.v1.DigestResponse
+	(*SummarizeStrandedResponse)(nil), // 58: homeport.v1.SummarizeStrandedResponse
+	(*ReplayedStep)(nil),              // 59: homeport.v1.ReplayedStep
+	(*ListLossesResponse)(nil),        // 60: homeport.v1.ListLossesResponse
+	(*Operation)(nil),                 // 61: homeport.v1.Operation
+	(*FailoverPlan)(nil),              // 62: homeport.v1.FailoverPlan
+	(*Done)(nil),                      // 63: homeport.v1.Done
+	(*ListOperationsResponse)(nil),    // 64: homeport.v1.ListOperationsResponse
+	(*InitResponse)(nil),              // 65: homeport.v1.InitResponse
+	(*ListNodesResponse)(nil),         // 66: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil),   // 67: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),         // 68: homeport.v1.ListAuditResponse
+	(*Credential)(nil),                // 69: homeport.v1.Credential
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1595,85 +1631,87 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	11, // 9: homeport.v1.Request.resolve:type_name -> homeport.v1.ResolveRequest
 	12, // 10: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
 	13, // 11: homeport.v1.Request.get_many:type_name -> homeport.v1.GetManyRequest
-	14, // 12: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
-	15, // 13: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
-	16, // 14: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
-	17, // 15: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
-	18, // 16: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
-	19, // 17: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
-	20, // 18: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
-	21, // 19: homeport.v1.Request.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedRequest
-	22, // 20: homeport.v1.Request.replay_step:type_name -> homeport.v1.ReplayStep
-	23, // 21: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
-	24, // 22: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
-	25, // 23: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
-	26, // 24: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
-	27, // 25: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
-	28, // 26: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
-	29, // 27: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
-	30, // 28: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	31, // 29: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
-	32, // 30: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
-	33, // 31: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	34, // 32: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	35, // 33: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	36, // 34: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	37, // 35: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	38, // 36: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	39, // 37: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	40, // 38: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	5,  // 39: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	41, // 40: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	42, // 41: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	43, // 42: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	44, // 43: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	45, // 44: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	46, // 45: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	47, // 46: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	48, // 47: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
-	49, // 48: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	50, // 49: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	51, // 50: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	52, // 51: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	53, // 52: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	54, // 53: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	55, // 54: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	56, // 55: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
-	57, // 56: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
-	58, // 57: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	59, // 58: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	60, // 59: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	61, // 60: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	62, // 61: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	63, // 62: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
-	64, // 63: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	65, // 64: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	66, // 65: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	67, // 66: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	5,  // 67: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
-	9,  // 68: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	10, // 69: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	6,  // 70: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	7,  // 71: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	13, // 72: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
-	8,  // 73: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	15, // 74: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	14, // 75: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 76: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	45, // 77: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	46, // 78: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	42, // 79: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	43, // 80: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	48, // 81: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
-	44, // 82: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	50, // 83: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	49, // 84: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 85: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	77, // [77:86] is the sub-list for method output_type
-	68, // [68:77] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	14, // 12: homeport.v1.Request.snapshot:type_name -> homeport.v1.SnapshotRequest
+	15, // 13: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
+	16, // 14: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
+	17, // 15: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
+	18, // 16: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
+	19, // 17: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
+	20, // 18: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
+	21, // 19: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
+	22, // 20: homeport.v1.Request.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedRequest
+	23, // 21: homeport.v1.Request.replay_step:type_name -> homeport.v1.ReplayStep
+	24, // 22: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
+	25, // 23: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
+	26, // 24: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
+	27, // 25: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
+	28, // 26: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
+	29, // 27: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
+	30, // 28: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
+	31, // 29: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
+	32, // 30: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
+	33, // 31: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
+	34, // 32: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	35, // 33: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	36, // 34: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	37, // 35: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	38, // 36: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	39, // 37: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	40, // 38: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	41, // 39: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	5,  // 40: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	42, // 41: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	43, // 42: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	44, // 43: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	45, // 44: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	46, // 45: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	47, // 46: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	48, // 47: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	49, // 48: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
+	50, // 49: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
+	51, // 50: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	52, // 51: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	53, // 52: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	54, // 53: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	55, // 54: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	56, // 55: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	57, // 56: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	58, // 57: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
+	59, // 58: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
+	60, // 59: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	61, // 60: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	62, // 61: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	63, // 62: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	64, // 63: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	65, // 64: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
+	66, // 65: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	67, // 66: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	68, // 67: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	69, // 68: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	5,  // 69: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	9,  // 70: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	10, // 71: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	6,  // 72: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	7,  // 73: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	13, // 74: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
+	8,  // 75: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	16, // 76: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	15, // 77: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 78: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	46, // 79: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	47, // 80: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	43, // 81: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	44, // 82: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	49, // 83: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
+	45, // 84: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	52, // 85: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	51, // 86: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 87: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	79, // [79:88] is the sub-list for method output_type
+	70, // [70:79] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1692,6 +1730,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_Resolve)(nil),
 		(*Request_SetQuota)(nil),
 		(*Request_GetMany)(nil),
+		(*Request_Snapshot)(nil),
 		(*Request_Routes)(nil),
 		(*Request_ReadLog)(nil),
 		(*Request_ListTenants)(nil),
@@ -1729,6 +1768,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Response_Tenant)(nil),
 		(*Response_Resolved)(nil),
 		(*Response_GetMany)(nil),
+		(*Response_Snapshot)(nil),
 		(*Response_Routes)(nil),
 		(*Response_ReadLog)(nil),
 		(*Response_ListTenants)(nil),

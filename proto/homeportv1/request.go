@@ -20,6 +20,8 @@ func (r *Request) Tenant() string {
 		return body.List.GetTenant()
 	case *Request_GetMany:
 		return body.GetMany.GetTenant()
+	case *Request_Snapshot:
+		return body.Snapshot.GetTenant()
 	case *Request_CreateTenant:
 		return body.CreateTenant.GetTenant()
 	case *Request_GetTenant:
@@ -77,6 +79,9 @@ func (r *Request) MayAskFar() bool {
 
 // Token returns the token that a read is to be served at or after, if any.
 func (r *Request) Token() string {
+	if q := r.GetSnapshot(); q != nil {
+		return cmp.Or(r.Moment().Token, q.After)
+	}
 	return cmp.Or(r.GetGet().GetAfter(), r.GetList().GetAfter(), r.GetGetMany().GetAfter(), r.GetGetTenant().GetAfter())
 }
 

@@ -34,6 +34,8 @@ func (r *reading) serve(request *pb.Request) *pb.Response {
 		return r.weighRecords(r.listRecords(body.List))
 	case *pb.Request_GetMany:
 		return r.weighRecords(r.getMany(body.GetMany))
+	case *pb.Request_Snapshot:
+		return r.weighRecords(r.readSnapshot(body.Snapshot, request.Scope))
 	case *pb.Request_GetTenant:
 		return r.getTenant(body.GetTenant)
 	case *pb.Request_ReadLog:

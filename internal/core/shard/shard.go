@@ -30,6 +30,8 @@ type Shard struct {
 	StepTenants uint32
 	// TrialBytes is the memory for trying the replays of one tenant (summary.go). It never changes.
 	TrialBytes int
+	// Moments are shared by the node's shards. It never changes.
+	Moments *Moments
 
 	m        machine.Machine
 	group    *replica.Group
@@ -128,6 +130,7 @@ func New(m machine.Machine, group *replica.Group, observer Observer, library *co
 	}
 	s.library, s.dictionaries, s.idempotencyRecords = library, newDictionaries(library), &bloomFilter{partial: true}
 	s.lastDictionary.Store(s.lastProposal)
+	s.Moments = NewMoments(m, 0)
 	s.state = &shardpb.State{ShardState: ownership.NewShardState(s.region)}
 	s.keys, s.undelivered.byTenant = s.bank(s.state), map[string]undelivered{}
 	s.tenants.Store(newTenantCache(s.keys, memory, 0))

@@ -42,7 +42,7 @@ func forApplications(request *pb.Request) bool {
 	switch request.Body.(type) {
 	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant,
 		*pb.Request_GetMany, *pb.Request_ListTenants, *pb.Request_ReadLog, *pb.Request_ListStranded, *pb.Request_Resolve,
-		*pb.Request_SummarizeStranded,
+		*pb.Request_SummarizeStranded, *pb.Request_Snapshot,
 		*pb.Request_ListTakeovers, *pb.Request_ListLosses, *pb.Request_Status, *pb.Request_Routes, *pb.Request_WhoAmI:
 		return true
 	}
@@ -52,7 +52,7 @@ func forApplications(request *pb.Request) bool {
 func forTenant(tenant string, request *pb.Request) bool {
 	switch request.Body.(type) {
 	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_GetMany, *pb.Request_GetTenant,
-		*pb.Request_ListStranded, *pb.Request_SummarizeStranded:
+		*pb.Request_ListStranded, *pb.Request_SummarizeStranded, *pb.Request_Snapshot:
 		return tenant != "" && request.Tenant() == tenant
 	case *pb.Request_Resolve:
 		owner, ok := shard.TenantOfStranded(request.GetResolve().GetId())

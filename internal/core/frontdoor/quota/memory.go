@@ -123,6 +123,7 @@ func ListWeight(messages, strings int) int {
 // can have thousands of operations for each item.
 func DecodedWeight(response *pb.Response) int {
 	messages := len(response.GetResolved().GetOps()) + len(response.GetResolved().GetAsked())
+	messages += len(response.GetSnapshot().GetOps())
 	for _, entry := range response.GetReadLog().GetItems() {
 		messages += len(entry.Ops) + len(entry.Tenants)
 	}
@@ -143,7 +144,7 @@ func Weight(request *pb.Request, encoded int) int {
 		weight += waitingBytes
 	}
 	switch {
-	case request.GetList() != nil, request.GetGetMany() != nil:
+	case request.GetList() != nil, request.GetGetMany() != nil, request.GetSnapshot() != nil:
 		weight += listBytes
 	case request.MayAskEveryShard():
 		weight += surveyBytes

@@ -87,7 +87,7 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 	case *pb.Request_CreateTenant:
 		r.jobs.askGroup(r.local.shardOf(request.Tenant()), actor, r.keyedCreation(request), reply)
 	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_GetMany, *pb.Request_List, *pb.Request_GetTenant,
-		*pb.Request_Resolve:
+		*pb.Request_Resolve, *pb.Request_Snapshot:
 		if tenant, ok := tenantOf(request); ok {
 			r.jobs.askGroup(r.local.shardOf(tenant), actor, request, reply)
 		} else {

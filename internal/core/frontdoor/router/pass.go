@@ -100,6 +100,8 @@ func (r *relay) ask(j *job, local *shard.Shard, to machine.Peer) {
 func (j *job) hopDeadline(now machine.Instant) (_ machine.Instant, grace time.Duration) {
 	switch request := j.GetRequest(); {
 	case request == nil || request.Scans() || j.isOrder() || !j.repeatable():
+	case request.GetSnapshot() != nil:
+		return min(j.deadline, now.Add(snapshotHopTimeout)), 0
 	case !request.Writes():
 		return min(j.deadline, max(now, j.began.Add(tokenWait(request))).Add(hopTimeout)), 0
 	case request.SizeVT() <= limits.SmallWriteBytes && j.deadline.Sub(now) >= 2*limits.RemoteWriteWait:
@@ -155,6 +157,9 @@ func (r *relay) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 			return machine.Peer{}, false // a vouch may be bringing an election about, and the order cannot be sent twice
 		}
 		return r.directory.Leader()
+	}
+	if holder := r.holderOf(j); holder != nil {
+		return holder.Peer, true
 	}
 	if local != nil && local.Status().Leader != "" && (j.changes() || j.hops == 0) {
 		return r.directory.Resolve(local.Status().Leader)

@@ -31,6 +31,8 @@ type reader struct {
 
 func (r *reader) read(j *job) {
 	switch s := r.local.shards[j.Group].Load(); {
+	case r.relay.holderOf(j) != nil:
+		r.relay.pass(j, s, errNotHere(j))
 	case s == nil:
 		// A restarted node never shows less than before, and cannot know what that was. So its first
 		// read of a shard that it has no replica of is a quorum read, which sets a floor for the rest.

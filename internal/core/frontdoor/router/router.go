@@ -76,6 +76,7 @@ type Router struct {
 	// This node's shards share these.
 	library      compression.Library
 	tenantMemory shard.TenantMemory
+	moments      *shard.Moments
 
 	// What every part may rely on.
 	local localReplicas
@@ -111,6 +112,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r.tenantMemory.Bytes = parts.TenantCacheBytes
 	r.library.Bytes = parts.TenantCacheBytes / 2
 	deadlines, passedBytes := machine.NewDeadlines(m), max(parts.PassedBytes, leastPassedBytes)
+	r.moments = shard.NewMoments(m, passedBytes)
 
 	r.local = localReplicas{shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards)}
 	r.fence = fence{m: m, region: r.region, lease: r.Lease}
@@ -194,6 +196,7 @@ func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	s := shard.New(r.m, g, r, &r.library, &r.tenantMemory)
 	s.DefaultMaxBytes = r.DefaultMaxBytes
 	s.StepTenants = r.StepTenants
+	s.Moments = r.moments
 	s.TrialBytes = max(r.PassedBytes, leastPassedBytes)
 	r.local.shards[s.ID].Store(s)
 	r.Mirror.Opened(s)

@@ -114,7 +114,7 @@ func (st *Store) Stats() engine.Stats {
 		v := s.current.Load()
 		stats.LiveBytes[s.id] = uint64(v.live + v.mirroredLive)
 		garbage, tolerated = garbage+v.size-v.live, tolerated+v.toleratedGarbage(c)
-		stats.CompactionDue = stats.CompactionDue || v.need(c) >= 1 || s.lingering.Load() || s.Unchecked()
+		stats.CompactionDue = stats.CompactionDue || v.need(c) >= 1 || s.LingeringBytes() > 0 || s.Unchecked()
 	}
 	stats.Debt = int(min(max(4*garbage-5*tolerated, 0)*engine.StrainedDebt/(3*tolerated), 2*engine.StrainedDebt))
 	return stats

@@ -44,8 +44,8 @@ type Space struct {
 	deleted map[uint64]file
 	// strays are the segments that were found beside manifests that could not be read. They are kept until Replace.
 	strays []uint64
-	// lingering says that deleted is not empty, to those who lack the lock.
-	lingering atomic.Bool
+	// lingeringBytes is the size of those, for whoever lacks the lock.
+	lingeringBytes atomic.Int64
 }
 
 // pin returns the current version, which the caller must close. Whoever replaces a version looks at its
@@ -170,8 +170,11 @@ func (s *Space) commit(d *draft) error {
 // closeDeleted gives the disk back the room of the deleted segments that no reader can still need.
 func (s *Space) closeDeleted(job *engine.Job) {
 	s.older = slices.DeleteFunc(s.older, func(v *version) bool { return v.readers.Load() == 0 })
+	var lingering int64
 	for number, f := range s.deleted {
-		if !slices.ContainsFunc(s.older, func(v *version) bool { return v.has(number) }) {
+		if i := slices.IndexFunc(s.older, func(v *version) bool { return v.has(number) }); i >= 0 {
+			lingering += max(s.older[i].segments[number].size, 1)
+		} else {
 			_ = f.Close() // it was only read
 			if kept, found := s.deletedMirrors.LoadAndDelete(number); found {
 				_ = kept.(file).Close()
@@ -180,7 +183,7 @@ func (s *Space) closeDeleted(job *engine.Job) {
 			job.Rest()
 		}
 	}
-	s.lingering.Store(len(s.deleted) > 0)
+	s.lingeringBytes.Store(lingering)
 }
 
 func (s *Space) openSegment(number uint64) (file, error) {

@@ -34,6 +34,19 @@ func validGetMany(r *pb.GetManyRequest) *pb.Error {
 	)
 }
 
+func validSnapshot(r *pb.SnapshotRequest) *pb.Error {
+	return cmp.Or(
+		validName("tenant", r.Tenant),
+		That(nameLike(r.Start), "start must be a key or the start of one, of A-Za-z0-9._:-"),
+		That(nameLike(r.End), "end must be a key or the start of one, of A-Za-z0-9._:-"),
+		That(r.Limit <= limits.SnapshotPageItems, "limit is more than a page can hold; leave it out"),
+		validText("a token", r.After, limits.OpaqueBytes),
+		validText("a moment", r.Moment, limits.OpaqueBytes),
+		That(r.Moment == "" || pb.ParseMoment(r.Moment).Token != "", "the moment is damaged; send it as it was given"),
+		That(r.Moment == "" || r.After == "" && !r.Hold, "only the first page of a snapshot takes after or hold"),
+	)
+}
+
 // TooManyKeys refuses a read of more records than a page has.
 func TooManyKeys() *pb.Error {
 	return TooLarge("one read may have %d keys; split it", limits.PageItems)

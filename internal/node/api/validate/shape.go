@@ -32,6 +32,7 @@ var conditions = []protoreflect.FullName{
 	"homeport.v1.Op.if",
 	"homeport.v1.Op.if_match", "homeport.v1.CommitRequest.idempotency_key", "homeport.v1.ResolveRequest.if_current",
 	"homeport.v1.CreateTenantRequest.idempotency_key", "homeport.v1.GetRequest.after", "homeport.v1.ListRequest.after", "homeport.v1.GetTenantRequest.after",
+	"homeport.v1.SnapshotRequest.after", "homeport.v1.SnapshotRequest.moment",
 	"homeport.v1.GetManyRequest.after", "homeport.v1.ReplayStrandedRequest.tenant",
 }
 

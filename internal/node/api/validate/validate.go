@@ -37,6 +37,8 @@ func Request(request *pb.Request) *pb.Error {
 		return validList(body.List)
 	case *pb.Request_GetMany:
 		return validGetMany(body.GetMany)
+	case *pb.Request_Snapshot:
+		return validSnapshot(body.Snapshot)
 	case *pb.Request_CreateTenant:
 		return cmp.Or(validName("tenant", body.CreateTenant.Tenant), Region("home", body.CreateTenant.Home),
 			validText("the idempotency key", body.CreateTenant.IdempotencyKey, limits.IdempotencyKeyBytes),

@@ -1,0 +1,104 @@
+package requests
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+func snapshot(q *pb.SnapshotRequest) *pb.Request {
+	q.Tenant = "acme"
+	return &pb.Request{Body: &pb.Request_Snapshot{Snapshot: q}}
+}
+
+func restOf(first *pb.SnapshotResponse) *pb.Request {
+	return snapshot(&pb.SnapshotRequest{Moment: first.Moment, Start: first.Next})
+}
+
+func recordsOf(response *pb.Response) (records string) {
+	for _, op := range response.GetSnapshot().GetOps() {
+		records += fmt.Sprintf("%s=%s ", op.Key, op.Value)
+	}
+	return records
+}
+
+// begunSnapshot has read the first of four records. Some are in files, and some only in memory.
+func begunSnapshot(c *Cluster) *pb.SnapshotResponse {
+	c.Create("acme", East)
+	for _, key := range []string{"a", "b", "c", "gone"} {
+		c.Must(East, Put("acme", key, "1", ""))
+	}
+	c.Checkpoint()
+	c.Must(East, Put("acme", "gone", "", ""))
+	c.Must(East, Put("acme", "c", "2", ""))
+	last := c.Must(East, Put("acme", "d", "2", "")).GetCommit()
+	first := c.Must(East, snapshot(&pb.SnapshotRequest{After: last.Token, Limit: 1}))
+	Equal(c, "the first page", recordsOf(first), "a=1 ")
+	Equal(c, "its write", first.GetSnapshot().Seq, last.Seq)
+	return first.GetSnapshot()
+}
+
+func TestASnapshotShowsOneMomentAtEveryNodeWhateverTheLogsHaveTrimmed(t *testing.T) {
+	c := NewClusterOf(t, 6, func(config *core.Config) { config.LogRetention = time.Second })
+	first := begunSnapshot(c)
+	for key, document := range [...]string{"", "3", "3", "3"} {
+		c.Must(East, Put("acme", string(rune('b'+key)), document, ""))
+	}
+	for range 8 { // Checkpoints are made meanwhile.
+		c.Run(limits.MomentIdle / 2)
+		for _, n := range c.Nodes[East] {
+			Equal(c, "the rest", recordsOf(c.DoAt(n, restOf(first))), "b=1 c=2 d=2 ")
+		}
+	}
+	c.Expect(pb.Code_CODE_TRIMMED, West, restOf(first))
+	c.Run(2 * limits.MomentIdle)
+	c.Expect(pb.Code_CODE_TRIMMED, East, restOf(first))
+}
+
+func TestASnapshotOutlivesItsHolderOnlyUntilTheTenantIsWritten(t *testing.T) {
+	c := NewCluster(t)
+	first := begunSnapshot(c)
+	c.RestartInTurn(East)
+	for _, region := range []pb.Region{East, West} {
+		Equal(c, "the rest", recordsOf(c.Must(region, restOf(first))), "b=1 c=2 d=2 ")
+	}
+	c.Must(East, Put("acme", "b", "", ""))
+	c.Converge()
+	for _, region := range []pb.Region{East, West} {
+		c.Expect(pb.Code_CODE_TRIMMED, region, restOf(first))
+	}
+}
+
+func TestASnapshotOfWritesThatWereThenStrandedIsRefused(t *testing.T) {
+	c := NewCluster(t)
+	c.Create("acme", East)
+	c.Must(East, InBoth("acme", "a"))
+	c.Cut()
+	stranded := c.Must(East, Put("acme", "b", "1", "")).GetCommit()
+	first := c.Must(East, snapshot(&pb.SnapshotRequest{After: stranded.Token, Limit: 1})).GetSnapshot()
+	c.Freeze(East)
+	c.AwaitOwner("acme", West)
+	c.Thaw(East)
+	c.Heal()
+	c.Converge()
+	c.Expect(pb.Code_CODE_STRANDED, East, restOf(first))
+}
+
+func TestATenantsOwnSnapshotsCannotStopABackup(t *testing.T) {
+	c := NewCluster(t)
+	c.Create("acme", East)
+	own := c.TokenOf(East, "bob", "acme")
+	leader, _ := c.LeaderOf(East, "acme")
+	var refusal *pb.Error
+	for i := 0; i < 10 && refusal == nil; i++ {
+		c.Must(East, Put("acme", "a", fmt.Sprint(i), ""))
+		refusal = c.DoAt(leader, own(snapshot(&pb.SnapshotRequest{Hold: true}))).GetError()
+	}
+	Equal(c, "the refusal", refusal.GetCode(), pb.Code_CODE_OVERLOADED)
+	Equal(c, "an operator's page", recordsOf(c.DoAt(leader, snapshot(&pb.SnapshotRequest{Hold: true}))), "a=4 ")
+}
