@@ -261,6 +261,7 @@ func (f *fault) ruinStore() {
 			f.mangle(h.ruined, path)
 		}
 	}
+	h.ruined.sinceRest.ruined = true
 	f.victim = h.ruined
 	f.restartSome()
 }

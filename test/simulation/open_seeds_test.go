@@ -21,10 +21,4 @@ func TestTwoSitesComeToRestAfterFullDisks(t *testing.T) {
 	runSeed(t, 71081000109)
 }
 
-func TestLagCoversWhatARegionLacksAfterItsDisksFailed(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, 277, "a lag of")
-	runSeed(t, 61081000012)
-}
-
 func runSeed(t *testing.T, seed uint64) { judge(t, seed, Run(seed, slog.DiscardHandler)) }

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/operate/recovery"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // This file judges what a word assumes by what the simulator did to the machines, and never by what a status says.
@@ -30,7 +31,7 @@ func (r *run) canHold(a recovery.Assumption) bool {
 	case recovery.DisksCurrent:
 		return r.disksCurrent(a.Region)
 	case recovery.NothingElseLeft:
-		return r.disksCurrent(a.Region) || r.allPresent(a.Region)
+		return r.disksCurrent(a.Region) && !r.mayHaveRuinedAWrite(a.Region) || r.allPresent(a.Region)
 	case recovery.DamageLasts:
 		return false // no fault damages the last sound copy of anything
 	}
@@ -74,6 +75,14 @@ func (r *run) notTakenOver(region pb.Region) bool {
 
 func (r *run) disksCurrent(region pb.Region) bool {
 	return !slices.ContainsFunc(r.nodes[region], func(p *process) bool { return p.sinceRest.swapped })
+}
+
+// mayHaveRuinedAWrite reports whether damage may have left an acknowledged write on a single node of either region.
+func (r *run) mayHaveRuinedAWrite(region pb.Region) bool {
+	ruined := func(p *process) bool { return p.sinceRest.ruined }
+	isWrite := func(call *history.Call) bool { return call != nil }
+	return slices.ContainsFunc(r.nodes[region], ruined) &&
+		slices.ContainsFunc(r.oldestLacked(region.Other(), r.replicas(region.Other())), isWrite)
 }
 
 // allPresent reports whether every node that is not gone for good is at work, and hears all the others.

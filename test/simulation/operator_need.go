@@ -15,6 +15,8 @@ type upsets struct {
 	unproved bool
 	// swapped says that it was put on an old or an empty disk.
 	swapped bool
+	// ruined says that any of its files may have been damaged, so it may have lost entries that it had acknowledged.
+	ruined bool
 	// vouched says that its group may have gone on without a voter that was only slow.
 	vouched bool
 	// ruled says that it has known its region to be the survivor.

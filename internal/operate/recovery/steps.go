@@ -70,7 +70,8 @@ func (p planner) spareVoters(region pb.Region) Step {
 		Does:    about(region, "let %[1]s go on without its missing nodes"),
 		Orders:  p.words("disks", region),
 		Assumes: []Assumption{{NothingElseLeft, region}, {FormerMachinesOff, region}},
-		Loses:   about(region, "writes that only %[1]s's missing nodes have, if a running node is on an old or empty disk"),
+		Loses: about(region, "writes that only %[1]s's missing nodes have, "+
+			"if a running node is on an old, empty or damaged disk"),
 	}
 }
 
