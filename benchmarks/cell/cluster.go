@@ -23,6 +23,7 @@ type cluster struct {
 	layout *clusterfile.Layout
 	http   *http.Client
 	config bench.Config
+	costs  string // of the last measurement
 }
 
 // withCluster calls use with a fresh cluster, and leaves nothing behind.
@@ -53,6 +54,9 @@ func start(dir string, threads int) error {
 	up := exec.Command(*binary, "local", "up", "--dir", dir, "--base-port", strconv.Itoa(*basePort), "--tls", "--detach")
 	if *memory != "" {
 		up.Args = append(up.Args, "--memory", *memory)
+	}
+	if *shards > 0 {
+		up.Args = append(up.Args, "--shards", strconv.Itoa(*shards))
 	}
 	if threads > 0 {
 		up.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threads))

@@ -15,6 +15,7 @@ import (
 const usage = `Usage: benchmarks/cell/run [flags] TRIAL...
 
   peak      the whole peak: latencies, misses and server cores
+  parts     the same, and then for its writes alone, and for its reads
   write     the CPU for an update on all six copies, just under the highest rate that is served
   get       the same for a get
   list      the same for a list of 20
@@ -33,6 +34,7 @@ var (
 	rate     = flag.Float64("rate", 0, "the requests a second of write, get and list (default: find the most)")
 	seconds  = flag.Int("seconds", 20, "how long to measure, after a warm-up")
 	threads  = flag.Int("threads", 0, "the most threads of a node (default: as homeport local chooses)")
+	shards   = flag.Int("shards", 0, "the shards (default: as homeport local chooses)")
 	cores    = flag.String("cores", "", "the cores of each of the six nodes, such as \"0-1 2-3 4-5 6-7 8-9 10-11\"")
 	memory   = flag.String("memory", "", "each node's memory budget (default: as homeport local chooses)")
 	profiles = flag.String("profiles", "", "a folder for the CPU and allocation profiles of a leader and a follower")

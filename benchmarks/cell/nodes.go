@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -119,7 +120,7 @@ func (c *cluster) metrics(ctx context.Context, node clusterfile.Node) (map[strin
 			metrics[name] = value
 		}
 	}
-	return metrics, err
+	return metrics, errors.Join(err, addKernelCounts(metrics, node.PID))
 }
 
 func (c *cluster) profile(

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strings"
 )
 
 // A trial returns what it found, in a line.
 var trials = map[string]func(context.Context) (string, error){
-	"peak":    holdPeak,
+	"peak":    hold(peak),
+	"parts":   hold(peak, peakWrites, peakReads),
 	"write":   updates.cost,
 	"get":     gets.cost,
 	"list":    lists.cost,
@@ -25,14 +27,17 @@ type traffic struct {
 	writeShare float64
 	// fields are those of a workload's phase that differ from the peak's.
 	fields string
-	// lowRate is where a ramp begins.
+	// lowRate is where a ramp begins, or the rate of a part of the peak.
 	lowRate float64
 }
 
-const peakRate = 325000
+const peakRate, peakWriteRate = 325000, 25000.0
 
 var (
-	peak    = traffic{name: "peak", writeShare: 25000.0 / peakRate}
+	peak       = traffic{"peak", peakWriteRate / peakRate, "", peakRate}
+	peakWrites = traffic{"peak-writes", 1, "", peakWriteRate}
+	peakReads  = traffic{"peak-reads", 0, "", peakRate - peakWriteRate}
+
 	updates = traffic{"write", 1, `"write_mix": {"update": 1}, "remote_write_share": 0,`, 40000}
 	gets    = traffic{"get", 0, `"read_mix": {"get": 1},`, 200000}
 	lists   = traffic{"list", 0, `"read_mix": {"list": 1},`, 20000}
@@ -47,14 +52,24 @@ const (
 	saturatedShare = 0.8
 )
 
-func holdPeak(ctx context.Context) (finding string, err error) {
-	err = withCluster(ctx, *threads, func(c *cluster) error {
-		p, err := c.measure(ctx, peak, *scale*peakRate)
-		finding = fmt.Sprintf("write p50 %.2f ms, write p99 %.2f ms, read p99 %.2f ms, missed %.4f%%, %.2f server cores",
-			p.WriteMs.P50, p.WriteMs.P99, p.ReadMs.P99, 100*p.FailedShare, p.ServerCoresBusy)
-		return err
-	})
-	return finding, err
+// hold returns a trial that offers some parts of the peak in turn.
+func hold(parts ...traffic) func(context.Context) (string, error) {
+	return func(ctx context.Context) (string, error) {
+		var findings []string
+		err := withCluster(ctx, *threads, func(c *cluster) error {
+			for _, part := range parts {
+				p, err := c.measure(ctx, part, *scale*part.lowRate)
+				if err != nil {
+					return err
+				}
+				findings = append(findings, fmt.Sprintf(
+					"write p50 %.2f ms, write p99 %.2f ms, read p99 %.2f ms, missed %.4f%%, %.2f server cores%s",
+					p.WriteMs.P50, p.WriteMs.P99, p.ReadMs.P99, 100*p.FailedShare, p.ServerCoresBusy, c.costs))
+			}
+			return nil
+		})
+		return strings.Join(findings, "\n"), err
+	}
 }
 
 func (t traffic) cost(ctx context.Context) (finding string, err error) {
