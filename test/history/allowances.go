@@ -89,6 +89,17 @@ func (t *tenant) oldDisksOwnUp(at time.Duration) bool {
 	return t.during(OldDisks, at, forever) != nil && (t.lossListed(pb.East) || t.lossListed(pb.West))
 }
 
+// vouchedForOldDisks reports whether a region was told, between two times, that disks which had been rolled back were current.
+func (c *checker) vouchedForOldDisks(region pb.Region, start, end time.Duration) bool {
+	return slices.ContainsFunc(c.calls, func(call *Call) bool {
+		rolledBack := func(f *Fault) bool {
+			return f.Kind == OldDisks && f.Target == region.Name() && f.overlaps(call.Start, call.End)
+		}
+		vouched := call.Request.GetVouch().GetFor() == "region" && call.Region == region && !call.NotApplied()
+		return vouched && start <= call.End && call.Start <= end && slices.ContainsFunc(c.faults, rolledBack)
+	})
+}
+
 // oldDisksMayRevive reports whether an intent has a key, and all that is known of it was lost when its writer went back to old disks.
 // Say a leader that is cut off proposes it, and then passes it to its successor, which acknowledges it. Old disks may bring the
 // first proposal back in place of the second. Empty ones cannot.

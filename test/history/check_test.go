@@ -381,11 +381,15 @@ var violations = []struct {
 		})
 	}},
 	{ruleOneWriter, "a copy of west gives out a seq that west gave out", func(s *story) {
-		s.now += 2 * longestLease
-		twin := acknowledged(2, 3)
-		twin.GetCommit().Token, twin.GetCommit().Etag = "token-twin", "etag-twin"
-		s.commit(pb.West, "k5", put("c", "5"), twin)
-		s.fault(LostDisks, "west")
+		s.repeatsSeq()
+	}},
+	{ruleOneWriter, "west repeats a seq on old disks, with no word", func(s *story) {
+		s.fault(OldDisks, "west")
+		s.repeatsSeq()
+	}},
+	{ruleOneWriter, "west repeats a seq after a true word", func(s *story) {
+		s.vouchesFor(pb.West)
+		s.repeatsSeq()
 	}},
 	{ruleFence, "the old owner acknowledges a write", func(s *story) { s.a3.Start, s.a3.End = s.now, s.now }},
 	{ruleFence, "the old owner acknowledges a repeat", func(s *story) { s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3)) }},
@@ -592,6 +596,17 @@ func TestViolations(t *testing.T) {
 				t.Errorf("want a violation of %q, got: %v", v.rule, report.Err())
 			}
 		})
+	}
+}
+
+func TestAVouchForOldDisksExcusesARepeatedSeq(t *testing.T) {
+	report := judge(t, func(s *story) {
+		s.fault(OldDisks, "west")
+		s.vouchesFor(pb.West)
+		s.repeatsSeq()
+	})
+	if report.Broken[ruleOneWriter] > 0 {
+		t.Error(report.Err())
 	}
 }
 

@@ -76,6 +76,7 @@ func (t *tenant) checkSlotsUsedOnce() {
 		case rival == nil:
 			users[w.slot] = w
 		case max(w.sent-rival.firstAck().End, rival.sent-ack.End) <= longestLease:
+		case t.vouchedForOldDisks(writerOf(w.epoch), min(rival.sent, w.sent), max(rival.firstAck().End, ack.End)):
 		case t.during(FalseWord, min(rival.sent, w.sent), max(rival.firstAck().End, ack.End)) == nil:
 			t.violate(ruleOneWriter, "two writes were acknowledged with one epoch and seq", rival.firstAck(), ack)
 		}

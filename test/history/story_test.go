@@ -328,6 +328,19 @@ func (s *story) discardsRequestAfterStrandedReplay(id, key, value string) {
 	})
 }
 
+// repeatsSeq has West lose its disks, and much later give the epoch and seq of its last write to another.
+func (s *story) repeatsSeq() {
+	s.now += 2 * longestLease
+	twin := acknowledged(2, 3)
+	twin.GetCommit().Token, twin.GetCommit().Etag = "token-twin", "etag-twin"
+	s.commit(pb.West, "k5", put("c", "5"), twin)
+	s.fault(LostDisks, "west")
+}
+
+func (s *story) vouchesFor(region pb.Region) {
+	s.call(region, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "region"}}}, &pb.Response{})
+}
+
 // losesWrite has East take over in turn and write a key, which it then loses with its disks.
 func (s *story) losesWrite(key string, epoch, seq uint64) {
 	s.fault(Rivals, "east")
