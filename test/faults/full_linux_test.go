@@ -76,7 +76,8 @@ func TestAShardThatDoesNotFitTwiceIsSent(t *testing.T) {
 	}
 	// The shard takes about 50 MiB and then 75, with its outbox. Of the spare room, 16 MiB are kept from snapshots.
 	const victim, spare = "east-2", 56 << 20
-	r := start(t, local.Options{Shards: 1, Memory: "256MiB"})
+	// The checker reads the whole log back, which takes minutes under the race detector.
+	r := start(t, local.Options{Shards: 1, Memory: "256MiB", Settings: []string{"log-retention=1h"}})
 	r.writeNoise(50)
 	restart := r.kill(victim)
 	r.saveDisks(victim)
