@@ -2,8 +2,11 @@
 
 **How it showed.** East was founded again while two of its former machines ran, out of reach. When they came into reach, one took the name `east-0` from the running node, erased its replicas, and got the lease. It acknowledged nothing under an old epoch. The directory began a history, and the lease lapsed for half a second.
 
-**Open.** The running node was told of a later disk under its name. Why the former disk counts as later is not traced. The test passed until c3aeaa09, which changed only timing, so the fault is probably older.
+**Cause.** No node of the new region remembered the former disks, so the calendars ordered their IDs, and those had gone back. Neither former machine was heard while its successor ran.
+But what each said of the *other's* disk was believed. With that mended, a node still followed the former controller's hint, took its map, and so passed the lease on.
 
-**Test.** `TestAReplacedEastDoesNotWriteOnItsSuccessorsLease`, which is expected to fail.
+**Fix.** While a node is heard at one address, nothing that its namesake says of disks or of controllers is believed (`HearsElsewhere`). That is as if the message were lost, so it is safe.
+
+**Tests.** `TestAReplacedEastDoesNotWriteOnItsSuccessorsLease`, and `TestFormerMachinesDoNotTakeTheirNamesBackThroughEachOther`, which sets the calendars.
 
 **Found by** that test.

@@ -80,6 +80,16 @@ var successionMutants = []mutant{
 		catcher{"test/stories/copies", "TestFormerMachinesDoNotPassForCurrentWithAWitnessOnAnOldDisk"},
 	},
 	{
+		"succession: believe what a running node's namesake says of disks",
+		[]edit{{"raft/replica/namesake.go", "heartbeat.PeerDisks = nil", ""}},
+		catcher{"test/stories/copies", "TestFormerMachinesDoNotTakeTheirNamesBackThroughEachOther"},
+	},
+	{
+		"succession: follow the hint of a running node's namesake",
+		[]edit{{"region/directory/agent.go", "a.host.HearsElsewhere(from)", "false"}},
+		catcher{"test/stories/copies", "TestFormerMachinesDoNotTakeTheirNamesBackThroughEachOther"},
+	},
+	{
 		"succession: raise no epoch after a long restart that no witness knows of",
 		[]edit{{"region/lease/doubted_restart.go", "c.AwaitsEpochBump = k.wordGiven == 0", ""}},
 		catcher{"test/stories/copies", "TestFormerMachinesUseNoEpochAgain"},

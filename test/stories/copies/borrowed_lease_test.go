@@ -10,7 +10,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -50,12 +49,28 @@ func addUnheard(c *Cluster, nodes []*Node) {
 
 // Two of East's machines move during a cut. The second founding has their former addresses, and the third machine.
 func TestAReplacedEastDoesNotWriteOnItsSuccessorsLease(t *testing.T) {
-	knownissue.Expect(t, 275, "got the second's lease is true")
 	c := NewCluster(t, ManualFailover)
 	c.Create("acme", East)
 	c.Cut()
 	third := c.Nodes[East][2]
 	former, later := c.Readdress(c.Nodes[East][:2])
+	c.FoundBeside(append(former, third), later)
+	demandNoBorrowedLease(c, "acme", later, false)
+}
+
+// Nobody remembers the former disks, and the calendars have gone back, so those have the higher IDs.
+func TestFormerMachinesDoNotTakeTheirNamesBackThroughEachOther(t *testing.T) {
+	c := NewCluster(t, ManualFailover)
+	c.UseRightCalendar()
+	c.Create("acme", East)
+	for _, n := range c.Nodes[East] {
+		c.RestartNode(East, n)
+		c.Run(3 * time.Second)
+	}
+	c.Cut()
+	third := c.Nodes[East][2]
+	former, later := c.Readdress(c.Nodes[East][:2])
+	c.Calendar = c.Calendar.Add(-time.Hour)
 	c.FoundBeside(append(former, third), later)
 	demandNoBorrowedLease(c, "acme", later, false)
 }

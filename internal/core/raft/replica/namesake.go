@@ -148,6 +148,10 @@ func (h *Host) disksToTell() (own *replicapb.Disk, peers []*replicapb.Disk) {
 // admits takes in what a heartbeat says of disks, and reports whether its sender may be heard as this peer.
 func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) bool {
 	h := p.host
+	if h.HearsElsewhere(from) {
+		// Or else two former machines, neither of which is heard, could each have the other's successor outdated.
+		heartbeat.PeerDisks = nil
+	}
 	var recorded diskID // by the sender, for this node
 	for _, d := range heartbeat.PeerDisks {
 		if d.Node != h.name {
@@ -175,7 +179,7 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 		h.m.Send(from.Peer, machine.TopicHeartbeat, codec.Encode(refusal))
 		return false
 	case claimed == latest:
-	case from.Peer != p.heardAt && p.lastHeard != 0 && h.now-p.lastHeard <= longestHiccup:
+	case h.HearsElsewhere(from):
 		// Or else two machines that are both restarted whenever they stop would keep replacing each other.
 		if h.now >= h.disks.warnAt {
 			h.disks.warnAt = h.now + 60*second
@@ -196,6 +200,12 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 		p.admitsUs, p.hasAdmittedUs = true, true
 	}
 	return true
+}
+
+// HearsElsewhere reports whether a peer of the sender's name has just been heard at another address.
+func (h *Host) HearsElsewhere(from machine.Sender) bool {
+	p := h.peers[raftID(from.Name)]
+	return p != nil && from.Peer != p.heardAt && p.lastHeard != 0 && h.now-p.lastHeard <= longestHiccup
 }
 
 // recordDisk notes a node's disk, if it is the latest, and stops hearing the process that runs on an earlier one.

@@ -95,6 +95,9 @@ func (a *agent) hello(to machine.Peer) {
 }
 
 func (a *agent) hinted(from machine.Sender, h *directorypb.Hint) {
+	if a.host.HearsElsewhere(from) {
+		return // It may be the controller of former machines, whose map would give them their names back.
+	}
 	if h.NameTakenAt != "" {
 		a.noteDuplicate(&a.original, h.NameTakenAt)
 		return
