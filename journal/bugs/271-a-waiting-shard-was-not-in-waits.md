@@ -2,8 +2,10 @@
 
 **How it showed.** Two of a shard's machines lost power while the other region was down. Three seconds after their return the shard waited for a word, and the status had an alarm for that, but no wait.
 
-**Open.** Not traced. The wait may only be listed later.
+**Cause.** A shard with no grant listed no wait, and a new history has none until its predecessor's has run out. But a word counts from the moment at which the directory takes the history.
 
-**Test.** `TestTheStatusAsksForTheWordThatAShardWaitsFor`, which is expected to fail.
+**Fix.** The wait is listed from that moment. The three seeds pass on `683973ad` with this change alone.
 
-**Found by** the simulator on `636df519`: 81000370 and 71081000223.
+**Test.** `TestTheStatusAsksForTheWordThatAShardWaitsFor`, in `test/stories/olddisks`.
+
+**Found by** the simulator on `636df519`: 81000370, 61081000048 and 71081000223.

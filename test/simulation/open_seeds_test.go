@@ -9,12 +9,6 @@ import (
 
 // These bugs have no story yet. A change of timing can make a seed pass, and that is no fix: write the story then.
 
-func TestTheStatusAsksForTheWordThatAShardWaitsFor(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, 271, "wait for a word that the status does not ask for")
-	runSeed(t, 81000370)
-}
-
 func TestTwoSitesComeToRestAfterFullDisks(t *testing.T) {
 	t.Parallel()
 	knownissue.Expect(t, 273, "rest after the faults")

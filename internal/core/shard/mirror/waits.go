@@ -36,9 +36,10 @@ func (s *stream) waits() []*pb.Wait {
 	a, facts := s.shard.ShardState(), s.facts(standing)
 	one := func(code, detail string) []*pb.Wait { return []*pb.Wait{s.mirror.wait(s.shard.ID, code, detail)} }
 	survivor := standing.Deposed == a.Region.Other()
-	unheard := facts.PeerSilent || !standing.LinkUp // a new leader has yet to find the peer shard silent
+	unheard := facts.PeerSilent || !standing.LinkUp       // a new leader has yet to find the peer shard silent
+	admitted := s.granted() || s.grant().SucceededAt != 0 // a word counts while the predecessor is still waited out
 	switch {
-	case !s.granted(), s.emptyAndAlone(standing):
+	case !admitted, s.emptyAndAlone(standing):
 		return nil // no word ends that
 	case s.awaitsChoice():
 		return one(pb.WaitForked, "some shards have another history in HERE than in OTHER, "+
