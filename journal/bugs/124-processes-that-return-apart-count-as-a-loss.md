@@ -25,7 +25,7 @@ Nodes have one more question for each other.
 The wait must have that end. Until the second process returns, the first sees just what a former machine sees beside a dead one, which may lack a write. It must then go on with no operator, and raise its epochs before it writes.
 The latecomer's proof could withdraw the alarm afterwards, but not the bump, and only if it could be shown to cover every restart in between. That was not tried: a wrong withdrawal would hide a real loss.
 
-**Still open.** Since c005248f the other region rules out a successor after a restart of under 5 s. But a second process that comes while the first still waits for it seems to be counted in that time.
-`TestALatecomerThatIsStillAwaitedAddsNoDowntime` is expected to fail.
+**The last form.** A latecomer that came while the others still waited for it was counted in the downtime. That now ends when a majority has met, and the others tell the latecomer when that was, since it may lead
+(`replica/uptime_mark.go`, `TestALatecomerThatIsStillAwaitedAddsNoDowntime`).
 
 **Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -7,7 +7,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -132,19 +131,23 @@ func TestBetweenTwoSitesAnyMachineMayRebootDuringABriefRestart(t *testing.T) {
 func TestTheWaitForALatecomerIsNoDowntime(t *testing.T) {
 	t.Parallel()
 	for _, down := range []time.Duration{1500 * time.Millisecond, 3 * time.Second, 4200 * time.Millisecond} {
-		t.Run(down.String(), func(t *testing.T) { restartTwoAndListNoLoss(t, down, 6*time.Second) })
+		t.Run(down.String(), func(t *testing.T) { restartTwoAndListNoLoss(t, [2]int{0, 1}, down, 6*time.Second) })
 	}
 }
 
-// Two of three voters have met after 3.5 s, but the downtime is counted until the third comes.
+// Two of three voters have met after 3.5 s, and the third comes while they still wait for it. Any may then lead.
 func TestALatecomerThatIsStillAwaitedAddsNoDowntime(t *testing.T) {
-	knownissue.Expect(t, 124, "the epoch is|the possible losses is")
-	restartTwoAndListNoLoss(t, 3500*time.Millisecond, 2*time.Second)
+	t.Parallel()
+	for _, order := range [][2]int{{0, 1}, {1, 0}, {0, 2}, {2, 0}, {1, 2}, {2, 1}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			restartTwoAndListNoLoss(t, order, 3500*time.Millisecond, 2*time.Second)
+		})
+	}
 }
 
-func restartTwoAndListNoLoss(t *testing.T, down, apart time.Duration) {
+func restartTwoAndListNoLoss(t *testing.T, order [2]int, down, apart time.Duration) {
 	c := NewClusterWithATenantEach(t, TwoSites)
-	restarted := c.Nodes[East][:2]
+	restarted := []*Node{c.Nodes[East][order[0]], c.Nodes[East][order[1]]}
 	for _, n := range restarted {
 		n.Crash()
 	}

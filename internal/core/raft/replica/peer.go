@@ -25,6 +25,8 @@ type peer struct {
 	bootID  uint64
 	// metAt is when that boot was first heard.
 	metAt machine.Instant
+	// metMajorityAt is when it says that it met most of the directory, or zero. See uptime_mark.go.
+	metMajorityAt machine.Instant
 
 	// heardAt is where that boot runs. admitsUs says that it has recorded this node's disk, and has told of the disks
 	// that it knows since this process started. hasAdmittedUs says that any boot ever has. See namesake.go.
@@ -125,6 +127,7 @@ func (p *peer) heartbeat() {
 	heartbeat.TurnaroundUs, heartbeat.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
 	heartbeat.Clock, heartbeat.UnixMs = int64(h.m.Now()), h.m.Wall().UnixMilli()
 	h.tellRoom(heartbeat)
+	h.tellMajorityMet(heartbeat)
 	heartbeat.Disk, heartbeat.PeerDisks = h.disksToTell()
 	if p.heard && !p.clogged {
 		heartbeat.Hears, heartbeat.Echo, heartbeat.Standings = p.bootID, int64(p.standings.clock), h.standingsFor(p)
@@ -154,6 +157,7 @@ func (h *Host) receiveNodeHeartbeat(from machine.Sender, body []byte) {
 	p.hearHandicaps(heartbeat.Handicaps)
 	p.hearStandings(&heartbeat)
 	p.hearRoom(&heartbeat)
+	p.hearMajorityMet(&heartbeat)
 	p.calendar = calendarReading{unixMs: heartbeat.UnixMs, at: h.m.Now()}
 	p.address, p.stalled = from.Peer, heartbeat.Stalled
 
@@ -173,7 +177,7 @@ func (p *peer) reborn(bootID uint64) {
 	h.turn()
 	p.update(false, false)
 	p.bootID, p.admitsUs, p.link, p.punctuality = bootID, false, link{}, punctuality{}
-	p.metAt = h.m.Now()
+	p.metAt, p.metMajorityAt = h.m.Now(), 0
 	for _, g := range h.sorted {
 		delete(g.verifier.reports, p.name)
 		if g.lead != nil {

@@ -26,8 +26,8 @@ func (s *state) beginHistory(r replica.Restart) {
 // Call it at the leader.
 func (s *Service) ProvedRestart() uint64 { return s.state.counters.ProvedRestart }
 
-// VotersMetAt is replica.Group.VotersMetAt. Call it at the leader.
-func (s *Service) VotersMetAt() machine.Instant { return s.state.group.VotersMetAt() }
+// MajorityMetAt is replica.Group.MajorityMetAt. Call it at the leader.
+func (s *Service) MajorityMetAt() machine.Instant { return s.state.group.MajorityMetAt() }
 
 // MarkUptime is replica.Host.MarkUptime.
 func (s *Service) MarkUptime(date time.Time) { s.host.MarkUptime(date) }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
@@ -42,7 +43,7 @@ func (s *Service) lastRestart() lastRestart {
 		from = now.Add(s.view.link.lastLed.Sub(s.m.Now()))
 	}
 	// The voters may have waited for a latecomer since they met. They were not running elsewhere meanwhile.
-	met := now.Add(max(s.started, s.directory.VotersMetAt()).Sub(s.m.Now()))
+	met := now.Add(cmp.Or(s.directory.MajorityMetAt(), s.started).Sub(s.m.Now()))
 	if kept && max(met.Sub(from), from.Sub(now)) >= successorNeeds {
 		r.downtime = &leasepb.Downtime{Restart: r.provedRestart, FromUnixMs: from.UnixMilli(), ToUnixMs: now.UnixMilli()}
 	}

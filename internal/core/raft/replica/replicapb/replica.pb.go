@@ -815,8 +815,10 @@ type Report struct {
 	Elected bool `protobuf:"varint,16,opt,name=elected,proto3" json:"elected,omitempty"`
 	// It leads, and most voters know that its membership is committed.
 	MembershipAnnounced bool `protobuf:"varint,17,opt,name=membership_announced,json=membershipAnnounced,proto3" json:"membership_announced,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Damage has kept it from applying for a while, and no repair is in sight.
+	Stuck         bool `protobuf:"varint,18,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1024,6 +1026,13 @@ func (x *Report) GetMembershipAnnounced() bool {
 	return false
 }
 
+func (x *Report) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
+	}
+	return false
+}
+
 // NodeHeartbeat tells a node that another is alive.
 type NodeHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1039,6 +1048,8 @@ type NodeHeartbeat struct {
 	TurnaroundUs uint32 `protobuf:"varint,5,opt,name=turnaround_us,json=turnaroundUs,proto3" json:"turnaround_us,omitempty"`
 	// Of the groups that it shares with the receiver, those that it would lead badly.
 	Handicaps []*Handicap `protobuf:"bytes,6,rep,name=handicaps,proto3" json:"handicaps,omitempty"`
+	// While its replica of the directory has yet to compare logs: for how long it has heard most voters. See uptime_mark.go.
+	MajorityHeardNs int64 `protobuf:"varint,7,opt,name=majority_heard_ns,json=majorityHeardNs,proto3" json:"majority_heard_ns,omitempty"`
 	// A reading of the sender's clock, and the latest of the receiver's that the sender has seen.
 	Clock int64 `protobuf:"varint,20,opt,name=clock,proto3" json:"clock,omitempty"`
 	Echo  int64 `protobuf:"varint,21,opt,name=echo,proto3" json:"echo,omitempty"`
@@ -1126,6 +1137,13 @@ func (x *NodeHeartbeat) GetHandicaps() []*Handicap {
 		return x.Handicaps
 	}
 	return nil
+}
+
+func (x *NodeHeartbeat) GetMajorityHeardNs() int64 {
+	if x != nil {
+		return x.MajorityHeardNs
+	}
+	return 0
 }
 
 func (x *NodeHeartbeat) GetClock() int64 {
@@ -2928,7 +2946,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\xfb\x06\n" +
+	"heirNonces\"\x91\a\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -2958,15 +2976,17 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06forked\x18\x8e\x02 \x01(\bR\x06forked\x12'\n" +
 	"\x0fmay_be_replaced\x18\x8f\x02 \x01(\bR\rmayBeReplaced\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
-	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnouncedB\x0f\n" +
-	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\xf8\x03\n" +
+	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnounced\x12\x14\n" +
+	"\x05stuck\x18\x12 \x01(\bR\x05stuckB\x0f\n" +
+	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\xa4\x04\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x1a\n" +
 	"\bfarewell\x18\x04 \x01(\bR\bfarewell\x12#\n" +
 	"\rturnaround_us\x18\x05 \x01(\rR\fturnaroundUs\x128\n" +
-	"\thandicaps\x18\x06 \x03(\v2\x1a.homeport.replica.HandicapR\thandicaps\x12\x14\n" +
+	"\thandicaps\x18\x06 \x03(\v2\x1a.homeport.replica.HandicapR\thandicaps\x12*\n" +
+	"\x11majority_heard_ns\x18\a \x01(\x03R\x0fmajorityHeardNs\x12\x14\n" +
 	"\x05clock\x18\x14 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04echo\x18\x15 \x01(\x03R\x04echo\x128\n" +
 	"\tstandings\x18\x16 \x03(\v2\x1a.homeport.replica.StandingR\tstandings\x12*\n" +

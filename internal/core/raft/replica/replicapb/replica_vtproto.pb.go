@@ -271,6 +271,7 @@ func (m *Report) CloneVT() *Report {
 	r.MayBeReplaced = m.MayBeReplaced
 	r.Elected = m.Elected
 	r.MembershipAnnounced = m.MembershipAnnounced
+	r.Stuck = m.Stuck
 	if rhs := m.Pending; rhs != nil {
 		tmpContainer := make([]*Membership, len(rhs))
 		for k, v := range rhs {
@@ -323,6 +324,7 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	r.Stalled = m.Stalled
 	r.Farewell = m.Farewell
 	r.TurnaroundUs = m.TurnaroundUs
+	r.MajorityHeardNs = m.MajorityHeardNs
 	r.Clock = m.Clock
 	r.Echo = m.Echo
 	r.Disk = m.Disk.CloneVT()
@@ -1697,6 +1699,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Stuck {
+		i--
+		if m.Stuck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.MembershipAnnounced {
 		i--
 		if m.MembershipAnnounced {
@@ -1964,6 +1978,11 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.MajorityHeardNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MajorityHeardNs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Handicaps) > 0 {
 		for iNdEx := len(m.Handicaps) - 1; iNdEx >= 0; iNdEx-- {
@@ -3879,6 +3898,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.MembershipAnnounced {
 		n += 3
 	}
+	if m.Stuck {
+		n += 3
+	}
 	if m.Intact {
 		n += 3
 	}
@@ -3934,6 +3956,9 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MajorityHeardNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MajorityHeardNs))
 	}
 	if m.Clock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Clock))
@@ -6677,6 +6702,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MembershipAnnounced = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stuck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stuck = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
@@ -7016,6 +7061,25 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityHeardNs", wireType)
+			}
+			m.MajorityHeardNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MajorityHeardNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
