@@ -1293,7 +1293,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a left-out replica join a recovery generation that is going on without it",
-		[]edit{{"raft/replica/recovery_generation.go", "case !heardAll || working:", "case !heardAll || working && false:"}},
+		[]edit{{"raft/replica/recovery_generation.go", "case working:", "case working && false:"}},
 		catcher{"internal/core/raft/replica", "TestALeftOutReplicaStaysOutWhileTheHeirsAreAtWork"},
 	},
 	{

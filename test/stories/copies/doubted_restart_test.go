@@ -160,3 +160,19 @@ func restartTwoAndListNoLoss(t *testing.T, order [2]int, down, apart time.Durati
 	Equal(c, "the epoch", c.EpochOfAWrite(East, "acme"), 1)
 	Equal(c, "the possible losses", len(c.Losses(East)), 0)
 }
+
+// To go on without it would begin a history, which the standing word cannot confirm between two sites.
+func TestBetweenTwoSitesTheStandingWordAwaitsALatecomerInACut(t *testing.T) {
+	c := NewClusterWithATenantEach(t, TwoSites, func(config *core.Config) { config.VouchAfter = time.Second })
+	c.Cut()
+	c.Crash(East)
+	for _, n := range c.Nodes[East][:2] {
+		c.StartNode(East, n, n.Disk)
+	}
+	c.Run(3 * time.Second)
+	late := c.Nodes[East][2]
+	c.StartNode(East, late, late.Disk)
+	c.Run(3 * time.Second)
+	c.Heal()
+	c.DemandEveryTenantWritable()
+}

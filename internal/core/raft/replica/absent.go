@@ -141,6 +141,9 @@ func (vf *verifier) canSpare(node string, voters []string) bool {
 	if (waited >= lossyLatecomersWait && !vf.lingering || waited >= latecomersWait && vf.compared) && len(vf.lacking(proved, others)) == 0 {
 		return true
 	}
+	if vf.lingering && !vf.host.config.HasWitness {
+		return false // Between two sites its new history would wait for an operator, whatever the standing word.
+	}
 	after := vf.host.config.VouchAfter
 	silentForLong := time.Duration(waited)*tick >= after && !slices.ContainsFunc(others, vf.host.justHeard)
 	return after > 0 && silentForLong && len(vf.lacking(presumed, others)) == 0

@@ -87,16 +87,31 @@ func (hs *historian) judgeLeftOut() {
 		}
 	}
 	heirs, heardAll := hs.remainingHeirs()
-	stalled := len(heirs) < len(hs.verifier.leftOutOf.Heirs) || slices.ContainsFunc(heirs, (*replicapb.Report).GetSuspect)
-	working := !stalled && slices.ContainsFunc(heirs, func(r *replicapb.Report) bool { return !r.Sound })
+	if !heardAll {
+		return
+	}
+	working := !hs.areStalled(heirs) && slices.ContainsFunc(heirs, func(r *replicapb.Report) bool { return !r.Sound })
 	switch {
-	case !heardAll || working:
+	case working:
 	case slices.ContainsFunc(heirs, func(r *replicapb.Report) bool { return !lacks(r.PendingLineage) }):
 		hs.logger().Warn("rejoining a group that could not go on without this replica")
 		hs.enterRecoveryGeneration(hs.verifier.leftOutOf)
 	default:
 		hs.eraser.erase("the group may have gone on without it") // whoever committed that Restart is gone, or has forgotten
 	}
+}
+
+// areStalled reports whether the heirs cannot commit their Restart as they are. If damage holds the one that must lead,
+// they wait for this replica, since a group is reassembled only once all its replicas have compared logs.
+func (hs *historian) areStalled(heirs []*replicapb.Report) bool {
+	best := heirs[0]
+	for _, r := range heirs {
+		if lastOf(best).before(lastOf(r)) {
+			best = r
+		}
+	}
+	someAreGone := len(heirs) < len(hs.verifier.leftOutOf.Heirs)
+	return someAreGone || best.Stuck || slices.ContainsFunc(heirs, (*replicapb.Report).GetSuspect)
 }
 
 // remainingHeirs returns the reports of the recovery generation's other heirs, less any that an operator has since said will not be back.

@@ -75,6 +75,27 @@ func TestALeftOutReplicaDoesNotHoldUpHeirsThatRestart(t *testing.T) {
 	c.settle()
 }
 
+// The heirs wait for a, which is up, before they reassemble anything. So a must not wait for them.
+func TestALeftOutReplicaJoinsHeirsThatDamageHolds(t *testing.T) {
+	c := stored(t, 1)
+	a, b, third := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.kill(a, third)
+	c.wipe(b)
+	for _, path := range third.files(t, storeFolder, "") {
+		clear(third.file(t, path))
+	}
+	c.start(b, third)
+	c.wantWaiting(b, third)
+	c.vouch(b, third)
+	c.Run(5 * time.Second)
+	if g := third.lists[0].group; g.recoveryGeneration() != 1 || g.holder.held == nil {
+		t.Fatalf("the third was to be held in a recovery generation\n%s", c)
+	}
+	c.start(a)
+	c.mended()
+	c.write(1)
+}
+
 // vouchFalsely has b and the third begin a recovery generation without the last writes, which only a has. a's term is the highest.
 func vouchFalsely(t *testing.T) (c *cluster, a, b, third *node) {
 	c, a, b, third = armed(t, 0)

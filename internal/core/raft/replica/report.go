@@ -24,6 +24,7 @@ func (vf *verifier) report() *replicapb.Report {
 		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.lacksValues(),
 		Renamed: vf.renamed, ForkedSince: vf.forkedSince,
 		Forked: vf.log.head.Forked && vf.unplaced(),
+		Stuck:  vf.holder.held != nil && vf.repairer.stuck(),
 	}
 }
 
