@@ -17,7 +17,7 @@ func strandedSummaryCommand() *cobra.Command {
 		Use:   "summary",
 		Short: "Count each tenant's open writes, and those that would replay without force",
 		Long: `A write is clean if "homeport stranded replay" would make it again now, after those before it.
-The others conflict, and need a decision.`,
+It is superseded if that would close it as a repeat of another. The others conflict, and need a decision.`,
 		Example: "  homeport stranded summary\n  homeport stranded summary --tenant acme",
 		Args:    cobra.NoArgs,
 	}
@@ -26,13 +26,14 @@ The others conflict, and need a decision.`,
 	return remote(command, func(s *session, _ []string) error {
 		caveat := s.ledgerCaveat(filter)
 		s.warnOfCut()
-		table := s.table("TENANT", "OPEN", "CLEAN", "CONFLICTING", "UNJUDGED")
+		table := s.table("TENANT", "OPEN", "CLEAN", "CONFLICTING", "UNJUDGED", "SUPERSEDED")
 		for _, tenant := range filter.EachTenant() {
 			for t, err := range s.client.StrandedSummary(s.ctx, tenant) {
 				if err != nil {
 					return table.end("", err)
 				}
-				table.row(t, t.Tenant, number(t.Open), number(t.Clean), number(t.Conflicting), number(t.Unjudged))
+				table.row(t, t.Tenant, number(t.Open), number(t.Clean), number(t.Conflicting),
+					number(t.Unjudged), number(t.Superseded))
 			}
 		}
 		if caveat != "" && table.rows > 0 {

@@ -1038,14 +1038,16 @@ func (x *SummarizeStrandedResponse) GetComplete() bool {
 type StrandedSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// The sum of clean, conflicting and unjudged.
+	// The sum of clean, superseded, conflicting and unjudged.
 	Open uint64 `protobuf:"varint,2,opt,name=open,proto3" json:"open,omitempty"`
 	// They would be replayed without force.
 	Clean uint64 `protobuf:"varint,3,opt,name=clean,proto3" json:"clean,omitempty"`
 	// They would stay open.
 	Conflicting uint64 `protobuf:"varint,4,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
 	// They come after as many as a node has the memory to try, or after a value that it cannot read.
-	Unjudged      uint64 `protobuf:"varint,5,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
+	Unjudged uint64 `protobuf:"varint,5,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
+	// They would be closed without a replay of their own, such as a retry of a clean one.
+	Superseded    uint64 `protobuf:"varint,6,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1113,13 @@ func (x *StrandedSummary) GetConflicting() uint64 {
 func (x *StrandedSummary) GetUnjudged() uint64 {
 	if x != nil {
 		return x.Unjudged
+	}
+	return 0
+}
+
+func (x *StrandedSummary) GetSuperseded() uint64 {
+	if x != nil {
+		return x.Superseded
 	}
 	return 0
 }
@@ -4715,13 +4724,16 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x19SummarizeStrandedResponse\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.homeport.v1.StrandedSummaryR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\x91\x01\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xb1\x01\n" +
 	"\x0fStrandedSummary\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\x04R\x04open\x12\x14\n" +
 	"\x05clean\x18\x03 \x01(\x04R\x05clean\x12 \n" +
 	"\vconflicting\x18\x04 \x01(\x04R\vconflicting\x12\x1a\n" +
-	"\bunjudged\x18\x05 \x01(\x04R\bunjudged\"/\n" +
+	"\bunjudged\x18\x05 \x01(\x04R\bunjudged\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x06 \x01(\x04R\n" +
+	"superseded\"/\n" +
 	"\x15ReplayStrandedRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xa6\x01\n" +
 	"\n" +

@@ -303,6 +303,7 @@ func (m *StrandedSummary) CloneVT() *StrandedSummary {
 	r.Clean = m.Clean
 	r.Conflicting = m.Conflicting
 	r.Unjudged = m.Unjudged
+	r.Superseded = m.Superseded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2291,6 +2292,11 @@ func (m *StrandedSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Superseded != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Superseded))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Unjudged != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unjudged))
@@ -5810,6 +5816,9 @@ func (m *StrandedSummary) SizeVT() (n int) {
 	if m.Unjudged != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unjudged))
 	}
+	if m.Superseded != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Superseded))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9316,6 +9325,25 @@ func (m *StrandedSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Unjudged |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Superseded", wireType)
+			}
+			m.Superseded = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Superseded |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19241,6 +19269,25 @@ func (m *StrandedSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Unjudged |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Superseded", wireType)
+			}
+			m.Superseded = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Superseded |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

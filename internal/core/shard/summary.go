@@ -14,6 +14,9 @@ import (
 // writesTriedPerPage ends a page after the tenant that reaches it.
 const writesTriedPerPage = 20_000
 
+// trialOrder is no operation's, since those are odd.
+const trialOrder = 2
+
 func (r *reading) summarizeStranded(q *pb.SummarizeStrandedRequest, scope *pb.TenantScope) *pb.Response {
 	_, end := r.table(schema.Watches)
 	if q.Tenant != "" {
@@ -80,7 +83,7 @@ func (r *reading) summarize(tenant string) *pb.StrandedSummary {
 	c.edit(tenant).owner = c.here
 	c.edit(uncreated).owner = c.here
 	summary.Open = c.openItems(tenant)
-	replay := &shardpb.ReplayClean{Step: &pb.ReplayStep{Tenant: tenant}, Items: itemsScannedPerStep}
+	replay := &shardpb.ReplayClean{Step: &pb.ReplayStep{Tenant: tenant, Order: trialOrder}, Items: itemsScannedPerStep}
 	for more := true; more && c.trial.bytes < r.shard.TrialBytes; {
 		made := ap.resolver.replayClean(c, replay)
 		left := c.openItems(tenant)
@@ -88,13 +91,14 @@ func (r *reading) summarize(tenant string) *pb.StrandedSummary {
 			break
 		}
 		replay.Step.From, more = made.Next, made.Next != nil
-		summary.Clean = summary.Open - left
+		summary.Clean += made.Replayed
+		summary.Superseded = summary.Open - left - summary.Clean
 		summary.Conflicting = min(summary.Conflicting+made.Conflicting, left) // A replay may close an earlier item too.
 	}
 	if !isDamage(c.err) {
 		r.check(c.err)
 	}
-	summary.Unjudged = summary.Open - summary.Clean - summary.Conflicting
+	summary.Unjudged = summary.Open - summary.Clean - summary.Superseded - summary.Conflicting
 	return summary
 }
 

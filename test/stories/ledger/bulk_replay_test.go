@@ -65,6 +65,22 @@ func TestABulkReplayMakesWhatItsSummaryCalledClean(t *testing.T) {
 	}
 }
 
+// Two writes are stranded, and so are their retries. The first of "a" conflicts, until the replay of its retry closes it.
+func TestItemsThatAReplaySupersedesAreNeitherCleanNorConflicting(t *testing.T) {
+	c := NewCluster(t)
+	c.Create("acme", East)
+	c.Strand("acme", Put("acme", "a", "1", "first"), Put("acme", "b", "1", "second"))
+	c.Insist(West, Put("acme", "a", "2", ""), "")
+	c.BringBack(East)
+	c.StrandInWest(Put("acme", "a", "1", "first"), Put("acme", "b", "1", "second"))
+	c.BringBack(West)
+	foreseen := summary(c, East, "")
+	o := c.Ended(East, c.Begin(East, ReplayClean("")), "done")
+	counts := fmt.Sprintf("%s, %d+%d", foreseen, o.Done, o.Conflicting)
+	Equal(c, "the summary, and the replay's counts", counts, "acme 4=2+0, 2+0")
+	Equal(c, "the open writes", c.Status(East).StrandedOpen, 0)
+}
+
 func TestASummaryCountsTheQuotaThatEarlierReplaysWouldUse(t *testing.T) {
 	c := NewCluster(t)
 	c.Create("acme", East)

@@ -202,8 +202,9 @@ func (j *job) tallyReplay() {
 			total += run.OpenBefore
 		} else {
 			done += made.Replayed
-			conflicting += made.Conflicting
-			total += made.Replayed + made.Open - min(made.Conflicting, made.Open)
+			leftOpen := min(made.Conflicting, made.Open) // A replay may close an item that was passed over.
+			conflicting += leftOpen
+			total += made.Replayed + made.Open - leftOpen
 		}
 		if obstacle := j.replaying.of(run).obstacle; obstacle != "" && detail == "" && !hasEnded(run) {
 			detail = fmt.Sprintf("waiting for shard %d: %s", run.Shard, obstacle)

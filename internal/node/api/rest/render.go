@@ -28,7 +28,8 @@ var (
 		"StrandedWrite.current_digest", "StrandedWrite.emptied", "StrandedWrite.made", "StrandedOp.null_documents",
 		"StrandedWrite.outcome_unknown", "StrandedWrite.incomplete", "StrandedWrite.may_be_in_force", "StrandedOp.if_match", "StrandedOp.if_absent",
 		"Record.value", "Record.etag", "Record.absent",
-		"StrandedWrite.resolves", "StrandedSummary.unjudged", "Operation.conflicting", "Operation.tenant",
+		"StrandedWrite.resolves", "StrandedSummary.unjudged", "StrandedSummary.superseded",
+		"Operation.conflicting", "Operation.tenant",
 		"CommitResponse.results", "OpResult.value", "StrandedWrite.asked",
 		"Loss.cleared_by", "Loss.cleared_unix_ms", "LogEntry.tenant", "LogEntry.epoch", "LogEntry.seq", "LogEntry.ops", "LogEntry.tenants")
 )

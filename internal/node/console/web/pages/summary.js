@@ -9,12 +9,12 @@ import { follow } from './orders.js';
 
 export function summary({ parameters: { cursor } }) {
   const page = watch(() => getPage('stranded/summary', { cursor, limit: 25 }));
-  const row = ({ tenant, open, clean, conflicting, unjudged = 0 }) => [
+  const row = ({ tenant, open, clean, conflicting, superseded = 0, unjudged = 0 }) => [
     h('a.name', { href: `#/ledger${query({ tenant })}` }, tenant),
-    ...[open, clean, conflicting, unjudged].map(count),
+    ...[open, clean, conflicting, superseded, unjudged].map(count),
     h('button.quiet', { onclick: () => replayAll(tenant, page.refresh) }, 'Replay…'),
   ];
-  const columns = ['Tenant', '#Open', '#Clean', '#Conflicting', '#Not judged', 'Clean writes'];
+  const columns = ['Tenant', '#Open', '#Clean', '#Conflicting', '#Superseded', '#Not judged', 'Clean writes'];
   const tenants = ({ items, next, complete }) => [
     !complete && h('p.notice.warn', { role: 'status' }, 'The ledger was not complete when this page was read.'),
     h('.panel', items.length ? table(columns, items.map(row)) : empty('No stranded writes are open.')),
