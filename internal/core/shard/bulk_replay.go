@@ -35,10 +35,17 @@ func (rs *resolver) replayStep(c *change, r *shardpb.ReplayClean) Result {
 	made.Open = c.openItems(r.Step.GetTenant())
 	made.ExactTerm, made.StrandedComplete = c.shardState.Term, c.shardState.LedgerComplete()
 	answer := Result{Response: &pb.Response{Body: &pb.Response_ReplayedStep{ReplayedStep: made}}}
-	if r.MayAwaitDelivery && (r.Step.GetAwaitDelivery() || made.Next == nil) {
+	// If the other region takes the next step, its count of open items must show what was closed here.
+	lastHere := made.Next == nil || c.goesElsewhere(made)
+	if r.MayAwaitDelivery && (r.Step.GetAwaitDelivery() || lastHere) {
 		answer.Offset = c.shardState.Outbox.End
 	}
 	return answer
+}
+
+// goesElsewhere reports whether the other region owns the tenant that a step has reached.
+func (c *change) goesElsewhere(made *pb.ReplayedStep) bool {
+	return made.OwnerOf != "" && c.authority(made.OwnerOf).owner != c.here
 }
 
 // replayClean stops before an open item of a tenant that the other region owns. The next step goes there.
@@ -58,7 +65,7 @@ func (rs *resolver) replayClean(c *change, r *shardpb.ReplayClean) *pb.ReplayedS
 		if item.State == open {
 			made.OwnerOf = tenantOfItem(name)
 		}
-		elsewhere := item.State == open && c.authority(made.OwnerOf).owner != c.here
+		elsewhere := item.State == open && c.goesElsewhere(made)
 		if elsewhere || itemBytes >= replayStepBytes || mayHaveRead >= limits.OverwrittenBytes {
 			next = name
 			break
