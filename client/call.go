@@ -125,6 +125,10 @@ func (c *Client) Send(spec Call) {
 		request = request.CloneVT()
 		request.GetSetQuota().IdempotencyKey = c.newKey()
 	}
+	if deletion := request.GetDeleteTenant(); deletion != nil && deletion.IdempotencyKey == "" && !spec.Once {
+		request = request.CloneVT()
+		request.GetDeleteTenant().IdempotencyKey = c.newKey()
+	}
 	now, timeout := time.Now(), cmp.Or(spec.Timeout, limits.SendTimeout)
 	if spec.Request.TimeoutMs != 0 {
 		timeout = min(timeout, time.Duration(spec.Request.TimeoutMs)*time.Millisecond)

@@ -73,6 +73,10 @@ func (c *Client) read(ctx context.Context, tenant, after string, request func(af
 	}
 	latest := writes[len(writes)-1]
 	result, err := c.do(ctx, Call{Request: request(latest.token)})
+	if ofDeletedTenant(err) {
+		c.tokens.forget(tenant, latest, nil)
+		return c.read(ctx, tenant, after, request)
+	}
 	if cutOff(err) {
 		c.tokens.forget(tenant, latest, result.Err)
 	}
@@ -82,6 +86,9 @@ func (c *Client) read(ctx context.Context, tenant, after string, request func(af
 	// Any other write that is in force there comes before that one, so the answer shows it. Ask whether each is.
 	for _, earlier := range writes[:len(writes)-1] {
 		fate := c.askAgain(ctx, result, request(earlier.token))
+		if ofDeletedTenant(fate) {
+			fate = nil
+		}
 		if served(fate) || cutOff(fate) {
 			c.tokens.forget(tenant, earlier, nil)
 		}

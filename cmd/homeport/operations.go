@@ -14,7 +14,7 @@ import (
 func operationsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "operations",
-		Short:   "List recent moves, failovers, failbacks and replays, oldest first",
+		Short:   "List recent moves, failovers, failbacks, replays and deletions, oldest first",
 		Example: "  homeport operations",
 		Args:    cobra.NoArgs,
 	}
@@ -24,7 +24,7 @@ func operationsCommand() *cobra.Command {
 		for _, item := range inTimeOrder(answers, (*pb.Operation).GetStartedUnixMs) {
 			o := item.value
 			table.row(ofRegion(item.region, o), moment(o.StartedUnixMs), item.region,
-				o.Id, o.Kind, o.State, number(o.Done)+" of "+number(o.Total), o.Detail)
+				o.Id, o.Kind, stateOf(o), number(o.Done)+" of "+number(o.Total), o.Detail)
 		}
 		return table.end("There have been no operations.", failures(answers))
 	})

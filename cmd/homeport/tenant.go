@@ -16,10 +16,10 @@ import (
 func tenantCommand() *cobra.Command {
 	return parent(&cobra.Command{
 		Use:   "tenant",
-		Short: "Create, list and look at tenants, and set their quotas",
+		Short: "Create, list, look at and delete tenants, and set their quotas",
 		Long: `A tenant's home is where it belongs, and its owner the region that takes its writes now. Its epoch
 rises with each change of owner, and its seq counts its writes.`,
-	}, tenantCreateCommand(), tenantListCommand(), tenantShowCommand(), tenantQuotaCommand())
+	}, tenantCreateCommand(), tenantListCommand(), tenantShowCommand(), tenantQuotaCommand(), tenantDeleteCommand())
 }
 
 func tenantCreateCommand() *cobra.Command {

@@ -57,6 +57,7 @@ const (
 	Nodes             = 4096
 	Credentials       = 100_000 // that were ever put; revoking is never refused
 	RunningOperations = 64      // moves and failbacks, and as many replays
+	RunningDeletions  = 500     // They wait for as long as the other region is away.
 	KeptOperations    = 1000
 )
 

@@ -201,7 +201,9 @@ type ListTenantsRequest struct {
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Limit  uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// As in GetTenantRequest.
-	Latest        bool `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	Latest bool `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	// List the last deleted tenant of each name instead, with only its name, its last epoch and its shard.
+	Deleted       bool `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +262,13 @@ func (x *ListTenantsRequest) GetLimit() uint32 {
 func (x *ListTenantsRequest) GetLatest() bool {
 	if x != nil {
 		return x.Latest
+	}
+	return false
+}
+
+func (x *ListTenantsRequest) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
 	}
 	return false
 }
@@ -1124,6 +1133,273 @@ func (x *StrandedSummary) GetSuperseded() uint64 {
 	return 0
 }
 
+// DeleteTenantRequest begins an operation that deletes a tenant in both regions, with its records and its stranded
+// writes. If one is running for that tenant, it is answered with that one.
+type DeleteTenantRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// A repeat with the same key, in the same region, gets the first operation. So it deletes no later tenant of the name.
+	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeleteTenantRequest) Reset() {
+	*x = DeleteTenantRequest{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteTenantRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteTenantRequest) ProtoMessage() {}
+
+func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
+func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DeleteTenantRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *DeleteTenantRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+// DeletionStep is a part of that operation. It has a shard condemn a tenant, or else the audit trail count the stranded
+// writes that went with one. Only nodes send it.
+type DeletionStep struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Tenant         string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	FirstHome      Region                 `protobuf:"varint,2,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	Creation       uint64                 `protobuf:"fixed64,3,opt,name=creation,proto3" json:"creation,omitempty"`
+	StrandedWrites uint64                 `protobuf:"varint,4,opt,name=stranded_writes,json=strandedWrites,proto3" json:"stranded_writes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeletionStep) Reset() {
+	*x = DeletionStep{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionStep) ProtoMessage() {}
+
+func (x *DeletionStep) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionStep.ProtoReflect.Descriptor instead.
+func (*DeletionStep) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DeletionStep) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *DeletionStep) GetFirstHome() Region {
+	if x != nil {
+		return x.FirstHome
+	}
+	return Region_REGION_UNSPECIFIED
+}
+
+func (x *DeletionStep) GetCreation() uint64 {
+	if x != nil {
+		return x.Creation
+	}
+	return 0
+}
+
+func (x *DeletionStep) GetStrandedWrites() uint64 {
+	if x != nil {
+		return x.StrandedWrites
+	}
+	return 0
+}
+
+// DeletionQuery asks how far a region has come with a deletion. Only nodes send it.
+type DeletionQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  *DeletionStep          `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	// It asks whether the members' files still hold the tenant, and not whether their replicas still show it.
+	Files bool `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	// The region's last answer, if that said deleted.
+	Earlier       *DeletionProgress `protobuf:"bytes,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletionQuery) Reset() {
+	*x = DeletionQuery{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionQuery) ProtoMessage() {}
+
+func (x *DeletionQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionQuery.ProtoReflect.Descriptor instead.
+func (*DeletionQuery) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DeletionQuery) GetStep() *DeletionStep {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *DeletionQuery) GetFiles() bool {
+	if x != nil {
+		return x.Files
+	}
+	return false
+}
+
+func (x *DeletionQuery) GetEarlier() *DeletionProgress {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+type DeletionProgress struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Condemned bool                   `protobuf:"varint,1,opt,name=condemned,proto3" json:"condemned,omitempty"`
+	// The tenant's shard has done all its part.
+	Deleted bool `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// If so: offsets of the two logs, after which they have nothing of the tenant.
+	EastOffset uint64 `protobuf:"varint,3,opt,name=east_offset,json=eastOffset,proto3" json:"east_offset,omitempty"`
+	WestOffset uint64 `protobuf:"varint,4,opt,name=west_offset,json=westOffset,proto3" json:"west_offset,omitempty"`
+	// Why the answer to the query is not yet yes, or nothing.
+	Obstacle      string `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletionProgress) Reset() {
+	*x = DeletionProgress{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionProgress) ProtoMessage() {}
+
+func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionProgress.ProtoReflect.Descriptor instead.
+func (*DeletionProgress) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DeletionProgress) GetCondemned() bool {
+	if x != nil {
+		return x.Condemned
+	}
+	return false
+}
+
+func (x *DeletionProgress) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *DeletionProgress) GetEastOffset() uint64 {
+	if x != nil {
+		return x.EastOffset
+	}
+	return 0
+}
+
+func (x *DeletionProgress) GetWestOffset() uint64 {
+	if x != nil {
+		return x.WestOffset
+	}
+	return 0
+}
+
+func (x *DeletionProgress) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 // ReplayStrandedRequest begins an operation that replays every clean item, each tenant's in order. If one is running
 // for the same tenant, or for all likewise, that is the answer.
 type ReplayStrandedRequest struct {
@@ -1136,7 +1412,7 @@ type ReplayStrandedRequest struct {
 
 func (x *ReplayStrandedRequest) Reset() {
 	*x = ReplayStrandedRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[11]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1424,7 @@ func (x *ReplayStrandedRequest) String() string {
 func (*ReplayStrandedRequest) ProtoMessage() {}
 
 func (x *ReplayStrandedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[11]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1437,7 @@ func (x *ReplayStrandedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayStrandedRequest.ProtoReflect.Descriptor instead.
 func (*ReplayStrandedRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{11}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplayStrandedRequest) GetTenant() string {
@@ -1189,7 +1465,7 @@ type ReplayStep struct {
 
 func (x *ReplayStep) Reset() {
 	*x = ReplayStep{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1477,7 @@ func (x *ReplayStep) String() string {
 func (*ReplayStep) ProtoMessage() {}
 
 func (x *ReplayStep) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1490,7 @@ func (x *ReplayStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayStep.ProtoReflect.Descriptor instead.
 func (*ReplayStep) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{12}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplayStep) GetOrder() uint64 {
@@ -1279,7 +1555,7 @@ type ReplayedStep struct {
 
 func (x *ReplayedStep) Reset() {
 	*x = ReplayedStep{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1567,7 @@ func (x *ReplayedStep) String() string {
 func (*ReplayedStep) ProtoMessage() {}
 
 func (x *ReplayedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1580,7 @@ func (x *ReplayedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayedStep.ProtoReflect.Descriptor instead.
 func (*ReplayedStep) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{13}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplayedStep) GetNext() []byte {
@@ -1364,7 +1640,7 @@ type ListTakeoversRequest struct {
 
 func (x *ListTakeoversRequest) Reset() {
 	*x = ListTakeoversRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1652,7 @@ func (x *ListTakeoversRequest) String() string {
 func (*ListTakeoversRequest) ProtoMessage() {}
 
 func (x *ListTakeoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1665,7 @@ func (x *ListTakeoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTakeoversRequest.ProtoReflect.Descriptor instead.
 func (*ListTakeoversRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{14}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type ListTakeoversResponse struct {
@@ -1401,7 +1677,7 @@ type ListTakeoversResponse struct {
 
 func (x *ListTakeoversResponse) Reset() {
 	*x = ListTakeoversResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1689,7 @@ func (x *ListTakeoversResponse) String() string {
 func (*ListTakeoversResponse) ProtoMessage() {}
 
 func (x *ListTakeoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1702,7 @@ func (x *ListTakeoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTakeoversResponse.ProtoReflect.Descriptor instead.
 func (*ListTakeoversResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{15}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListTakeoversResponse) GetItems() []*Takeover {
@@ -1460,7 +1736,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1748,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1761,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{16}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -1586,7 +1862,7 @@ type LossWindow struct {
 
 func (x *LossWindow) Reset() {
 	*x = LossWindow{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1874,7 @@ func (x *LossWindow) String() string {
 func (*LossWindow) ProtoMessage() {}
 
 func (x *LossWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1887,7 @@ func (x *LossWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossWindow.ProtoReflect.Descriptor instead.
 func (*LossWindow) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{17}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LossWindow) GetLog() string {
@@ -1665,7 +1941,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1953,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1966,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{18}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Loss) GetId() string {
@@ -1760,7 +2036,7 @@ type ListLossesRequest struct {
 
 func (x *ListLossesRequest) Reset() {
 	*x = ListLossesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +2048,7 @@ func (x *ListLossesRequest) String() string {
 func (*ListLossesRequest) ProtoMessage() {}
 
 func (x *ListLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +2061,7 @@ func (x *ListLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLossesRequest.ProtoReflect.Descriptor instead.
 func (*ListLossesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{19}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListLossesRequest) GetCursor() string {
@@ -1812,7 +2088,7 @@ type ListLossesResponse struct {
 
 func (x *ListLossesResponse) Reset() {
 	*x = ListLossesResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +2100,7 @@ func (x *ListLossesResponse) String() string {
 func (*ListLossesResponse) ProtoMessage() {}
 
 func (x *ListLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +2113,7 @@ func (x *ListLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLossesResponse.ProtoReflect.Descriptor instead.
 func (*ListLossesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{20}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListLossesResponse) GetItems() []*Loss {
@@ -1864,7 +2140,7 @@ type ClearLossesRequest struct {
 
 func (x *ClearLossesRequest) Reset() {
 	*x = ClearLossesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2152,7 @@ func (x *ClearLossesRequest) String() string {
 func (*ClearLossesRequest) ProtoMessage() {}
 
 func (x *ClearLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2165,7 @@ func (x *ClearLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLossesRequest.ProtoReflect.Descriptor instead.
 func (*ClearLossesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{21}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClearLossesRequest) GetIds() []string {
@@ -1909,7 +2185,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2197,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2210,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{22}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -2001,7 +2277,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2289,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2302,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{23}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StatusResponse) GetRegion() Region {
@@ -2251,7 +2527,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2539,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2552,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{24}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Versions) GetRunning() []string {
@@ -2323,7 +2599,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2611,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2624,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{25}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type Link struct {
@@ -2367,7 +2643,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2655,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2668,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{26}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Link) GetUp() bool {
@@ -2489,7 +2765,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2777,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2790,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{27}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2759,7 +3035,7 @@ type NodeTraffic struct {
 
 func (x *NodeTraffic) Reset() {
 	*x = NodeTraffic{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +3047,7 @@ func (x *NodeTraffic) String() string {
 func (*NodeTraffic) ProtoMessage() {}
 
 func (x *NodeTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +3060,7 @@ func (x *NodeTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeTraffic.ProtoReflect.Descriptor instead.
 func (*NodeTraffic) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{28}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeTraffic) GetNode() string {
@@ -2853,7 +3129,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3141,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3154,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{29}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DigestRequest) GetShard() uint32 {
@@ -2902,7 +3178,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +3190,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3203,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DigestResponse) GetDigest() string {
@@ -2975,7 +3251,7 @@ type TableDigest struct {
 
 func (x *TableDigest) Reset() {
 	*x = TableDigest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3263,7 @@ func (x *TableDigest) String() string {
 func (*TableDigest) ProtoMessage() {}
 
 func (x *TableDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3276,7 @@ func (x *TableDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableDigest.ProtoReflect.Descriptor instead.
 func (*TableDigest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TableDigest) GetTable() string {
@@ -3029,7 +3305,7 @@ type TenantDigest struct {
 
 func (x *TenantDigest) Reset() {
 	*x = TenantDigest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3317,7 @@ func (x *TenantDigest) String() string {
 func (*TenantDigest) ProtoMessage() {}
 
 func (x *TenantDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3330,7 @@ func (x *TenantDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDigest.ProtoReflect.Descriptor instead.
 func (*TenantDigest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TenantDigest) GetTenant() *Tenant {
@@ -3095,7 +3371,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3383,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3396,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MoveRequest) GetTo() Region {
@@ -3154,7 +3430,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3442,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3455,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FailoverRequest) GetFrom() Region {
@@ -3242,7 +3518,7 @@ type FailoverPlan struct {
 
 func (x *FailoverPlan) Reset() {
 	*x = FailoverPlan{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3530,7 @@ func (x *FailoverPlan) String() string {
 func (*FailoverPlan) ProtoMessage() {}
 
 func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3543,7 @@ func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverPlan.ProtoReflect.Descriptor instead.
 func (*FailoverPlan) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FailoverPlan) GetFrom() Region {
@@ -3356,7 +3632,7 @@ type FailbackRequest struct {
 
 func (x *FailbackRequest) Reset() {
 	*x = FailbackRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3644,7 @@ func (x *FailbackRequest) String() string {
 func (*FailbackRequest) ProtoMessage() {}
 
 func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3657,7 @@ func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailbackRequest.ProtoReflect.Descriptor instead.
 func (*FailbackRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FailbackRequest) GetTo() Region {
@@ -3400,7 +3676,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3688,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3701,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type InitResponse struct {
@@ -3438,7 +3714,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3726,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3739,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *InitResponse) GetFounded() bool {
@@ -3493,7 +3769,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3781,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3794,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VouchRequest) GetFor() string {
@@ -3574,7 +3850,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3862,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3875,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Wait) GetCode() string {
@@ -3639,7 +3915,7 @@ type GetOperationRequest struct {
 
 func (x *GetOperationRequest) Reset() {
 	*x = GetOperationRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3927,7 @@ func (x *GetOperationRequest) String() string {
 func (*GetOperationRequest) ProtoMessage() {}
 
 func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3940,7 @@ func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperationRequest.ProtoReflect.Descriptor instead.
 func (*GetOperationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetOperationRequest) GetId() string {
@@ -3682,7 +3958,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3970,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3983,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type ListOperationsResponse struct {
@@ -3719,7 +3995,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +4007,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +4020,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListOperationsResponse) GetItems() []*Operation {
@@ -3757,7 +4033,7 @@ func (x *ListOperationsResponse) GetItems() []*Operation {
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// "move", "failover", "failback" or "replay".
+	// "move", "failover", "failback", "replay" or "delete".
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// "running", "done", "failed" or, if a shard no longer knows what it did, "unknown".
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
@@ -3767,15 +4043,20 @@ type Operation struct {
 	Detail        string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
 	StartedUnixMs int64  `protobuf:"varint,7,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	// Of a replay: the writes that it has left open, and its tenant if it is for only one.
-	Conflicting   uint64 `protobuf:"varint,8,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
-	Tenant        string `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Conflicting uint64 `protobuf:"varint,8,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
+	Tenant      string `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Set for a deletion, which also has its tenant. It turns true some time after the operation is done, once no
+	// member's files hold the tenant's documents.
+	Purged *bool `protobuf:"varint,12,opt,name=purged,proto3,oneof" json:"purged,omitempty"`
+	// Of a deletion: as in its Tenant.
+	Creation      uint64 `protobuf:"fixed64,13,opt,name=creation,proto3" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +4068,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +4081,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Operation) GetId() string {
@@ -3866,6 +4147,20 @@ func (x *Operation) GetTenant() string {
 	return ""
 }
 
+func (x *Operation) GetPurged() bool {
+	if x != nil && x.Purged != nil {
+		return *x.Purged
+	}
+	return false
+}
+
+func (x *Operation) GetCreation() uint64 {
+	if x != nil {
+		return x.Creation
+	}
+	return 0
+}
+
 type ListNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3874,7 +4169,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +4181,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +4194,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type ListNodesResponse struct {
@@ -3911,7 +4206,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +4218,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +4231,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListNodesResponse) GetItems() []*Node {
@@ -3972,7 +4267,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3984,7 +4279,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3997,7 +4292,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Node) GetName() string {
@@ -4111,7 +4406,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4418,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4431,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{48}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ChangeNodeRequest) GetName() string {
@@ -4181,7 +4476,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4488,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4501,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{49}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Credential) GetName() string {
@@ -4274,7 +4569,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4286,7 +4581,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4299,7 +4594,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{50}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type PutCredentialRequest struct {
@@ -4311,7 +4606,7 @@ type PutCredentialRequest struct {
 
 func (x *PutCredentialRequest) Reset() {
 	*x = PutCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4323,7 +4618,7 @@ func (x *PutCredentialRequest) String() string {
 func (*PutCredentialRequest) ProtoMessage() {}
 
 func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4336,7 +4631,7 @@ func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCredentialRequest.ProtoReflect.Descriptor instead.
 func (*PutCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{51}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PutCredentialRequest) GetCredential() *Credential {
@@ -4355,7 +4650,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[52]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4662,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[52]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4675,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{52}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RevokeCredentialRequest) GetName() string {
@@ -4398,7 +4693,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[53]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4410,7 +4705,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[53]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4423,7 +4718,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{53}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 type ListCredentialsResponse struct {
@@ -4435,7 +4730,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[54]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4447,7 +4742,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[54]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4460,7 +4755,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{54}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListCredentialsResponse) GetItems() []*Credential {
@@ -4480,7 +4775,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[55]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4787,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[55]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4800,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{55}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListAuditRequest) GetCursor() string {
@@ -4532,7 +4827,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[56]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4544,7 +4839,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[56]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4557,7 +4852,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{56}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListAuditResponse) GetItems() []*AuditRecord {
@@ -4587,7 +4882,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[57]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4599,7 +4894,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[57]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4612,7 +4907,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{57}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AuditRecord) GetUnixMs() int64 {
@@ -4649,12 +4944,13 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1cproto/homeportv1/admin.proto\x12\vhomeport.v1\x1a\x1bproto/homeportv1/data.proto\"(\n" +
 	"\x04Done\x12 \n" +
-	"\vprovisional\x18\x01 \x01(\bR\vprovisional\"\x85\x01\n" +
+	"\vprovisional\x18\x01 \x01(\bR\vprovisional\"\x9f\x01\n" +
 	"\x12ListTenantsRequest\x12)\n" +
 	"\x05owner\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06latest\x18\x04 \x01(\bR\x06latest\"T\n" +
+	"\x06latest\x18\x04 \x01(\bR\x06latest\x12\x18\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\xb9\a\n" +
@@ -4733,7 +5029,28 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\bunjudged\x18\x05 \x01(\x04R\bunjudged\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x06 \x01(\x04R\n" +
-	"superseded\"/\n" +
+	"superseded\"V\n" +
+	"\x13DeleteTenantRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"\x9f\x01\n" +
+	"\fDeletionStep\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x122\n" +
+	"\n" +
+	"first_home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
+	"\bcreation\x18\x03 \x01(\x06R\bcreation\x12'\n" +
+	"\x0fstranded_writes\x18\x04 \x01(\x04R\x0estrandedWrites\"\x8d\x01\n" +
+	"\rDeletionQuery\x12-\n" +
+	"\x04step\x18\x01 \x01(\v2\x19.homeport.v1.DeletionStepR\x04step\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\bR\x05files\x127\n" +
+	"\aearlier\x18\x03 \x01(\v2\x1d.homeport.v1.DeletionProgressR\aearlier\"\xa8\x01\n" +
+	"\x10DeletionProgress\x12\x1c\n" +
+	"\tcondemned\x18\x01 \x01(\bR\tcondemned\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x1f\n" +
+	"\veast_offset\x18\x03 \x01(\x04R\n" +
+	"eastOffset\x12\x1f\n" +
+	"\vwest_offset\x18\x04 \x01(\x04R\n" +
+	"westOffset\x12\x1a\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle\"/\n" +
 	"\x15ReplayStrandedRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xa6\x01\n" +
 	"\n" +
@@ -4957,7 +5274,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x17\n" +
 	"\x15ListOperationsRequest\"F\n" +
 	"\x16ListOperationsResponse\x12,\n" +
-	"\x05items\x18\x01 \x03(\v2\x16.homeport.v1.OperationR\x05items\"\xe9\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x16.homeport.v1.OperationR\x05items\"\xad\x02\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -4967,7 +5284,10 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12&\n" +
 	"\x0fstarted_unix_ms\x18\a \x01(\x03R\rstartedUnixMs\x12 \n" +
 	"\vconflicting\x18\b \x01(\x04R\vconflicting\x12\x16\n" +
-	"\x06tenant\x18\t \x01(\tR\x06tenant\"\x12\n" +
+	"\x06tenant\x18\t \x01(\tR\x06tenant\x12\x1b\n" +
+	"\x06purged\x18\f \x01(\bH\x00R\x06purged\x88\x01\x01\x12\x1a\n" +
+	"\bcreation\x18\r \x01(\x06R\bcreationB\t\n" +
+	"\a_purged\"\x12\n" +
 	"\x10ListNodesRequest\"<\n" +
 	"\x11ListNodesResponse\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.homeport.v1.NodeR\x05items\"\x84\x03\n" +
@@ -5052,7 +5372,7 @@ func file_proto_homeportv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(StrandedState)(0),                // 0: homeport.v1.StrandedState
 	(StrandedConflict)(0),             // 1: homeport.v1.StrandedConflict
@@ -5067,102 +5387,109 @@ var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(*SummarizeStrandedRequest)(nil),  // 10: homeport.v1.SummarizeStrandedRequest
 	(*SummarizeStrandedResponse)(nil), // 11: homeport.v1.SummarizeStrandedResponse
 	(*StrandedSummary)(nil),           // 12: homeport.v1.StrandedSummary
-	(*ReplayStrandedRequest)(nil),     // 13: homeport.v1.ReplayStrandedRequest
-	(*ReplayStep)(nil),                // 14: homeport.v1.ReplayStep
-	(*ReplayedStep)(nil),              // 15: homeport.v1.ReplayedStep
-	(*ListTakeoversRequest)(nil),      // 16: homeport.v1.ListTakeoversRequest
-	(*ListTakeoversResponse)(nil),     // 17: homeport.v1.ListTakeoversResponse
-	(*Takeover)(nil),                  // 18: homeport.v1.Takeover
-	(*LossWindow)(nil),                // 19: homeport.v1.LossWindow
-	(*Loss)(nil),                      // 20: homeport.v1.Loss
-	(*ListLossesRequest)(nil),         // 21: homeport.v1.ListLossesRequest
-	(*ListLossesResponse)(nil),        // 22: homeport.v1.ListLossesResponse
-	(*ClearLossesRequest)(nil),        // 23: homeport.v1.ClearLossesRequest
-	(*StatusRequest)(nil),             // 24: homeport.v1.StatusRequest
-	(*StatusResponse)(nil),            // 25: homeport.v1.StatusResponse
-	(*Versions)(nil),                  // 26: homeport.v1.Versions
-	(*FinishUpgradeRequest)(nil),      // 27: homeport.v1.FinishUpgradeRequest
-	(*Link)(nil),                      // 28: homeport.v1.Link
-	(*ShardStatus)(nil),               // 29: homeport.v1.ShardStatus
-	(*NodeTraffic)(nil),               // 30: homeport.v1.NodeTraffic
-	(*DigestRequest)(nil),             // 31: homeport.v1.DigestRequest
-	(*DigestResponse)(nil),            // 32: homeport.v1.DigestResponse
-	(*TableDigest)(nil),               // 33: homeport.v1.TableDigest
-	(*TenantDigest)(nil),              // 34: homeport.v1.TenantDigest
-	(*MoveRequest)(nil),               // 35: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),           // 36: homeport.v1.FailoverRequest
-	(*FailoverPlan)(nil),              // 37: homeport.v1.FailoverPlan
-	(*FailbackRequest)(nil),           // 38: homeport.v1.FailbackRequest
-	(*InitRequest)(nil),               // 39: homeport.v1.InitRequest
-	(*InitResponse)(nil),              // 40: homeport.v1.InitResponse
-	(*VouchRequest)(nil),              // 41: homeport.v1.VouchRequest
-	(*Wait)(nil),                      // 42: homeport.v1.Wait
-	(*GetOperationRequest)(nil),       // 43: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),     // 44: homeport.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil),    // 45: homeport.v1.ListOperationsResponse
-	(*Operation)(nil),                 // 46: homeport.v1.Operation
-	(*ListNodesRequest)(nil),          // 47: homeport.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),         // 48: homeport.v1.ListNodesResponse
-	(*Node)(nil),                      // 49: homeport.v1.Node
-	(*ChangeNodeRequest)(nil),         // 50: homeport.v1.ChangeNodeRequest
-	(*Credential)(nil),                // 51: homeport.v1.Credential
-	(*WhoAmIRequest)(nil),             // 52: homeport.v1.WhoAmIRequest
-	(*PutCredentialRequest)(nil),      // 53: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil),   // 54: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),    // 55: homeport.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil),   // 56: homeport.v1.ListCredentialsResponse
-	(*ListAuditRequest)(nil),          // 57: homeport.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),         // 58: homeport.v1.ListAuditResponse
-	(*AuditRecord)(nil),               // 59: homeport.v1.AuditRecord
-	(Region)(0),                       // 60: homeport.v1.Region
-	(*Tenant)(nil),                    // 61: homeport.v1.Tenant
-	(*Op)(nil),                        // 62: homeport.v1.Op
-	(*CommitResponse)(nil),            // 63: homeport.v1.CommitResponse
+	(*DeleteTenantRequest)(nil),       // 13: homeport.v1.DeleteTenantRequest
+	(*DeletionStep)(nil),              // 14: homeport.v1.DeletionStep
+	(*DeletionQuery)(nil),             // 15: homeport.v1.DeletionQuery
+	(*DeletionProgress)(nil),          // 16: homeport.v1.DeletionProgress
+	(*ReplayStrandedRequest)(nil),     // 17: homeport.v1.ReplayStrandedRequest
+	(*ReplayStep)(nil),                // 18: homeport.v1.ReplayStep
+	(*ReplayedStep)(nil),              // 19: homeport.v1.ReplayedStep
+	(*ListTakeoversRequest)(nil),      // 20: homeport.v1.ListTakeoversRequest
+	(*ListTakeoversResponse)(nil),     // 21: homeport.v1.ListTakeoversResponse
+	(*Takeover)(nil),                  // 22: homeport.v1.Takeover
+	(*LossWindow)(nil),                // 23: homeport.v1.LossWindow
+	(*Loss)(nil),                      // 24: homeport.v1.Loss
+	(*ListLossesRequest)(nil),         // 25: homeport.v1.ListLossesRequest
+	(*ListLossesResponse)(nil),        // 26: homeport.v1.ListLossesResponse
+	(*ClearLossesRequest)(nil),        // 27: homeport.v1.ClearLossesRequest
+	(*StatusRequest)(nil),             // 28: homeport.v1.StatusRequest
+	(*StatusResponse)(nil),            // 29: homeport.v1.StatusResponse
+	(*Versions)(nil),                  // 30: homeport.v1.Versions
+	(*FinishUpgradeRequest)(nil),      // 31: homeport.v1.FinishUpgradeRequest
+	(*Link)(nil),                      // 32: homeport.v1.Link
+	(*ShardStatus)(nil),               // 33: homeport.v1.ShardStatus
+	(*NodeTraffic)(nil),               // 34: homeport.v1.NodeTraffic
+	(*DigestRequest)(nil),             // 35: homeport.v1.DigestRequest
+	(*DigestResponse)(nil),            // 36: homeport.v1.DigestResponse
+	(*TableDigest)(nil),               // 37: homeport.v1.TableDigest
+	(*TenantDigest)(nil),              // 38: homeport.v1.TenantDigest
+	(*MoveRequest)(nil),               // 39: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),           // 40: homeport.v1.FailoverRequest
+	(*FailoverPlan)(nil),              // 41: homeport.v1.FailoverPlan
+	(*FailbackRequest)(nil),           // 42: homeport.v1.FailbackRequest
+	(*InitRequest)(nil),               // 43: homeport.v1.InitRequest
+	(*InitResponse)(nil),              // 44: homeport.v1.InitResponse
+	(*VouchRequest)(nil),              // 45: homeport.v1.VouchRequest
+	(*Wait)(nil),                      // 46: homeport.v1.Wait
+	(*GetOperationRequest)(nil),       // 47: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),     // 48: homeport.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),    // 49: homeport.v1.ListOperationsResponse
+	(*Operation)(nil),                 // 50: homeport.v1.Operation
+	(*ListNodesRequest)(nil),          // 51: homeport.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 52: homeport.v1.ListNodesResponse
+	(*Node)(nil),                      // 53: homeport.v1.Node
+	(*ChangeNodeRequest)(nil),         // 54: homeport.v1.ChangeNodeRequest
+	(*Credential)(nil),                // 55: homeport.v1.Credential
+	(*WhoAmIRequest)(nil),             // 56: homeport.v1.WhoAmIRequest
+	(*PutCredentialRequest)(nil),      // 57: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil),   // 58: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),    // 59: homeport.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil),   // 60: homeport.v1.ListCredentialsResponse
+	(*ListAuditRequest)(nil),          // 61: homeport.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),         // 62: homeport.v1.ListAuditResponse
+	(*AuditRecord)(nil),               // 63: homeport.v1.AuditRecord
+	(Region)(0),                       // 64: homeport.v1.Region
+	(*Tenant)(nil),                    // 65: homeport.v1.Tenant
+	(*Op)(nil),                        // 66: homeport.v1.Op
+	(*CommitResponse)(nil),            // 67: homeport.v1.CommitResponse
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
-	60, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
-	61, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
+	64, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
+	65, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
 	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
 	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
 	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
-	60, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
-	62, // 6: homeport.v1.StrandedWrite.asked:type_name -> homeport.v1.Op
-	63, // 7: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
+	64, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
+	66, // 6: homeport.v1.StrandedWrite.asked:type_name -> homeport.v1.Op
+	67, // 7: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
 	0,  // 8: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
 	5,  // 9: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
 	12, // 10: homeport.v1.SummarizeStrandedResponse.items:type_name -> homeport.v1.StrandedSummary
-	18, // 11: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	60, // 12: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
-	19, // 13: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	60, // 14: homeport.v1.Loss.region:type_name -> homeport.v1.Region
-	19, // 15: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
-	20, // 16: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	60, // 17: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
-	28, // 18: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	60, // 19: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
-	29, // 20: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
-	30, // 21: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
-	26, // 22: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
-	42, // 23: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
-	60, // 24: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
-	34, // 25: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	33, // 26: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
-	61, // 27: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	60, // 28: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	60, // 29: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	60, // 30: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	60, // 31: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	46, // 32: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	49, // 33: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	60, // 34: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
-	51, // 35: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	51, // 36: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	59, // 37: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	64, // 11: homeport.v1.DeletionStep.first_home:type_name -> homeport.v1.Region
+	14, // 12: homeport.v1.DeletionQuery.step:type_name -> homeport.v1.DeletionStep
+	16, // 13: homeport.v1.DeletionQuery.earlier:type_name -> homeport.v1.DeletionProgress
+	22, // 14: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
+	64, // 15: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	23, // 16: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
+	64, // 17: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	23, // 18: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
+	24, // 19: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
+	64, // 20: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	32, // 21: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
+	64, // 22: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	33, // 23: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
+	34, // 24: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
+	30, // 25: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
+	46, // 26: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
+	64, // 27: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	38, // 28: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	37, // 29: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
+	65, // 30: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	64, // 31: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	64, // 32: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	64, // 33: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	64, // 34: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	50, // 35: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	53, // 36: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	64, // 37: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
+	55, // 38: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	55, // 39: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	63, // 40: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }
@@ -5171,15 +5498,16 @@ func file_proto_homeportv1_admin_proto_init() {
 		return
 	}
 	file_proto_homeportv1_data_proto_init()
-	file_proto_homeportv1_admin_proto_msgTypes[29].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[40].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[44].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

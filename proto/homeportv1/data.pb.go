@@ -2147,7 +2147,8 @@ func (x *ReadLogResponse) GetMark() string {
 type LogEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	// "write", "creation", "move", "takeover", "raise", "resolution", "rejoin", "restart", "salvage", "quota", "rescue" or "expiry".
+	// "write", "creation", "move", "takeover", "raise", "resolution", "rejoin", "restart", "salvage", "quota", "rescue", "expiry",
+	// "erasure", "deletion" or "purge".
 	Kind     string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Stranded bool   `protobuf:"varint,3,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	UnixMs   int64  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
@@ -2161,7 +2162,9 @@ type LogEntry struct {
 	// Of a takeover or rejoin.
 	Term uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	// Of a rejoin: this log's entries after this offset and before the rejoin are stranded.
-	Cut           uint64 `protobuf:"varint,11,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut uint64 `protobuf:"varint,11,opt,name=cut,proto3" json:"cut,omitempty"`
+	// Of a write: its tenant has been deleted since, so it has no ops.
+	Erased        bool `protobuf:"varint,12,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2271,6 +2274,13 @@ func (x *LogEntry) GetCut() uint64 {
 		return x.Cut
 	}
 	return 0
+}
+
+func (x *LogEntry) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
 }
 
 type RoutesRequest struct {
@@ -2671,7 +2681,7 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x0fReadLogResponse\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.LogEntryR\x05items\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x12\n" +
-	"\x04mark\x18\x03 \x01(\tR\x04mark\"\xa3\x02\n" +
+	"\x04mark\x18\x03 \x01(\tR\x04mark\"\xbb\x02\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
@@ -2684,7 +2694,8 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\atenants\x18\t \x03(\v2\x13.homeport.v1.TenantR\atenants\x12\x12\n" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12\x10\n" +
-	"\x03cut\x18\v \x01(\x04R\x03cut\"\x0f\n" +
+	"\x03cut\x18\v \x01(\x04R\x03cut\x12\x16\n" +
+	"\x06erased\x18\f \x01(\bR\x06erased\"\x0f\n" +
 	"\rRoutesRequest\"\xd9\x01\n" +
 	"\x0eRoutesResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12,\n" +

@@ -195,6 +195,9 @@ type Request struct {
 	//	*Request_ListOperations
 	//	*Request_Init
 	//	*Request_ReplayStranded
+	//	*Request_DeleteTenant
+	//	*Request_DeletionStep
+	//	*Request_DeletionQuery
 	//	*Request_ListNodes
 	//	*Request_ChangeNode
 	//	*Request_PutCredential
@@ -539,6 +542,33 @@ func (x *Request) GetReplayStranded() *ReplayStrandedRequest {
 	return nil
 }
 
+func (x *Request) GetDeleteTenant() *DeleteTenantRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_DeleteTenant); ok {
+			return x.DeleteTenant
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetDeletionStep() *DeletionStep {
+	if x != nil {
+		if x, ok := x.Body.(*Request_DeletionStep); ok {
+			return x.DeletionStep
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetDeletionQuery() *DeletionQuery {
+	if x != nil {
+		if x, ok := x.Body.(*Request_DeletionQuery); ok {
+			return x.DeletionQuery
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetListNodes() *ListNodesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ListNodes); ok {
@@ -730,6 +760,18 @@ type Request_ReplayStranded struct {
 	ReplayStranded *ReplayStrandedRequest `protobuf:"bytes,39,opt,name=replay_stranded,json=replayStranded,proto3,oneof"`
 }
 
+type Request_DeleteTenant struct {
+	DeleteTenant *DeleteTenantRequest `protobuf:"bytes,44,opt,name=delete_tenant,json=deleteTenant,proto3,oneof"`
+}
+
+type Request_DeletionStep struct {
+	DeletionStep *DeletionStep `protobuf:"bytes,45,opt,name=deletion_step,json=deletionStep,proto3,oneof"`
+}
+
+type Request_DeletionQuery struct {
+	DeletionQuery *DeletionQuery `protobuf:"bytes,46,opt,name=deletion_query,json=deletionQuery,proto3,oneof"`
+}
+
 type Request_ListNodes struct {
 	// Of the directory.
 	ListNodes *ListNodesRequest `protobuf:"bytes,48,opt,name=list_nodes,json=listNodes,proto3,oneof"`
@@ -819,6 +861,12 @@ func (*Request_Init) isRequest_Body() {}
 
 func (*Request_ReplayStranded) isRequest_Body() {}
 
+func (*Request_DeleteTenant) isRequest_Body() {}
+
+func (*Request_DeletionStep) isRequest_Body() {}
+
+func (*Request_DeletionQuery) isRequest_Body() {}
+
 func (*Request_ListNodes) isRequest_Body() {}
 
 func (*Request_ChangeNode) isRequest_Body() {}
@@ -868,6 +916,7 @@ type Response struct {
 	//	*Response_Done
 	//	*Response_ListOperations
 	//	*Response_Init
+	//	*Response_DeletionProgress
 	//	*Response_ListNodes
 	//	*Response_ListCredentials
 	//	*Response_ListAudit
@@ -1151,6 +1200,15 @@ func (x *Response) GetInit() *InitResponse {
 	return nil
 }
 
+func (x *Response) GetDeletionProgress() *DeletionProgress {
+	if x != nil {
+		if x, ok := x.Body.(*Response_DeletionProgress); ok {
+			return x.DeletionProgress
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetListNodes() *ListNodesResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_ListNodes); ok {
@@ -1268,7 +1326,7 @@ type Response_ListLosses struct {
 }
 
 type Response_Operation struct {
-	// Answers move, failover, failback, replay_stranded and get_operation.
+	// Answers move, failover, failback, replay_stranded, delete_tenant and get_operation.
 	Operation *Operation `protobuf:"bytes,32,opt,name=operation,proto3,oneof"`
 }
 
@@ -1288,6 +1346,10 @@ type Response_ListOperations struct {
 
 type Response_Init struct {
 	Init *InitResponse `protobuf:"bytes,38,opt,name=init,proto3,oneof"`
+}
+
+type Response_DeletionProgress struct {
+	DeletionProgress *DeletionProgress `protobuf:"bytes,46,opt,name=deletion_progress,json=deletionProgress,proto3,oneof"`
 }
 
 type Response_ListNodes struct {
@@ -1354,6 +1416,8 @@ func (*Response_Done) isResponse_Body() {}
 func (*Response_ListOperations) isResponse_Body() {}
 
 func (*Response_Init) isResponse_Body() {}
+
+func (*Response_DeletionProgress) isResponse_Body() {}
 
 func (*Response_ListNodes) isResponse_Body() {}
 
@@ -1429,7 +1493,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x10R\x05clock\x12+\n" +
-	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\xba\x13\n" +
+	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\x8a\x15\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
@@ -1468,7 +1532,10 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\rget_operation\x18$ \x01(\v2 .homeport.v1.GetOperationRequestH\x00R\fgetOperation\x12M\n" +
 	"\x0flist_operations\x18% \x01(\v2\".homeport.v1.ListOperationsRequestH\x00R\x0elistOperations\x12.\n" +
 	"\x04init\x18& \x01(\v2\x18.homeport.v1.InitRequestH\x00R\x04init\x12M\n" +
-	"\x0freplay_stranded\x18' \x01(\v2\".homeport.v1.ReplayStrandedRequestH\x00R\x0ereplayStranded\x12>\n" +
+	"\x0freplay_stranded\x18' \x01(\v2\".homeport.v1.ReplayStrandedRequestH\x00R\x0ereplayStranded\x12G\n" +
+	"\rdelete_tenant\x18, \x01(\v2 .homeport.v1.DeleteTenantRequestH\x00R\fdeleteTenant\x12@\n" +
+	"\rdeletion_step\x18- \x01(\v2\x19.homeport.v1.DeletionStepH\x00R\fdeletionStep\x12C\n" +
+	"\x0edeletion_query\x18. \x01(\v2\x1a.homeport.v1.DeletionQueryH\x00R\rdeletionQuery\x12>\n" +
 	"\n" +
 	"list_nodes\x180 \x01(\v2\x1d.homeport.v1.ListNodesRequestH\x00R\tlistNodes\x12A\n" +
 	"\vchange_node\x181 \x01(\v2\x1e.homeport.v1.ChangeNodeRequestH\x00R\n" +
@@ -1480,7 +1547,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAudit\x126\n" +
 	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmI\x12J\n" +
 	"\x0efinish_upgrade\x187 \x01(\v2!.homeport.v1.FinishUpgradeRequestH\x00R\rfinishUpgradeB\x06\n" +
-	"\x04body\"\xb0\x0e\n" +
+	"\x04body\"\xfe\x0e\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x124\n" +
@@ -1510,7 +1577,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\rfailover_plan\x18! \x01(\v2\x19.homeport.v1.FailoverPlanH\x00R\ffailoverPlan\x12'\n" +
 	"\x04done\x18# \x01(\v2\x11.homeport.v1.DoneH\x00R\x04done\x12N\n" +
 	"\x0flist_operations\x18% \x01(\v2#.homeport.v1.ListOperationsResponseH\x00R\x0elistOperations\x12/\n" +
-	"\x04init\x18& \x01(\v2\x19.homeport.v1.InitResponseH\x00R\x04init\x12?\n" +
+	"\x04init\x18& \x01(\v2\x19.homeport.v1.InitResponseH\x00R\x04init\x12L\n" +
+	"\x11deletion_progress\x18. \x01(\v2\x1d.homeport.v1.DeletionProgressH\x00R\x10deletionProgress\x12?\n" +
 	"\n" +
 	"list_nodes\x180 \x01(\v2\x1e.homeport.v1.ListNodesResponseH\x00R\tlistNodes\x12Q\n" +
 	"\x10list_credentials\x184 \x01(\v2$.homeport.v1.ListCredentialsResponseH\x00R\x0flistCredentials\x12?\n" +
@@ -1521,10 +1589,12 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\vTenantScope\x122\n" +
 	"\n" +
 	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
-	"\bcreation\x18\x02 \x01(\x06R\bcreation2\xf0\x04\n" +
+	"\bcreation\x18\x02 \x01(\x06R\bcreation2\x84\x06\n" +
 	"\bHomeport\x12S\n" +
 	"\fCreateTenant\x12 .homeport.v1.CreateTenantRequest\x1a!.homeport.v1.CreateTenantResponse\x12?\n" +
-	"\tGetTenant\x12\x1d.homeport.v1.GetTenantRequest\x1a\x13.homeport.v1.Tenant\x12A\n" +
+	"\tGetTenant\x12\x1d.homeport.v1.GetTenantRequest\x1a\x13.homeport.v1.Tenant\x12H\n" +
+	"\fDeleteTenant\x12 .homeport.v1.DeleteTenantRequest\x1a\x16.homeport.v1.Operation\x12H\n" +
+	"\fGetOperation\x12 .homeport.v1.GetOperationRequest\x1a\x16.homeport.v1.Operation\x12A\n" +
 	"\x06Commit\x12\x1a.homeport.v1.CommitRequest\x1a\x1b.homeport.v1.CommitResponse\x128\n" +
 	"\x03Get\x12\x17.homeport.v1.GetRequest\x1a\x18.homeport.v1.GetResponse\x12D\n" +
 	"\aGetMany\x12\x1b.homeport.v1.GetManyRequest\x1a\x1c.homeport.v1.GetManyResponse\x12;\n" +
@@ -1581,42 +1651,46 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*ListOperationsRequest)(nil),     // 31: homeport.v1.ListOperationsRequest
 	(*InitRequest)(nil),               // 32: homeport.v1.InitRequest
 	(*ReplayStrandedRequest)(nil),     // 33: homeport.v1.ReplayStrandedRequest
-	(*ListNodesRequest)(nil),          // 34: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),         // 35: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),      // 36: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil),   // 37: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),    // 38: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),          // 39: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),             // 40: homeport.v1.WhoAmIRequest
-	(*FinishUpgradeRequest)(nil),      // 41: homeport.v1.FinishUpgradeRequest
-	(*Error)(nil),                     // 42: homeport.v1.Error
-	(*CommitResponse)(nil),            // 43: homeport.v1.CommitResponse
-	(*GetResponse)(nil),               // 44: homeport.v1.GetResponse
-	(*ListResponse)(nil),              // 45: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),      // 46: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                    // 47: homeport.v1.Tenant
-	(*StrandedWrite)(nil),             // 48: homeport.v1.StrandedWrite
-	(*GetManyResponse)(nil),           // 49: homeport.v1.GetManyResponse
-	(*SnapshotResponse)(nil),          // 50: homeport.v1.SnapshotResponse
-	(*RoutesResponse)(nil),            // 51: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),           // 52: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),       // 53: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),      // 54: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),     // 55: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),            // 56: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),            // 57: homeport.v1.DigestResponse
-	(*SummarizeStrandedResponse)(nil), // 58: homeport.v1.SummarizeStrandedResponse
-	(*ReplayedStep)(nil),              // 59: homeport.v1.ReplayedStep
-	(*ListLossesResponse)(nil),        // 60: homeport.v1.ListLossesResponse
-	(*Operation)(nil),                 // 61: homeport.v1.Operation
-	(*FailoverPlan)(nil),              // 62: homeport.v1.FailoverPlan
-	(*Done)(nil),                      // 63: homeport.v1.Done
-	(*ListOperationsResponse)(nil),    // 64: homeport.v1.ListOperationsResponse
-	(*InitResponse)(nil),              // 65: homeport.v1.InitResponse
-	(*ListNodesResponse)(nil),         // 66: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil),   // 67: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),         // 68: homeport.v1.ListAuditResponse
-	(*Credential)(nil),                // 69: homeport.v1.Credential
+	(*DeleteTenantRequest)(nil),       // 34: homeport.v1.DeleteTenantRequest
+	(*DeletionStep)(nil),              // 35: homeport.v1.DeletionStep
+	(*DeletionQuery)(nil),             // 36: homeport.v1.DeletionQuery
+	(*ListNodesRequest)(nil),          // 37: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),         // 38: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),      // 39: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil),   // 40: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),    // 41: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),          // 42: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),             // 43: homeport.v1.WhoAmIRequest
+	(*FinishUpgradeRequest)(nil),      // 44: homeport.v1.FinishUpgradeRequest
+	(*Error)(nil),                     // 45: homeport.v1.Error
+	(*CommitResponse)(nil),            // 46: homeport.v1.CommitResponse
+	(*GetResponse)(nil),               // 47: homeport.v1.GetResponse
+	(*ListResponse)(nil),              // 48: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),      // 49: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                    // 50: homeport.v1.Tenant
+	(*StrandedWrite)(nil),             // 51: homeport.v1.StrandedWrite
+	(*GetManyResponse)(nil),           // 52: homeport.v1.GetManyResponse
+	(*SnapshotResponse)(nil),          // 53: homeport.v1.SnapshotResponse
+	(*RoutesResponse)(nil),            // 54: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),           // 55: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),       // 56: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),      // 57: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),     // 58: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),            // 59: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),            // 60: homeport.v1.DigestResponse
+	(*SummarizeStrandedResponse)(nil), // 61: homeport.v1.SummarizeStrandedResponse
+	(*ReplayedStep)(nil),              // 62: homeport.v1.ReplayedStep
+	(*ListLossesResponse)(nil),        // 63: homeport.v1.ListLossesResponse
+	(*Operation)(nil),                 // 64: homeport.v1.Operation
+	(*FailoverPlan)(nil),              // 65: homeport.v1.FailoverPlan
+	(*Done)(nil),                      // 66: homeport.v1.Done
+	(*ListOperationsResponse)(nil),    // 67: homeport.v1.ListOperationsResponse
+	(*InitResponse)(nil),              // 68: homeport.v1.InitResponse
+	(*DeletionProgress)(nil),          // 69: homeport.v1.DeletionProgress
+	(*ListNodesResponse)(nil),         // 70: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil),   // 71: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),         // 72: homeport.v1.ListAuditResponse
+	(*Credential)(nil),                // 73: homeport.v1.Credential
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1651,67 +1725,75 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	31, // 29: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
 	32, // 30: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
 	33, // 31: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
-	34, // 32: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	35, // 33: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	36, // 34: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	37, // 35: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	38, // 36: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	39, // 37: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	40, // 38: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	41, // 39: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	5,  // 40: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	42, // 41: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	43, // 42: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	44, // 43: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	45, // 44: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	46, // 45: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	47, // 46: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	48, // 47: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	49, // 48: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
-	50, // 49: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
-	51, // 50: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	52, // 51: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	53, // 52: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	54, // 53: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	55, // 54: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	56, // 55: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	57, // 56: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	58, // 57: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
-	59, // 58: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
-	60, // 59: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	61, // 60: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	62, // 61: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	63, // 62: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	64, // 63: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	65, // 64: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
-	66, // 65: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	67, // 66: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	68, // 67: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	69, // 68: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	5,  // 69: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
-	9,  // 70: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	10, // 71: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	6,  // 72: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	7,  // 73: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	13, // 74: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
-	8,  // 75: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	16, // 76: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	15, // 77: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 78: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	46, // 79: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	47, // 80: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	43, // 81: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	44, // 82: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	49, // 83: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
-	45, // 84: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	52, // 85: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	51, // 86: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 87: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	79, // [79:88] is the sub-list for method output_type
-	70, // [70:79] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	34, // 32: homeport.v1.Request.delete_tenant:type_name -> homeport.v1.DeleteTenantRequest
+	35, // 33: homeport.v1.Request.deletion_step:type_name -> homeport.v1.DeletionStep
+	36, // 34: homeport.v1.Request.deletion_query:type_name -> homeport.v1.DeletionQuery
+	37, // 35: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	38, // 36: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	39, // 37: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	40, // 38: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	41, // 39: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	42, // 40: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	43, // 41: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	44, // 42: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	5,  // 43: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	45, // 44: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	46, // 45: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	47, // 46: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	48, // 47: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	49, // 48: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	50, // 49: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	51, // 50: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	52, // 51: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
+	53, // 52: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
+	54, // 53: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	55, // 54: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	56, // 55: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	57, // 56: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	58, // 57: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	59, // 58: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	60, // 59: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	61, // 60: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
+	62, // 61: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
+	63, // 62: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	64, // 63: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	65, // 64: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	66, // 65: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	67, // 66: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	68, // 67: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
+	69, // 68: homeport.v1.Response.deletion_progress:type_name -> homeport.v1.DeletionProgress
+	70, // 69: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	71, // 70: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	72, // 71: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	73, // 72: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	5,  // 73: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	9,  // 74: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	10, // 75: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	34, // 76: homeport.v1.Homeport.DeleteTenant:input_type -> homeport.v1.DeleteTenantRequest
+	30, // 77: homeport.v1.Homeport.GetOperation:input_type -> homeport.v1.GetOperationRequest
+	6,  // 78: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	7,  // 79: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	13, // 80: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
+	8,  // 81: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	16, // 82: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	15, // 83: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 84: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	49, // 85: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	50, // 86: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	64, // 87: homeport.v1.Homeport.DeleteTenant:output_type -> homeport.v1.Operation
+	64, // 88: homeport.v1.Homeport.GetOperation:output_type -> homeport.v1.Operation
+	46, // 89: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	47, // 90: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	52, // 91: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
+	48, // 92: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	55, // 93: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	54, // 94: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 95: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	85, // [85:96] is the sub-list for method output_type
+	74, // [74:85] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1750,6 +1832,9 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_ListOperations)(nil),
 		(*Request_Init)(nil),
 		(*Request_ReplayStranded)(nil),
+		(*Request_DeleteTenant)(nil),
+		(*Request_DeletionStep)(nil),
+		(*Request_DeletionQuery)(nil),
 		(*Request_ListNodes)(nil),
 		(*Request_ChangeNode)(nil),
 		(*Request_PutCredential)(nil),
@@ -1784,6 +1869,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Response_Done)(nil),
 		(*Response_ListOperations)(nil),
 		(*Response_Init)(nil),
+		(*Response_DeletionProgress)(nil),
 		(*Response_ListNodes)(nil),
 		(*Response_ListCredentials)(nil),
 		(*Response_ListAudit)(nil),

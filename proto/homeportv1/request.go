@@ -34,6 +34,10 @@ func (r *Request) Tenant() string {
 		return body.SummarizeStranded.GetTenant()
 	case *Request_ReplayStep:
 		return body.ReplayStep.GetOwnerOf()
+	case *Request_DeletionStep:
+		return body.DeletionStep.GetTenant()
+	case *Request_DeletionQuery:
+		return body.DeletionQuery.GetStep().GetTenant()
 	}
 	return ""
 }
@@ -43,7 +47,7 @@ func (r *Request) Writes() bool {
 	switch body := r.Body.(type) {
 	case *Request_Commit, *Request_CreateTenant, *Request_SetQuota, *Request_Resolve, *Request_Move, *Request_Failback,
 		*Request_Vouch, *Request_ClearLosses, *Request_ChangeNode, *Request_PutCredential, *Request_RevokeCredential, *Request_FinishUpgrade,
-		*Request_Init, *Request_ReplayStranded, *Request_ReplayStep:
+		*Request_Init, *Request_ReplayStranded, *Request_ReplayStep, *Request_DeleteTenant, *Request_DeletionStep:
 		return true
 	case *Request_Failover:
 		return !body.Failover.GetDryRun()
@@ -87,7 +91,8 @@ func (r *Request) Token() string {
 
 // Latest reports whether a read must follow a quorum read.
 func (r *Request) Latest() bool {
-	return r.GetGetTenant().GetLatest() || r.GetListTenants().GetLatest() || r.GetSummarizeStranded() != nil
+	return r.GetGetTenant().GetLatest() || r.GetListTenants().GetLatest() || r.GetSummarizeStranded() != nil ||
+		r.GetDeletionQuery() != nil
 }
 
 // Scans reports whether a request may read much of a shard, and so take minutes.

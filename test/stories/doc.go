@@ -9,6 +9,7 @@
 //	moves        planned changes of owner
 //	takeovers    forced ones, the witness, and rivals
 //	ledger       stranded writes and their replays
+//	deletions    deleting a tenant, purging it, and using its name again
 //	olddisks     power losses, old and empty disks, forks, and the operator's words
 //	copies       machines that are replaced while they still run
 //	damage       disks that give back wrong bytes, or none

@@ -44,6 +44,7 @@ type change struct {
 	restated    bool   // the state changed, beyond the ends of the logs
 	interrupted bool   // the records were, at some point, unfit to show
 	switched    bool   // a re-seed put the other bank in use
+	purged      bool   // some tenant's records were dropped
 	written     int    // bytes, of records and of the items of series
 	logged      uint64 // bytes, if leading
 	drafts      []*tenant
@@ -107,6 +108,9 @@ func (s *Shard) Applied(b storage.Batch) {
 	}
 	for _, t := range c.drafts {
 		t.ahead.Store(t.draft)
+	}
+	if c.purged {
+		s.purges++
 	}
 	view := s.publishAhead(c.restated, c.interrupted)
 	b.Commit()
@@ -288,6 +292,10 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		ap.recovery.undoStep(c, body.UndoStep)
 	case *shardpb.Command_EmptyStep:
 		ap.resolver.emptyStep(c, body.EmptyStep)
+	case *shardpb.Command_Condemn:
+		return ap.resolver.orderDeletion(c, body.Condemn)
+	case *shardpb.Command_PurgeStep:
+		return ap.purgeStep(c, body.PurgeStep)
 	case *shardpb.Command_MatchStep:
 		ap.resolver.matchStep(c, body.MatchStep)
 	default:

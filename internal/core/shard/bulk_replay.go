@@ -59,7 +59,7 @@ func (rs *resolver) replayClean(c *change, r *shardpb.ReplayClean) *pb.ReplayedS
 	itemBytes, mayHaveRead := 0, uint64(0)
 	for _, name := range names {
 		item := &shardpb.Item{}
-		if !c.load(c.item(name), item) || c.err != nil {
+		if !c.load(c.item(name), item) || c.err != nil || c.beingDeleted(tenantOfItem(name)) || c.isDoomed(item) {
 			continue
 		}
 		if item.State == open {

@@ -27,6 +27,9 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
+	if c.state.HasDeletions && c.current(r.Tenant).deleted {
+		return refused(noSuchTenant(r.Tenant))
+	}
 	first := c.findIdempotencyRecord(r.Tenant, r.IdempotencyKey)
 	if first != nil && c.hasExpired(r.Tenant, first) {
 		first = nil

@@ -155,7 +155,7 @@ func (rs *resolver) replayCreation(c *change, item *shardpb.Item, r *shardpb.Res
 		return
 	}
 	// The undone tenant may have been through every takeover and every raise.
-	used := max(c.aboveStranded(item.Write.Epoch, item), item.BaseEpoch+c.epochsOfTakeovers())
+	used := max(c.aboveStranded(item.Write.Epoch, item), item.BaseEpoch+c.epochsOfTakeovers(), c.aboveDeleted(tenant))
 	epoch := ownership.NextEpoch(used, c.here)
 	rs.handovers.appendCreation(c, &shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch, Creation: identityOf(item.Write).creation}, done)
 	// An item of an earlier release may carry its tenant's quota, and a later home.

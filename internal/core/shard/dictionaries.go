@@ -17,8 +17,8 @@ import (
 // A tenant's small documents are compressed with a dictionary of its own, and cannot be read without it. Three rules
 // see to it that whoever has such a document also has its dictionary:
 //
-//  1. A dictionary is never changed and never dropped, even if the entry that brought it is stranded. It is stored
-//     twice, on either side of the records, so that no one bad sector costs a tenant all its records.
+//  1. A dictionary never changes, and goes only with its tenant, even if the entry that brought it is stranded. It is
+//     stored twice, on either side of the records, so that no one bad sector costs a tenant all its records.
 //  2. A command or an entry carries every dictionary that it needs, unless both regions are known to have that: it is
 //     then shared. A small commit has no room for one, so it stays plain until its tenant's dictionary is shared.
 //  3. Nothing enters a bank that lacks its dictionary. A commit is refused, and an entry halts the shard. Only a
@@ -46,11 +46,11 @@ func (d tenantDictionary) appendTo(b []byte) []byte {
 	return b
 }
 
-func parseTenantDictionary(b []byte) (d tenantDictionary) {
+func parseTenantDictionary(b []byte) (d tenantDictionary, rest []byte) {
 	var origin uint64
-	uvarints(b, (*uint64)(&d.id), &origin, &d.offset, &d.count)
+	rest = uvarints(b, (*uint64)(&d.id), &origin, &d.offset, &d.count)
 	d.origin = pb.Region(origin)
-	return d
+	return d, rest
 }
 
 // shared reports whether both regions are known to have it, given how far the other has this region's outbox.
@@ -249,7 +249,7 @@ func (c *change) keepCarried(e *shardpb.Entry) bool {
 // adoptDictionary makes a new one the tenant's, and reports whether it may. The tenant's next write carries it.
 func (c *change) adoptDictionary(tenant string, stored []byte) bool {
 	t := c.current(tenant)
-	if !c.shardState.Writable() || !t.exists() || t.owner != c.here || !t.mayRenewDictionary() {
+	if !c.shardState.Writable() || !t.live() || t.owner != c.here || !t.mayRenewDictionary() {
 		return false
 	}
 	kept := c.keepDictionary(tenant, stored)

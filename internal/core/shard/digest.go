@@ -117,7 +117,7 @@ type tenantDigests map[string]*tenantDigest
 
 func (all tenantDigests) add(in schema.Table, key, value []byte) {
 	name, _, _ := bytes.Cut(key, []byte{0})
-	if string(name) == uncreated {
+	if string(name) == uncreated || in == schema.Condemned || in == schema.Deletions {
 		return
 	}
 	t := all[string(name)]

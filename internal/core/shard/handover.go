@@ -29,6 +29,9 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
+	if c.beingDeleted(r.Tenant) {
+		return refused(errBeingDeleted(r.Tenant))
+	}
 	created := !c.current(r.Tenant).exists()
 	if created {
 		if c.current(uncreated).owner != c.here {
@@ -37,6 +40,7 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 		if e := w.takeRoom(c, r); e != nil {
 			return refused(e)
 		}
+		r.Creation = c.uncondemned(r.Tenant, identity{r.Home, r.Creation}).creation
 		owner := r.Home
 		// Only its owner can make the settings that await it, and a takeover could come before the other region has.
 		if r.OtherDeposed || c.shardState.ForkOpen() || len(c.deferredFor(&shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Creation: r.Creation})) > 0 {
@@ -52,7 +56,7 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 			}
 			used = max(used, stranded)
 		}
-		epoch := ownership.NextEpoch(used, owner)
+		epoch := ownership.NextEpoch(max(used, c.aboveDeleted(r.Tenant)), owner)
 		w.appendCreation(c, &shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch, Creation: r.Creation})
 	}
 	t := c.current(r.Tenant)
@@ -153,7 +157,7 @@ func (w *handoverWriter) plan(c *change, m *shardpb.Move) (handovers []*shardpb.
 	tenants := c.rowsOf(slices.Compact(slices.Sorted(slices.Values(m.Tenants)))...)
 	for _, t := range tenants {
 		switch name := t.name; {
-		case !t.exists():
+		case !t.live():
 			return nil, noSuchTenant(name)
 		case t.owner == m.To && t.home == m.To:
 		case t.owner != c.here:
@@ -182,6 +186,7 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 		t.creation, t.firstEpoch, t.firstEpochBumps = h.Creation, h.Epoch, e.EpochBumps
 		c.handoverBytes += HandoverBytes(h.Tenant)
 		ef.ledger.watchCreated(c, h.Tenant, c.shardState.Position(origin, offset).Term)
+		c.succeedDeleted(t, h)
 	}
 	t.home, t.owner, t.epoch = h.Home, h.Owner, h.Epoch
 	if h.Epoch != h.WasEpoch {
@@ -204,7 +209,8 @@ func (ef *effects) retractHandover(c *change, h *shardpb.Handover) {
 		base = baseEpoch(t.firstEpoch, t.firstEpochBumps)
 		c.handoverBytes -= HandoverBytes(h.Tenant)
 		ef.ledger.unwatchCreated(c, h.Tenant)
-		t.dictionary = tenantDictionary{} // as on a replica that has not cached the row
+		c.undoCondemned(h.Tenant)
+		t.dictionary, t.predecessor = tenantDictionary{}, logEnds{} // as on a replica that has not cached the row
 	}
 	undone := func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }
 	ef.setHistory(c, h.Tenant, slices.DeleteFunc(c.keptHistory(h.Tenant), undone))

@@ -57,6 +57,10 @@ func (w *handoverWriter) prepareFor(c *change, command *shardpb.Command) {
 		w.prepare(c, body.SetQuota.GetRequest().GetTenant())
 	case *shardpb.Command_Create:
 		w.prepare(c, body.Create.Tenant)
+	case *shardpb.Command_Condemn:
+		w.prepare(c, body.Condemn.GetTenant())
+	case *shardpb.Command_PurgeStep:
+		w.prepare(c, body.PurgeStep.GetTenant())
 	case *shardpb.Command_Move:
 		for _, tenant := range body.Move.Tenants {
 			w.prepare(c, tenant)

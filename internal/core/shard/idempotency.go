@@ -82,7 +82,11 @@ func (s *Shard) Remembers(tenant, key string) (found bool) {
 }
 
 func (r *reading) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
-	return r.idempotencyRecordUnder(hashKey(tenant, key))
+	found := r.idempotencyRecordUnder(hashKey(tenant, key))
+	if found != nil && r.view.hasDeletions && found.outlives(r.storedRow(tenant)) {
+		return nil
+	}
+	return found
 }
 
 // idempotencyRecordUnder asks the store for every generation, since a reader has no Bloom filter.
@@ -100,7 +104,7 @@ func (c *change) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
 	if key == "" {
 		return nil
 	}
-	return c.idempotencyRecordUnder(hashKey(tenant, key))
+	return c.unlessOfDeleted(tenant, c.idempotencyRecordUnder(hashKey(tenant, key)))
 }
 
 func (c *change) idempotencyRecordUnder(h keyHash) *idempotencyRecord {

@@ -90,6 +90,9 @@ var kinds = [...]kind{
 	shardpb.Kind_KIND_RESCUE:     rescueKind{},
 	shardpb.Kind_KIND_EXPIRY:     expiryKind{},
 	shardpb.Kind_KIND_CLAIM:      claimKind{},
+	shardpb.Kind_KIND_ERASURE:    erasureKind{},
+	shardpb.Kind_KIND_DELETION:   deletionKind{},
+	shardpb.Kind_KIND_PURGE:      purgeKind{},
 }
 
 var errUnknownKind = errors.New("newer than this binary")

@@ -72,7 +72,8 @@ func TestEveryCommandIsRescuedOrKnownNotToBe(t *testing.T) {
 		decisions = "move resolve replay_clean set_quota clear_losses " // They may have been refused. Their entries are recovered.
 		upkeep    = "tick reconcile vouch takeover undo_step salvage seed abandoned_snapshot losses epoch_bumps " +
 			"forgotten_term match_step empty_step rescue preserve_log lost_entries restore set_aside peer_restart " +
-			"bumped_incarnation note_delivery note_successor disks_current_at handover_step keep_fork"
+			"bumped_incarnation note_delivery note_successor disks_current_at handover_step keep_fork " +
+			"purge_step condemn" // An operation repeats the last until both regions have it.
 	)
 	bodies := (&shardpb.Command{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
 	for i := range bodies.Len() {
@@ -172,6 +173,26 @@ var kindStories = []kindStory{
 				east.waitAndEmpty(1, 0)
 			}
 		},
+	},
+	{name: "an erasure", kind: shardpb.Kind_KIND_ERASURE, lasts: true, append: func(east *lone) {
+		east.condemn("newco", identity{pb.East, 7})
+	}},
+	{
+		name: "a deletion", kind: shardpb.Kind_KIND_DELETION,
+		prepare: func(east, west *lone) {
+			withOpenItems(east, west)
+			exchange(east, west)
+			west.condemnAcme()
+		},
+		append: func(east *lone) { east.stepPurges(0) },
+	},
+	{
+		name: "a purge", kind: shardpb.Kind_KIND_PURGE, lasts: true,
+		prepare: func(east, west *lone) {
+			withOpenItems(east, west)
+			east.condemnAcme()
+		},
+		append: func(east *lone) { east.stepPurges(east.ShardState().Outbox.End) },
 	},
 	{name: "a restart", kind: shardpb.Kind_KIND_RESTART, append: func(east *lone) {
 		east.apply(replica.Entry{Branch: 7})
@@ -354,6 +375,7 @@ func TestEveryKindLeavesTheRegionsWithTheSameTables(t *testing.T) {
 				story.append(east)
 				heal(east, west)
 				exchange(east, west)
+				finishPurges(east, west)
 				west.sharedTables().require(t, "in East", east.sharedTables())
 				for table := schema.First; table <= schema.Last; table++ {
 					if !table.Declared() && east.source(east.group.Store()).hasKeys(east.keys.table(table)) {

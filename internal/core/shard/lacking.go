@@ -85,6 +85,7 @@ func (bs *banks) restoreLacking(c *change, portable, value []byte) {
 	if note.Emptied {
 		bs.ledger.emptyItem(c, portable[1:])
 	}
+	c.sweepAgain(tenantOfItem(portable[1:]))
 	c.emptyLater() // The last emptying has passed it over.
 }
 

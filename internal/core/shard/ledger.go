@@ -135,6 +135,7 @@ func (l *ledger) addItem(c *change, item *shardpb.Item) *shardpb.Item {
 	l.storeNewItem(c, name, item)
 	l.countOpen(c, item, 1)
 	c.kindOfItem(item).index(c, l, name, item)
+	c.sweepAgain(e.Tenant)
 	return item
 }
 

@@ -23,12 +23,15 @@ const (
 
 func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 	r.preferLeader()
+	if q.Deleted {
+		return r.listDeleted(q)
+	}
 	list, p := &pb.ListTenantsResponse{}, newPage(q.Limit)
 	_, end := r.table(schema.Tenants)
 	r.scan(r.named(schema.Tenants, q.Cursor), end, func(key, value []byte) bool {
 		name, t := string(r.rest(key)), parseRow(value)
 		switch {
-		case name == uncreated || q.Owner.Valid() && t.owner != q.Owner:
+		case name == uncreated || t.deleted || q.Owner.Valid() && t.owner != q.Owner:
 		case p.take(0):
 			list.Items = append(list.Items, r.shard.describeTenant(name, t))
 		default:
@@ -107,10 +110,11 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 	complete := r.view.leading && r.view.LedgerComplete() && !lacksItems
 	list, room, work := &pb.ListStrandedResponse{Complete: complete}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
 	foreign := r.foreignItems(scope, q.Tenant, r.storedRow(q.Tenant))
+	doomed := r.doomedItems()
 	r.scan(start, end, func(key, value []byte) bool {
 		if room.full() || !work.take(len(value)) {
 			list.Next = idSpelling.EncodeToString(r.rest(key))
-		} else if item := r.itemAskedFor(q, value); item != nil && !foreign(item) {
+		} else if item := r.itemAskedFor(q, value); item != nil && !foreign(item) && !doomed(item) {
 			fetched := r.fetched
 			described := r.describeListed(r.rest(key), item, lacksItems)
 			unreadable := r.passOverLostDictionary()

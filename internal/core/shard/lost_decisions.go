@@ -171,6 +171,9 @@ func isForTenant(decision *shardpb.Item, t *row) bool { return t.identity() == w
 
 // isStillToMake reports whether a replica's decision is not in force, and nothing has replaced it.
 func (s *source) isStillToMake(decision *shardpb.Item, t *row, group *ownership.ShardState) bool {
+	if w := decision.Write; w.Kind == shardpb.Kind_KIND_ERASURE {
+		return !s.isCondemned(w.Tenant, writtenTo(decision))
+	}
 	if w := decision.Write; w.Kind == shardpb.Kind_KIND_RESOLUTION {
 		item := &shardpb.Item{}
 		return s.load(s.item(w.Resolutions[0].Item), item) && item.State == open
@@ -280,6 +283,10 @@ func (s *source) deferredFor(creation *shardpb.Handover) (settings []*shardpb.It
 // decideAgain judges the decision once more, since the leader that passed it on may be of the other region.
 func (rs *resolver) decideAgain(c *change, decision *shardpb.Item) {
 	w := decision.Write
+	if w.Kind == shardpb.Kind_KIND_ERASURE {
+		rs.condemn(c, w.Tenant, writtenTo(decision))
+		return
+	}
 	if w.Kind != shardpb.Kind_KIND_RESOLUTION {
 		rs.handovers.setAgain(c, decision)
 		return

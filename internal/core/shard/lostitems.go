@@ -63,10 +63,10 @@ func (s *Shard) MayStopOn(b *shardpb.Batch) bool {
 
 // namesItems looks at an entry's fields, and does not decode them.
 func namesItems(entry []byte) bool {
-	const resolutions, emptied = 10, 181
+	const resolutions, emptied, removal = 10, 181, 700
 	for len(entry) > 0 {
 		field, _, size := protowire.ConsumeField(entry)
-		if size < 0 || field == resolutions || field == emptied {
+		if size < 0 || field == resolutions || field == emptied || field == removal {
 			return size >= 0
 		}
 		entry = entry[size:]
@@ -83,7 +83,7 @@ func (s *Shard) CanReadItemsOf(b *shardpb.Batch) bool {
 			for _, resolution := range e.Resolutions {
 				r.get(r.item(resolution.Item))
 			}
-			for _, name := range e.Emptied {
+			for _, name := range slices.Concat(e.Emptied, e.Removal.GetItems()) {
 				r.get(r.item(name))
 			}
 		}

@@ -324,7 +324,8 @@ func (l *ledger) keepEarlierRetry(c *change, item *shardpb.Item) {
 	w, key := item.Write, replayKey(item)
 	h := hashKey(w.Tenant, key)
 	for generation := range c.bloomFilter.generationsWith(h, c.state) {
-		if r := parseIdempotencyRecord(c.get(c.idempotencyRecord(generation, h))); r != nil && r.fingerprint == w.Fingerprint {
+		r := c.unlessOfDeleted(w.Tenant, parseIdempotencyRecord(c.get(c.idempotencyRecord(generation, h))))
+		if r != nil && r.fingerprint == w.Fingerprint {
 			c.setKeptRetry(w.Tenant, key, r)
 			return
 		}

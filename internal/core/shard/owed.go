@@ -182,6 +182,7 @@ func (a *audit) auditAll() {
 	a.scanPastDamage(schema.Deferred, a.auditDeferred)
 	if lacksEntries {
 		a.scanPastDamage(schema.Settings, a.auditSetting)
+		a.scanPastDamage(schema.Condemned, a.auditCondemned)
 	}
 	if lacksEntries && a.own.Damaged { // A record that reassembled keys lack may have been deleted, or have lain in a hole.
 		old.KeepFiles()

@@ -140,6 +140,9 @@ func (cm *committer) setQuota(c *change, command *shardpb.SetQuota) Result {
 		return refused(e)
 	}
 	name := command.Request.GetTenant()
+	if c.current(name).deleted {
+		return refused(noSuchTenant(name))
+	}
 	if c.authority(name).owner != c.here {
 		return Result{Elsewhere: true}
 	}

@@ -46,6 +46,8 @@ func (r *reading) serve(request *pb.Request) *pb.Response {
 		return r.listStranded(body.ListStranded, request.Scope)
 	case *pb.Request_SummarizeStranded:
 		return r.summarizeStranded(body.SummarizeStranded, request.Scope)
+	case *pb.Request_DeletionQuery:
+		return r.deletionProgress(body.DeletionQuery)
 	case *pb.Request_ListTakeovers:
 		return r.listTakeovers()
 	case *pb.Request_ListLosses:
@@ -73,6 +75,9 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 		refusal = r.await(name, token)
 	}
 	t, reached := r.shard.tenants.Load().fetch(&r.source, name)
+	if token != "" && r.view.hasDeletions && r.isDeletedToken(name, token, reached) {
+		return nil, nil, r.errDeletedToken(name)
+	}
 	if refusal != nil {
 		if refusal.Code == pb.Code_CODE_STRANDED || refusal.Code == pb.Code_CODE_LOST {
 			r.replaceToken(refusal, name, reached)
@@ -83,7 +88,7 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 		return nil, nil, e
 	}
 	r.remote = r.view.trueOwner(reached.owner) != r.view.Region
-	if !reached.exists() {
+	if !reached.live() {
 		return nil, nil, noSuchTenant(name)
 	}
 	return t, reached, nil
@@ -92,7 +97,7 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 // replaceToken adds what the tenant is now to the refusal of a token that was cut off. That token also stood for the caller's
 // earlier writes. Without another, its next read could miss those that survived.
 func (r *reading) replaceToken(refusal *pb.Error, name string, reached *row) {
-	if reached.exists() {
+	if reached.live() {
 		refusal.Token, refusal.Epoch, refusal.Seq = r.token(name, reached), reached.epoch, reached.seq
 	}
 }

@@ -41,7 +41,9 @@ func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response
 			response = r.serveInScope(request)
 			answer = r.answer
 		}
-		if now := s.ahead.Load(); response == nil || now.interruptions != r.view.interruptions {
+		now := s.ahead.Load()
+		purged := now.purges != r.view.purges && !request.Scans() // A scan is of one moment.
+		if response == nil || now.interruptions != r.view.interruptions || purged {
 			response, answer = unreadable(now.ShardState).Response(), Unfit
 		}
 	})

@@ -150,14 +150,20 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 	for i, raw := range r.entries(q.Origin, after+1, log.End, room.items, room.bytes) {
 		e, offset := &shardpb.Entry{}, after+1+uint64(i)
 		r.check(e.UnmarshalVTUnsafe(raw))
+		by, _ := log.StrandedBy(offset)
+		erased := r.isErased(r.view.Position(q.Origin, offset), e, by != 0)
+		if erased {
+			e.Ops = nil
+		}
 		for _, op := range e.Ops {
 			op.Value = r.decompress(e.Tenant, op.Value)
 		}
 		if !room.takeWhole(e.SizeVT() + limits.DecodedItemBytes*(1+len(e.Ops)+len(e.Handovers))) {
 			break
 		}
-		by, _ := log.StrandedBy(offset)
-		page.Items = append(page.Items, r.describeEntry(offset, e, by != 0))
+		described := r.describeEntry(offset, e, by != 0)
+		described.Erased = erased
+		page.Items = append(page.Items, described)
 	}
 	if len(page.Items) == 0 {
 		if q.After == nil && q.Mark == "" {

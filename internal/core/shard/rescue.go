@@ -196,6 +196,7 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			if settled = (agreed || len(rescue.Items)+len(others) == 0) && r.decompressRescued(rescue); settled {
 				deletes, moreDeletes := r.lostDeletes(others)
 				rescue.Items = slices.Concat(r.view.lostCreations(others), rescue.Items, deletes)
+				rescue.Items = r.withoutDeleted(rescue.Items)
 				var keyed []*shardpb.Item
 				rescue.Decisions, keyed, rescue.Deferred = r.lostDecisions(others)
 				rescue.Deferred = append(rescue.Deferred, r.listsToKeep(others)...)

@@ -69,6 +69,9 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 		for i, raw := range entries {
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
+			if (by == 0 || len(lost) == 0) && r.isPurged(p, e, by != 0) { // A lost item would pass for an erased one.
+				e = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}
+			}
 			if e.Undo == nil && origin == s.region && r.hasSeq(e) && !salvage.Incomplete {
 				e.Undo = r.forLedger(e.Tenant, undos.undoOf(p.Offset, e, p.Offset))
 			}

@@ -23,6 +23,9 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 		return refused(e)
 	}
 	name, tenant, _ := parseItemID(r.Request.Id)
+	if c.current(tenant).deleted {
+		return refused(noSuchTenant(tenant))
+	}
 	if c.authority(tenant).owner != c.here {
 		return Result{Elsewhere: true}
 	}
@@ -40,6 +43,8 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 		return refused(NoSuchItem())
 	}
 	switch {
+	case c.isDoomed(item):
+		return refused(NoSuchItem())
 	case c.metHidden:
 		return refused(errRestsOnHidden())
 	case item.State == open && r.Request.Discard:
@@ -126,6 +131,8 @@ func (rs *resolver) replay(c *change, item *shardpb.Item, r *shardpb.Resolve) *p
 	// See wasRescued.
 	mayBeFiledTwice := !v.made && isRescued(item) && rs.ledger.mayRepeatHidden(c, item.Write.Tenant, replayKey(item))
 	switch {
+	case c.beingDeleted(item.Write.Tenant):
+		return errBeingDeleted(item.Write.Tenant)
 	case c.metHidden || mayBeFiledTwice:
 		return errRestsOnHidden()
 	case v.made:

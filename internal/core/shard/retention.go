@@ -42,6 +42,7 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 		ap.logs.trim(c, c.here, min(through, ap.undos.unneeded(c)))
 		ap.logs.trim(c, c.here.Other(), oldest.InboxEnd)
 	}
+	ap.purgeLogs(c)
 	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.ForkOpen() {
 		// Only a deposed region is left to be re-seeded. For any other, writes are refused once the disk fills.
 		state.DeliveredBeforeAbandoning = proto.Uint64(knownDelivered(state))
@@ -136,5 +137,5 @@ func (s *Shard) OwedBytes() uint64 {
 func (s *Shard) Retains() bool {
 	retains := func(l *ownership.Log) bool { return l.Trimmed < l.End }
 	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox) || s.state.HeldGenerations != nil || awaitsEmptying(s.state) ||
-		len(s.state.InboxKeys.GetBrackets())+len(s.state.OutboxKeys.GetBrackets()) > 0
+		len(s.state.InboxKeys.GetBrackets())+len(s.state.OutboxKeys.GetBrackets()) > 0 || len(s.state.LogPurges) > 0
 }

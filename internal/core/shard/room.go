@@ -11,7 +11,7 @@ import (
 // An idle tenant takes no memory, but a takeover or a failback hands over all of a shard's tenants in one entry, which
 // is applied in one batch. So a shard may have only as many tenants as a node can hand over at once.
 //
-// None can be deleted. So a credential may create them only until it has made as much as is still free, and whoever
+// A credential may create them only until it has made as much as is still free, and whoever
 // comes next finds room. What it has made is counted in the shard, and so outlasts a leader. Only one region at a time
 // may create tenants, and each region counts its own creations: after a takeover a credential gets one more share.
 
@@ -30,6 +30,9 @@ func (w *handoverWriter) takeRoom(c *change, r *shardpb.Create) *pb.Error {
 	var made uint64
 	key := c.named(schema.Creators, r.Actor)
 	uvarints(c.get(key), &made)
+	if c.state.HasDeletions { // Nothing says whose those tenants were, but it cannot have made more than are left.
+		made = min(made, uint64(c.handoverBytes))
+	}
 	if made += uint64(HandoverBytes(r.Tenant)); made+uint64(c.handoverBytes) > min(r.RoomBytes, mostRoomBytes) {
 		return pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "this token has created its share of the tenants that shard %d has room for; choose another name, or use another token", c.shard.ID)
 	}

@@ -63,7 +63,7 @@ func outOfScope(scope *pb.TenantScope, name string, tenant *row) *pb.Error {
 	if scope == nil || !tenant.exists() || tenant.identity() == madeFor(scope, tenant) {
 		return nil
 	}
-	return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this token was made for an earlier tenant named %q, whose creation was undone; ask an admin for a new one", name)
+	return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this token was made for an earlier tenant named %q, which was deleted or undone; ask an admin for a new one", name)
 }
 
 // foreignItems returns a test for the items of a tenant's ledger that a token may not see: those of another tenant's stranded creation,
@@ -113,6 +113,9 @@ func (a *audit) setAsideWrite(item, stored *shardpb.Item) {
 }
 
 func (a *audit) setAsideFor(to identity, item *shardpb.Item) {
+	if a.wasPurged(item) {
+		return
+	}
 	if !isCreation(item) {
 		item.FirstHome, item.Creation = to.firstHome, to.creation
 	}

@@ -64,6 +64,8 @@ type Shard struct {
 	undelivered undeliveredWrites
 	// decisionsSentAt is where the outbox ended once this leader had last passed on lost decisions.
 	decisionsSentAt uint64
+	// purges is as in the view.
+	purges uint64
 
 	pending      map[uint64]func(Result)
 	proposer     uint64 // random, and the high bits of the ID of each of this replica's proposals
@@ -83,6 +85,7 @@ type Shard struct {
 var (
 	_ replica.StateMachine  = (*Shard)(nil)
 	_ replica.Auditor       = (*Shard)(nil)
+	_ replica.Purger        = (*Shard)(nil)
 	_ replica.Rescuer       = (*Shard)(nil)
 	_ replica.StandInKeeper = (*Shard)(nil)
 	_ replica.Summarizer    = (*Shard)(nil)

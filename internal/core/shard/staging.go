@@ -137,6 +137,7 @@ func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
 	state.Orders, state.PeerOrders = bareOrders(survivor.PeerOrders), bareOrders(survivor.Orders)
 	c.noteClaimant()
 	c.adoptExpiry(survivor)
+	rc.logs.adoptPurges(c, survivor)
 	c.emptyLater()
 	rc.ledger.reviewWatches(c)
 	loss := state.Loss

@@ -32,16 +32,24 @@ type row struct {
 	// so the regions may differ in it. It only tells admission what a write may cost (MayRead).
 	largest    uint64
 	dictionary tenantDictionary
+	// deleted says that the row is only a tombstone, which is handed over like any row until it is purged.
+	deleted bool
+	// predecessor is where the logs ended when the last tenant of its name was purged, or zeros.
+	predecessor logEnds
 }
 
 func (r *row) exists() bool { return r.epoch != 0 }
+
+// live reports whether clients have the tenant.
+func (r *row) live() bool { return r.exists() && !r.deleted }
 
 func (r *row) appendTo(b []byte) []byte {
 	b = append(b, byte(r.home), byte(r.owner), byte(r.firstHome), byte(r.lastOrigin))
 	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstEpochBumps, uint64(r.size.records), uint64(r.size.bytes), uint64(r.quota), r.largest} {
 		b = binary.AppendUvarint(b, n)
 	}
-	hasDictionary := r.dictionary.count != 0
+	tellsOfDeletion := r.deleted || r.predecessor != logEnds{}
+	hasDictionary := r.dictionary.count != 0 || tellsOfDeletion
 	if r.creation != 0 || r.importedEpochs != 0 || hasDictionary {
 		b = binary.AppendUvarint(b, r.creation)
 	}
@@ -50,6 +58,12 @@ func (r *row) appendTo(b []byte) []byte {
 	}
 	if hasDictionary {
 		b = r.dictionary.appendTo(b)
+	}
+	if tellsOfDeletion {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, r.predecessor.east), r.predecessor.west)
+	}
+	if r.deleted {
+		b = append(b, 1)
 	}
 	return b
 }
@@ -61,7 +75,8 @@ func parseRow(b []byte) *row {
 		var records, bytes uint64
 		rest := uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstEpochBumps, &records, &bytes,
 			(*uint64)(&r.quota), &r.largest, &r.creation, &r.importedEpochs)
-		r.dictionary = parseTenantDictionary(rest)
+		r.dictionary, rest = parseTenantDictionary(rest)
+		r.deleted = len(uvarints(rest, &r.predecessor.east, &r.predecessor.west)) > 0
 		r.size = size{int64(records), int64(bytes)}
 	}
 	return r
@@ -85,7 +100,7 @@ type census struct {
 }
 
 func (c *census) add(name string, r *row, here pb.Region, n int) {
-	if name == uncreated || !r.exists() {
+	if name == uncreated || !r.live() {
 		return
 	}
 	c.all += n
@@ -108,6 +123,8 @@ func (s *Shard) Owner(tenant string) (owner pb.Region, epoch uint64, cached bool
 	switch _, t := cache.cached(tenant); {
 	case t == nil:
 		return 0, 0, false
+	case t.deleted: // Either region can refuse its writes, since the name is not used again until both have purged it.
+		return s.region, t.epoch, true
 	case t.exists():
 		return cmp.Or(claimant, t.owner), t.epoch, true
 	}

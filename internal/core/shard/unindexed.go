@@ -215,6 +215,8 @@ func (a *audit) auditHiddenValues(lacksEntries bool) {
 			auditRecord(key, value)
 		case in == schema.Settings && lacksEntries && a.isHidden(key):
 			a.auditSetting(key, value)
+		case in == schema.Condemned && lacksEntries && a.isHidden(key):
+			a.auditCondemned(key, value)
 		case in == schema.Deferred && a.isHidden(key):
 			a.auditDeferred(key, value)
 		case in == schema.Ledger && a.isHidden(key):

@@ -35,6 +35,9 @@ type view struct {
 	// interruptions rises whenever the records stop being fit to show. A read counts only if there
 	// was none while it ran, so nobody sees a tenant half undone or half replaced.
 	interruptions uint64
+	// purges rises whenever a tenant's records are dropped, so that a read which has found it live starts over.
+	purges       uint64
+	hasDeletions bool
 }
 
 func (v *view) readable() bool { return v.ready && v.Readable() }
@@ -85,6 +88,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		v.keys, v.dictionaries, v.ready, v.leading = s.keys, s.dictionaries, s.status.Ready, s.status.Leading
 		v.heldGenerations, v.oldKeys = state.HeldGenerations, furthest(furthest(state.KeysExpired, state.KeysExpiring), oldInboxKeys(state))
 		v.history = s.group.History()
+		v.purges, v.hasDeletions = s.purges, state.HasDeletions
 		v.doubts = doubtsOfNonOwner(state)
 		v.losses, v.idempotencyGeneration, v.dictionary = state.Losses, state.IdempotencyGeneration, compression.ID(state.Dictionary)
 	} else {

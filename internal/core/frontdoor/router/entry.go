@@ -95,6 +95,10 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 		}
 	case *pb.Request_SetQuota:
 		r.gatherer.setQuota(actor, request, reply)
+	case *pb.Request_DeletionStep:
+		r.jobs.askGroup(r.local.shardOf(request.Tenant()), actor, request, reply)
+	case *pb.Request_DeletionQuery:
+		r.gatherer.deletionProgress(actor, request, reply)
 	case *pb.Request_PutCredential:
 		r.gatherer.putCredential(actor, request, reply)
 	case *pb.Request_ReadLog:
@@ -137,6 +141,8 @@ func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer fun
 		answer(r.surveys.report())
 	case q.GetReplaced() != "":
 		answer(&routerpb.Answer{Replaced: r.local.hasReplaced(q.Group, q.GetReplaced())})
+	case q.GetDeletion() != nil:
+		r.surveys.reportDeletion(q.Group, q.GetDeletion(), answer)
 	case q.GetHurry():
 		r.host.Hurry()
 		answer(&routerpb.Answer{})
@@ -191,7 +197,8 @@ func (r *Router) serveRemoteRead(from machine.Sender, q *routerpb.Question, answ
 
 func (r *Router) showRemote(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
 	request := q.GetRequest()
-	if request == nil || !request.MayAskFar() && request.GetGetTenant() == nil && request.GetReadLog() == nil {
+	ofNodes := request.GetGetTenant() != nil || request.GetReadLog() != nil || request.GetDeletionQuery() != nil
+	if request == nil || !request.MayAskFar() && !ofNodes {
 		answer(&routerpb.Answer{Response: pb.Errorf(pb.Code_CODE_INVALID, "that request does not cross the link").Response()})
 		return
 	}

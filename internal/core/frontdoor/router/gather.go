@@ -194,7 +194,9 @@ func (g *gatherer) listTenants(actor string, q *pb.ListTenantsRequest, reply fun
 	(&paging[*pb.Tenant]{
 		gatherer: g, actor: actor, reply: reply,
 		ask: func(cursor string, limit uint32) *pb.Request {
-			return &pb.Request{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{Owner: q.Owner, Cursor: cursor, Limit: limit, Latest: q.Latest}}}
+			page := q.CloneVT()
+			page.Cursor, page.Limit = cursor, limit
+			return &pb.Request{Body: &pb.Request_ListTenants{ListTenants: page}}
 		},
 		unwrap: func(response *pb.Response) ([]*pb.Tenant, string) {
 			return response.GetListTenants().GetItems(), response.GetListTenants().GetNext()

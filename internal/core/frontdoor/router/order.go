@@ -58,11 +58,13 @@ func (o *orderRunner) carryOut(j *job) {
 	request, reply := j.GetRequest(), func(response *pb.Response) { o.jobs.respond(j, response) }
 	switch request.GetBody().(type) {
 	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_GetOperation, *pb.Request_ListOperations,
-		*pb.Request_Init, *pb.Request_ReplayStranded:
+		*pb.Request_Init, *pb.Request_ReplayStranded, *pb.Request_DeleteTenant:
 		o.orders.Do(j.Actor, request, reply)
 	case *pb.Request_ClearLosses:
 		ids := request.GetClearLosses().GetIds()
 		o.directory.AuditAndAnswer(j.Actor, "clear_losses", fmt.Sprintf("%d possible losses: %s", len(ids), strings.Join(ids, " ")), reply)
+	case *pb.Request_DeletionStep:
+		o.directory.AuditAndAnswer(j.Actor, "delete_stranded", describeErased(request.GetDeletionStep()), reply)
 	case *pb.Request_SetQuota:
 		o.directory.AuditAndAnswer(j.Actor, "set_quota", describeQuota(request.GetSetQuota()), reply)
 	case *pb.Request_Vouch:

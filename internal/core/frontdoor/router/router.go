@@ -182,6 +182,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		r.behind.review()
 	})
 	r.Mirror.ServeRemote, r.Mirror.Reconciled = r.serveRemote, r.jobs.resume
+	r.Mirror.Audit = r.gatherer.auditErased
 	return r
 }
 

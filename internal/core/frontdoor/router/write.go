@@ -68,8 +68,8 @@ func (w *writer) write(j *job) {
 		return
 	}
 	request := j.GetRequest()
-	if request.GetClearLosses() != nil {
-		w.propose(j, s, func(shard.Result) {}) // each region may clear a loss, whoever owns the tenants
+	if request.GetClearLosses() != nil || request.GetDeletionStep() != nil {
+		w.propose(j, s, func(shard.Result) {}) // each region may clear a loss or condemn a tenant, whoever the owner is
 		return
 	}
 	tenant, _ := tenantOf(request)
@@ -266,6 +266,8 @@ func (w *writer) command(j *job) *shardpb.Command {
 		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: resolve}, Scope: j.GetRequest().Scope}
 	case *pb.Request_ReplayStep:
 		return w.replayStep(j)
+	case *pb.Request_DeletionStep:
+		return &shardpb.Command{Body: &shardpb.Command_Condemn{Condemn: body.DeletionStep}}
 	case *pb.Request_ClearLosses:
 		return &shardpb.Command{Body: &shardpb.Command_ClearLosses{ClearLosses: &shardpb.ClearLosses{Ids: body.ClearLosses.GetIds(), Actor: j.Actor}}}
 	default:

@@ -48,6 +48,7 @@ type Group struct {
 	repairer     repairer
 	logMender    logMender
 	snapshotter  snapshotter
+	purger       purger
 }
 
 // ID returns the group's ID. Safe from any goroutine.
@@ -68,6 +69,7 @@ func (g *Group) Pressure() Pressure { return g.host.Pressure() }
 // connectParts must come before any other use of a group.
 func (g *Group) connectParts() {
 	g.pipeline.Group = g
+	g.purger.Group = g
 	g.applier.Group = g
 	g.checkpointer.Group = g
 	g.elector.Group = g

@@ -119,6 +119,8 @@ type Host struct {
 
 	unindexed         []string // see unindexed.go
 	checkingUnindexed bool
+	// leftAt has, for each group whose replica has left this node since it started, the log's last segment at the time.
+	leftAt map[GroupID]uint32
 
 	now          ticks
 	vouchedUntil ticks
@@ -155,6 +157,7 @@ const (
 func Open(m machine.Machine, c Config) (*Host, error) {
 	h := &Host{m: m, config: c, name: m.Self().Name, groups: map[GroupID]*Group{}, peers: map[uint64]*peer{}, now: 1}
 	h.syncer = syncer{host: h, open: 1}
+	h.leftAt = map[GroupID]uint32{}
 	h.rounds = machine.NewThrottle(m, shortestRound, h.round)
 	h.pressure.Store(&Pressure{})
 
@@ -297,6 +300,7 @@ func (h *Host) tick() {
 		h.tendUnindexed()
 		for _, g := range h.sorted {
 			g.memberKeeper.meetPeers()
+			g.purger.tendPurge()
 		}
 	}
 	h.tendPeers()
@@ -319,6 +323,7 @@ func (h *Host) add(g *Group) {
 
 func (h *Host) remove(g *Group) {
 	delete(h.groups, g.id)
+	h.leftAt[g.id] = h.logs.last().number
 	h.sorted = slices.DeleteFunc(slices.Clone(h.sorted), func(other *Group) bool { return other == g })
 }
 

@@ -62,6 +62,8 @@ type logStore struct {
 	unread []*replicapb.Kept
 	// held says that retired files and spares must stay as they are. See Host.holdsLog.
 	held bool
+	// purgedThrough is the last segment whose file must be deleted, and not written over. See purge.go.
+	purgedThrough uint32
 
 	spares []*segment // oldest first; only a sync touches them
 }
@@ -252,6 +254,7 @@ func (s *logStore) seal() (work func() error, done func()) {
 	}
 	writes, last, lastGap, held := s.waiting, s.segments[len(s.segments)-1], s.lastGap, s.held
 	end := location{segment: last.number, offset: last.size}
+	purgedThrough := s.purgedThrough
 	var free []*segment
 	s.waiting, s.retired = nil, slices.DeleteFunc(s.retired, func(seg *segment) bool {
 		if held || s.keeps(seg.number) {
@@ -267,13 +270,14 @@ func (s *logStore) seal() (work func() error, done func()) {
 		}
 	}
 	return func() error {
+		s.dropSpares(purgedThrough)
 		// In order, so that a segment exists only if all before it are whole.
 		for _, w := range writes {
 			if err := s.write(w, held); err != nil {
 				return err
 			}
 		}
-		s.keepAsSpares(free, lastGap)
+		s.keepAsSpares(free, max(lastGap, purgedThrough))
 		return nil
 	}, done
 }
@@ -312,10 +316,10 @@ func (s *logStore) create(number uint32, held bool) (file vfs.File, length int64
 }
 
 // keepAsSpares leaves the files under their names, where a restart may read them again to no effect.
-// A file that may be damaged is not used again.
-func (s *logStore) keepAsSpares(free []*segment, lastGap uint32) {
+// Those up to lastUnfit may be damaged, or are being purged, and are not used again.
+func (s *logStore) keepAsSpares(free []*segment, lastUnfit uint32) {
 	for _, seg := range free {
-		if seg.file == nil || seg.number <= lastGap {
+		if seg.file == nil || seg.number <= lastUnfit {
 			s.remove(seg)
 		} else {
 			s.spares = append(s.spares, seg)

@@ -25,6 +25,9 @@ func (h *Host) retireSegments() {
 		gap = h.logs.lastGap
 		surplus, due = max(surplus, gap), true
 	}
+	if purged := h.logs.purgedThrough; h.logs.segments[0].number <= purged && purged < h.logs.written.segment {
+		surplus, due = max(surplus, purged), true
+	}
 	if !due || h.retiring {
 		return
 	}

@@ -97,7 +97,7 @@ func (l *leadership) refusal(to pb.Region) *pb.Error {
 // jobsOf counts the operations that began in a term. Those that a takeover has cut short wait for the deposed region, and must not keep others out meanwhile.
 func (l *leadership) jobsOf(term uint64) (n int) {
 	for _, j := range l.jobs {
-		if j.record.GetTerm() >= term && !j.isReplay() {
+		if j.record.GetTerm() >= term && !j.isReplay() && !j.isDeletion() {
 			n++
 		}
 	}

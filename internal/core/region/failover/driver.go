@@ -1,6 +1,7 @@
 // Package failover decides and carries out changes of ownership. Decide, in decide.go, tells each shard's leader
 // whether to take over, rejoin or wait. The rest is the driver, which runs at the directory's leader and sees through
-// moves, failbacks and takeovers, the reinstatement that ends a takeover, and the replay of what that stranded.
+// moves, failbacks and takeovers, the reinstatement that ends a takeover, the replay of what that stranded, and the
+// deletion of tenants.
 //
 // The driver is not trusted with safety. Package lease decides which region is the survivor, and each shard judges an
 // order where it applies it. The driver only sees that what was begun is finished, and says how far
@@ -73,8 +74,8 @@ func New(m machine.Machine, d *directory.Service, l *lease.Service, s Shards) *D
 	return driver
 }
 
-// Do serves a move, failover, failback, replay_stranded, vouch, init, get_operation or list_operations, at
-// the directory's leader.
+// Do serves a move, failover, failback, replay_stranded, delete_tenant, vouch, init, get_operation or
+// list_operations, at the directory's leader.
 func (d *Driver) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 	l := d.leadership()
 	if l == nil {
@@ -90,6 +91,8 @@ func (d *Driver) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 		l.failover(actor, body.Failover, reply)
 	case *pb.Request_ReplayStranded:
 		l.replay(actor, body.ReplayStranded.GetTenant(), reply)
+	case *pb.Request_DeleteTenant:
+		l.deleteTenant(actor, body.DeleteTenant.CloneVT(), reply)
 	case *pb.Request_Vouch:
 		l.vouch(actor, body.Vouch, reply)
 	case *pb.Request_Init:

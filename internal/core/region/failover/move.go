@@ -61,6 +61,8 @@ func (l *leadership) advance(j *job) {
 	overtaken := j.record.GetTerm() < standing.Term || standing.Deposed == l.region && j.record.GetTerm() == standing.Term
 	pending := len(j.record.GetPending()) > 0
 	switch {
+	case j.stored && j.isDeletion():
+		l.advanceDeletion(j)
 	case !j.stored || !j.running() || standing.Term == 0 || standing.Waiting:
 	case j.record.GetOperation().GetKind() == kindFailover: // the shards do it, and watchTakeover follows
 		if overtaken {

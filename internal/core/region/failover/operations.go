@@ -18,6 +18,7 @@ const (
 	kindFailback = "failback"
 	kindFailover = "failover"
 	kindReplay   = "replay"
+	kindDelete   = "delete"
 
 	stateRunning = "running"
 	stateDone    = "done"
@@ -49,6 +50,7 @@ type job struct {
 
 	progress
 	replaying replaying
+	deleting  deleting
 }
 
 func recordName(serial uint64) string { return fmt.Sprintf("%s%020d", recordPrefix, serial) }
@@ -96,7 +98,7 @@ func (l *leadership) resume() {
 		if o := j.record.GetOperation(); o.GetKind() == kindFailover {
 			l.takeover = j
 		}
-		if !j.running() {
+		if !j.running() && !l.awaitsPurge(j) {
 			continue
 		}
 		var tenants failoverpb.Tenants
@@ -145,7 +147,9 @@ func (l *leadership) save(j *job) {
 
 // sweep forgets finished jobs, and deletes one document that is no longer needed.
 func (l *leadership) sweep() {
-	l.jobs = slices.DeleteFunc(l.jobs, func(j *job) bool { return !j.running() && !j.dirty && !j.saving })
+	l.jobs = slices.DeleteFunc(l.jobs, func(j *job) bool {
+		return !j.running() && !j.dirty && !j.saving && !l.awaitsPurge(j)
+	})
 	if l.sweeping {
 		return
 	}

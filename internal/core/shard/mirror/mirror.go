@@ -64,6 +64,8 @@ type Mirror struct {
 	ServeRemote func(w RemoteWrite, answer func(RemoteOutcome))
 	// Reconciled tells that a shard has just become Linked.
 	Reconciled func(shard uint32)
+	// Audit has the audit trail count the stranded writes that went with a tenant.
+	Audit func(tenant string, writes uint64, done func(recorded bool))
 	// CallRoll has the shards that this node leads find out whether they still do.
 	CallRoll func()
 	// Rescuing returns the groups of which this node has writes that are yet to be filed in the ledger.

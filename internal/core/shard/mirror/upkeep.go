@@ -53,6 +53,7 @@ type upkeep struct {
 	reseedHeldSince machine.Instant
 	// afreshSeen is since when this leader has seen the shard await an epoch bump after both it and its peer shard may have forgotten writes, or zero.
 	afreshSeen machine.Instant
+	purging    purging
 }
 
 // VouchDisks is an operator's word that this region's disks are all that is left. Where the region
@@ -185,6 +186,8 @@ func (s *stream) routine(standing lease.Standing) {
 		s.step(shard.MatchStep)
 	case s.shard.EmptyingDue() && !s.shard.AwaitsItem():
 		s.step(shard.EmptyStep)
+	default:
+		s.purge()
 	}
 }
 

@@ -92,6 +92,15 @@ func Tables(scope Scope) iter.Seq[Table] {
 	}
 }
 
+// OfTenants yields the tables that are keyed by tenant, in the order of their keys.
+func OfTenants(yield func(Table) bool) {
+	for t := First; t <= Last; t++ {
+		if t.ByTenant() && !yield(t) {
+			return
+		}
+	}
+}
+
 // Declared reports whether there is such a table.
 func (t Table) Declared() bool { return declared[t].name != "" }
 

@@ -22,6 +22,14 @@ var (
 	Dictionaries = declare('d', "dictionaries", Derived, Mixed, Unlabelled, Essential)
 )
 
+// What is kept for ever of the tenants that were deleted.
+var (
+	// Condemned has a key for each: its name, 0 and its identity. It also has a key for the name alone.
+	Condemned = declare('C', "condemned", Shared, ByTenant, Labelled, Essential)
+	// Deletions maps a name to its last Deletion.
+	Deletions = declare('B', "deletions", Shared, ByTenant, Unlabelled, Essential)
+)
+
 // The series. Each maps an offset to the run of items that ends there.
 var (
 	// EastLog has runs of Entry.

@@ -44,6 +44,10 @@ const (
 	Kind_KIND_EXPIRY Kind = 11
 	// Hands over some of the tenants of a takeover that has too many for one entry. See claims.go.
 	Kind_KIND_CLAIM Kind = 12
+	// These three delete a tenant. See deletions.go.
+	Kind_KIND_ERASURE  Kind = 13
+	Kind_KIND_DELETION Kind = 14
+	Kind_KIND_PURGE    Kind = 15
 )
 
 // Enum value maps for Kind.
@@ -62,6 +66,9 @@ var (
 		10: "KIND_RESCUE",
 		11: "KIND_EXPIRY",
 		12: "KIND_CLAIM",
+		13: "KIND_ERASURE",
+		14: "KIND_DELETION",
+		15: "KIND_PURGE",
 	}
 	Kind_value = map[string]int32{
 		"KIND_WRITE":      0,
@@ -77,6 +84,9 @@ var (
 		"KIND_RESCUE":     10,
 		"KIND_EXPIRY":     11,
 		"KIND_CLAIM":      12,
+		"KIND_ERASURE":    13,
+		"KIND_DELETION":   14,
+		"KIND_PURGE":      15,
 	}
 )
 
@@ -105,6 +115,58 @@ func (x Kind) Number() protoreflect.EnumNumber {
 // Deprecated: Use Kind.Descriptor instead.
 func (Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{0}
+}
+
+type Purge_Stage int32
+
+const (
+	// No condemned tenant has the name. Only the ledger is left to look at.
+	Purge_STAGE_SWEEP Purge_Stage = 0
+	// One has it, and its owner has yet to delete it.
+	Purge_STAGE_CONDEMNED Purge_Stage = 1
+	// Its owner has yet to purge it.
+	Purge_STAGE_DELETED Purge_Stage = 2
+)
+
+// Enum value maps for Purge_Stage.
+var (
+	Purge_Stage_name = map[int32]string{
+		0: "STAGE_SWEEP",
+		1: "STAGE_CONDEMNED",
+		2: "STAGE_DELETED",
+	}
+	Purge_Stage_value = map[string]int32{
+		"STAGE_SWEEP":     0,
+		"STAGE_CONDEMNED": 1,
+		"STAGE_DELETED":   2,
+	}
+)
+
+func (x Purge_Stage) Enum() *Purge_Stage {
+	p := new(Purge_Stage)
+	*p = x
+	return p
+}
+
+func (x Purge_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Purge_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_core_shard_shardpb_shard_proto_enumTypes[1].Descriptor()
+}
+
+func (Purge_Stage) Type() protoreflect.EnumType {
+	return &file_internal_core_shard_shardpb_shard_proto_enumTypes[1]
+}
+
+func (x Purge_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Purge_Stage.Descriptor instead.
+func (Purge_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Command is an entry of a shard's Raft log.
@@ -139,6 +201,8 @@ type Command struct {
 	//	*Command_SetQuota
 	//	*Command_MatchStep
 	//	*Command_EmptyStep
+	//	*Command_Condemn
+	//	*Command_PurgeStep
 	//	*Command_Rescue
 	//	*Command_PreserveLog
 	//	*Command_LostEntries
@@ -442,6 +506,24 @@ func (x *Command) GetEmptyStep() *Step {
 	if x != nil {
 		if x, ok := x.Body.(*Command_EmptyStep); ok {
 			return x.EmptyStep
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCondemn() *homeportv1.DeletionStep {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Condemn); ok {
+			return x.Condemn
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPurgeStep() *PurgeStep {
+	if x != nil {
+		if x, ok := x.Body.(*Command_PurgeStep); ok {
+			return x.PurgeStep
 		}
 	}
 	return nil
@@ -770,6 +852,14 @@ type Command_EmptyStep struct {
 	EmptyStep *Step `protobuf:"bytes,180,opt,name=empty_step,json=emptyStep,proto3,oneof"`
 }
 
+type Command_Condemn struct {
+	Condemn *homeportv1.DeletionStep `protobuf:"bytes,700,opt,name=condemn,proto3,oneof"`
+}
+
+type Command_PurgeStep struct {
+	PurgeStep *PurgeStep `protobuf:"bytes,701,opt,name=purge_step,json=purgeStep,proto3,oneof"`
+}
+
 type Command_Rescue struct {
 	Rescue *Rescue `protobuf:"bytes,95,opt,name=rescue,proto3,oneof"`
 }
@@ -868,6 +958,10 @@ func (*Command_SetQuota) isCommand_Body() {}
 func (*Command_MatchStep) isCommand_Body() {}
 
 func (*Command_EmptyStep) isCommand_Body() {}
+
+func (*Command_Condemn) isCommand_Body() {}
+
+func (*Command_PurgeStep) isCommand_Body() {}
 
 func (*Command_Rescue) isCommand_Body() {}
 
@@ -3058,6 +3152,8 @@ type Entry struct {
 	Emptied [][]byte `protobuf:"bytes,181,rep,name=emptied,proto3" json:"emptied,omitempty"`
 	// What is left of each of those, for a region that lacks the item.
 	EmptiedItems [][]byte `protobuf:"bytes,182,rep,name=emptied_items,json=emptiedItems,proto3" json:"emptied_items,omitempty"`
+	// Of an erasure, a deletion or a purge.
+	Removal *Removal `protobuf:"bytes,700,opt,name=removal,proto3" json:"removal,omitempty"`
 	// The quota or the homes that it changes.
 	Settings []*Setting `protobuf:"bytes,210,rep,name=settings,proto3" json:"settings,omitempty"`
 	// Of a rescue: what the tenants' owner is to decide again.
@@ -3384,6 +3480,13 @@ func (x *Entry) GetEmptiedItems() [][]byte {
 	return nil
 }
 
+func (x *Entry) GetRemoval() *Removal {
+	if x != nil {
+		return x.Removal
+	}
+	return nil
+}
+
 func (x *Entry) GetSettings() []*Setting {
 	if x != nil {
 		return x.Settings
@@ -3426,6 +3529,456 @@ func (x *Entry) GetClaims() *Claims {
 	return nil
 }
 
+// Identity tells the tenants of one name apart. See scope.go.
+type Identity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHome     homeportv1.Region      `protobuf:"varint,1,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	Creation      uint64                 `protobuf:"fixed64,2,opt,name=creation,proto3" json:"creation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Identity) Reset() {
+	*x = Identity{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Identity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Identity) ProtoMessage() {}
+
+func (x *Identity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Identity.ProtoReflect.Descriptor instead.
+func (*Identity) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Identity) GetFirstHome() homeportv1.Region {
+	if x != nil {
+		return x.FirstHome
+	}
+	return homeportv1.Region(0)
+}
+
+func (x *Identity) GetCreation() uint64 {
+	if x != nil {
+		return x.Creation
+	}
+	return 0
+}
+
+// Removal is what an entry takes away under its tenant's name.
+type Removal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of an erasure: the tenants that it condemns, and the names of the ledger's items that it erases.
+	Condemned []*Identity `protobuf:"bytes,1,rep,name=condemned,proto3" json:"condemned,omitempty"`
+	Items     [][]byte    `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	// Of a deletion or a purge: the name's Deletion before it, if any, and after it.
+	Was *Deletion `protobuf:"bytes,3,opt,name=was,proto3" json:"was,omitempty"`
+	Now *Deletion `protobuf:"bytes,4,opt,name=now,proto3" json:"now,omitempty"`
+	// Of a purge: the row that it removes, and the dictionaries that other tenants' items under the name still need.
+	Row              []byte   `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`
+	KeptDictionaries []uint64 `protobuf:"fixed64,6,rep,packed,name=kept_dictionaries,json=keptDictionaries,proto3" json:"kept_dictionaries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Removal) Reset() {
+	*x = Removal{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Removal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Removal) ProtoMessage() {}
+
+func (x *Removal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Removal.ProtoReflect.Descriptor instead.
+func (*Removal) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Removal) GetCondemned() []*Identity {
+	if x != nil {
+		return x.Condemned
+	}
+	return nil
+}
+
+func (x *Removal) GetItems() [][]byte {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *Removal) GetWas() *Deletion {
+	if x != nil {
+		return x.Was
+	}
+	return nil
+}
+
+func (x *Removal) GetNow() *Deletion {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+func (x *Removal) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *Removal) GetKeptDictionaries() []uint64 {
+	if x != nil {
+		return x.KeptDictionaries
+	}
+	return nil
+}
+
+// Deletion is kept for ever of the last tenant that was deleted under a name.
+type Deletion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its KIND_DELETION.
+	Origin homeportv1.Region `protobuf:"varint,1,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
+	Offset uint64            `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Its last epoch.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Once it is purged: the epoch bumps that were counted by then, and where the logs ended.
+	EpochBumps    uint64   `protobuf:"varint,4,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
+	Through       *LogEnds `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletion) Reset() {
+	*x = Deletion{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletion) ProtoMessage() {}
+
+func (x *Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
+func (*Deletion) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Deletion) GetOrigin() homeportv1.Region {
+	if x != nil {
+		return x.Origin
+	}
+	return homeportv1.Region(0)
+}
+
+func (x *Deletion) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Deletion) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Deletion) GetEpochBumps() uint64 {
+	if x != nil {
+		return x.EpochBumps
+	}
+	return 0
+}
+
+func (x *Deletion) GetThrough() *LogEnds {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+// Purge is how far one region has come with a name.
+type Purge struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Stage  Purge_Stage            `protobuf:"varint,2,opt,name=stage,proto3,enum=homeport.shard.Purge_Stage" json:"stage,omitempty"`
+	// The other region must have the outbox up to here first.
+	Awaits uint64 `protobuf:"varint,3,opt,name=awaits,proto3" json:"awaits,omitempty"`
+	// The item from which the sweep of the ledger goes on, or else that it has ended.
+	From  []byte `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	Swept bool   `protobuf:"varint,5,opt,name=swept,proto3" json:"swept,omitempty"`
+	// Those that the items which it has spared need.
+	KeptDictionaries []uint64 `protobuf:"fixed64,6,rep,packed,name=kept_dictionaries,json=keptDictionaries,proto3" json:"kept_dictionaries,omitempty"`
+	// Some tenant or item has been found to go.
+	Removes bool `protobuf:"varint,7,opt,name=removes,proto3" json:"removes,omitempty"`
+	// The open writes that were erased, and that the audit trail has yet to count.
+	UnauditedWrites uint64 `protobuf:"varint,8,opt,name=unaudited_writes,json=unauditedWrites,proto3" json:"unaudited_writes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Purge) Reset() {
+	*x = Purge{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Purge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Purge) ProtoMessage() {}
+
+func (x *Purge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Purge.ProtoReflect.Descriptor instead.
+func (*Purge) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Purge) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Purge) GetStage() Purge_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Purge_STAGE_SWEEP
+}
+
+func (x *Purge) GetAwaits() uint64 {
+	if x != nil {
+		return x.Awaits
+	}
+	return 0
+}
+
+func (x *Purge) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Purge) GetSwept() bool {
+	if x != nil {
+		return x.Swept
+	}
+	return false
+}
+
+func (x *Purge) GetKeptDictionaries() []uint64 {
+	if x != nil {
+		return x.KeptDictionaries
+	}
+	return nil
+}
+
+func (x *Purge) GetRemoves() bool {
+	if x != nil {
+		return x.Removes
+	}
+	return false
+}
+
+func (x *Purge) GetUnauditedWrites() uint64 {
+	if x != nil {
+		return x.UnauditedWrites
+	}
+	return 0
+}
+
+type PurgeStep struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Step   *Step                  `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`
+	// The audit trail has counted so many.
+	AuditedWrites uint64 `protobuf:"varint,3,opt,name=audited_writes,json=auditedWrites,proto3" json:"audited_writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeStep) Reset() {
+	*x = PurgeStep{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeStep) ProtoMessage() {}
+
+func (x *PurgeStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeStep.ProtoReflect.Descriptor instead.
+func (*PurgeStep) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *PurgeStep) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *PurgeStep) GetStep() *Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *PurgeStep) GetAuditedWrites() uint64 {
+	if x != nil {
+		return x.AuditedWrites
+	}
+	return 0
+}
+
+// LogPurge names the parts of both logs that may have a deleted tenant's documents.
+type LogPurge struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Through *LogEnds               `protobuf:"bytes,1,opt,name=through,proto3" json:"through,omitempty"`
+	// That of the outbox there.
+	Incarnation   uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	AgeMs         uint64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPurge) Reset() {
+	*x = LogPurge{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPurge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPurge) ProtoMessage() {}
+
+func (x *LogPurge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPurge.ProtoReflect.Descriptor instead.
+func (*LogPurge) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *LogPurge) GetThrough() *LogEnds {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+func (x *LogPurge) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *LogPurge) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // Asked is a commit as its client sent it. See asked.go.
 type Asked struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3440,7 +3993,7 @@ type Asked struct {
 
 func (x *Asked) Reset() {
 	*x = Asked{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +4005,7 @@ func (x *Asked) String() string {
 func (*Asked) ProtoMessage() {}
 
 func (x *Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +4018,7 @@ func (x *Asked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asked.ProtoReflect.Descriptor instead.
 func (*Asked) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Asked) GetOps() []byte {
@@ -3502,7 +4055,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +4067,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +4080,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Mark) GetClient() uint64 {
@@ -3593,7 +4146,7 @@ type MarkChange struct {
 
 func (x *MarkChange) Reset() {
 	*x = MarkChange{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +4158,7 @@ func (x *MarkChange) String() string {
 func (*MarkChange) ProtoMessage() {}
 
 func (x *MarkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +4171,7 @@ func (x *MarkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkChange.ProtoReflect.Descriptor instead.
 func (*MarkChange) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MarkChange) GetName() []byte {
@@ -3661,7 +4214,7 @@ type KeyedRequest struct {
 
 func (x *KeyedRequest) Reset() {
 	*x = KeyedRequest{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3673,7 +4226,7 @@ func (x *KeyedRequest) String() string {
 func (*KeyedRequest) ProtoMessage() {}
 
 func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3686,7 +4239,7 @@ func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRequest.ProtoReflect.Descriptor instead.
 func (*KeyedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyedRequest) GetKeyHash() []byte {
@@ -3718,7 +4271,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +4283,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +4296,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Setting) GetTenant() string {
@@ -3806,7 +4359,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +4371,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +4384,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Decision) GetOrigin() homeportv1.Region {
@@ -3963,7 +4516,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +4528,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +4541,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeyList) GetStart() []byte {
@@ -4064,7 +4617,7 @@ type FirstStranded struct {
 
 func (x *FirstStranded) Reset() {
 	*x = FirstStranded{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4629,7 @@ func (x *FirstStranded) String() string {
 func (*FirstStranded) ProtoMessage() {}
 
 func (x *FirstStranded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4642,7 @@ func (x *FirstStranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
 func (*FirstStranded) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FirstStranded) GetEpoch() uint64 {
@@ -4124,7 +4677,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4689,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4702,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -4200,7 +4753,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4765,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4778,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Handover) GetTenant() string {
@@ -4313,7 +4866,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4878,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4338,7 +4891,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -4410,7 +4963,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4975,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4988,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -4498,7 +5051,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +5063,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4523,7 +5076,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -4713,7 +5266,7 @@ type ItemOutline struct {
 
 func (x *ItemOutline) Reset() {
 	*x = ItemOutline{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4725,7 +5278,7 @@ func (x *ItemOutline) String() string {
 func (*ItemOutline) ProtoMessage() {}
 
 func (x *ItemOutline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4738,7 +5291,7 @@ func (x *ItemOutline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemOutline.ProtoReflect.Descriptor instead.
 func (*ItemOutline) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ItemOutline) GetWrite() []byte {
@@ -4780,7 +5333,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4792,7 +5345,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4805,7 +5358,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -4860,7 +5413,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4872,7 +5425,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4885,7 +5438,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -4938,7 +5491,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5503,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5516,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -5004,7 +5557,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5016,7 +5569,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5029,7 +5582,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -5110,6 +5663,13 @@ type State struct {
 	EmptyAgain      bool   `protobuf:"varint,185,opt,name=empty_again,json=emptyAgain,proto3" json:"empty_again,omitempty"`
 	// No closed item waits.
 	AllEmptied bool `protobuf:"varint,186,opt,name=all_emptied,json=allEmptied,proto3" json:"all_emptied,omitempty"`
+	// Some tenant has been condemned. Until then, nothing reads the tables that tell of that.
+	HasDeletions bool `protobuf:"varint,700,opt,name=has_deletions,json=hasDeletions,proto3" json:"has_deletions,omitempty"`
+	// The names that this region has yet to purge. See purge.go.
+	Purges []*Purge `protobuf:"bytes,701,rep,name=purges,proto3" json:"purges,omitempty"`
+	// Where the logs ended after each purge, oldest first, until they are trimmed that far. And the last that they were.
+	LogPurges  []*LogPurge `protobuf:"bytes,702,rep,name=log_purges,json=logPurges,proto3" json:"log_purges,omitempty"`
+	LogsPurged *LogPurge   `protobuf:"bytes,703,opt,name=logs_purged,json=logsPurged,proto3" json:"logs_purged,omitempty"`
 	// While it is re-seeded: where its outbox and its inbox part from the survivor's replicas, what it is known to have lost, and the next piece.
 	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
 	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
@@ -5154,7 +5714,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5166,7 +5726,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5179,7 +5739,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -5455,6 +6015,34 @@ func (x *State) GetAllEmptied() bool {
 	return false
 }
 
+func (x *State) GetHasDeletions() bool {
+	if x != nil {
+		return x.HasDeletions
+	}
+	return false
+}
+
+func (x *State) GetPurges() []*Purge {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
+}
+
+func (x *State) GetLogPurges() []*LogPurge {
+	if x != nil {
+		return x.LogPurges
+	}
+	return nil
+}
+
+func (x *State) GetLogsPurged() *LogPurge {
+	if x != nil {
+		return x.LogsPurged
+	}
+	return nil
+}
+
 func (x *State) GetCommon() uint64 {
 	if x != nil {
 		return x.Common
@@ -5624,7 +6212,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5636,7 +6224,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5649,7 +6237,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -5684,7 +6272,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5696,7 +6284,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5709,7 +6297,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -5741,7 +6329,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5753,7 +6341,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5766,7 +6354,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -5802,7 +6390,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5814,7 +6402,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5827,7 +6415,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -5864,7 +6452,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5876,7 +6464,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5889,7 +6477,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -5926,7 +6514,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5938,7 +6526,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5951,7 +6539,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -5987,7 +6575,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5999,7 +6587,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6012,7 +6600,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -6054,7 +6642,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6066,7 +6654,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6079,7 +6667,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -6163,7 +6751,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6175,7 +6763,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6188,7 +6776,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -6284,7 +6872,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6296,7 +6884,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6309,7 +6897,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -6369,7 +6957,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6381,7 +6969,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6394,7 +6982,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -6434,7 +7022,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6446,7 +7034,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6459,7 +7047,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -6479,7 +7067,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6491,7 +7079,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6504,7 +7092,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -6532,7 +7120,7 @@ type TenantDictionary struct {
 
 func (x *TenantDictionary) Reset() {
 	*x = TenantDictionary{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6544,7 +7132,7 @@ func (x *TenantDictionary) String() string {
 func (*TenantDictionary) ProtoMessage() {}
 
 func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6557,7 +7145,7 @@ func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDictionary.ProtoReflect.Descriptor instead.
 func (*TenantDictionary) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *TenantDictionary) GetTenant() string {
@@ -6589,7 +7177,7 @@ type ClaimRule struct {
 
 func (x *ClaimRule) Reset() {
 	*x = ClaimRule{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6601,7 +7189,7 @@ func (x *ClaimRule) String() string {
 func (*ClaimRule) ProtoMessage() {}
 
 func (x *ClaimRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6614,7 +7202,7 @@ func (x *ClaimRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRule.ProtoReflect.Descriptor instead.
 func (*ClaimRule) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ClaimRule) GetMargin() uint64 {
@@ -6659,7 +7247,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6671,7 +7259,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6684,7 +7272,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Claims) GetKept() []string {
@@ -6712,7 +7300,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xd7\x14\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xcc\x15\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -6744,7 +7332,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x126\n" +
 	"\n" +
-	"empty_step\x18\xb4\x01 \x01(\v2\x14.homeport.shard.StepH\x00R\temptyStep\x120\n" +
+	"empty_step\x18\xb4\x01 \x01(\v2\x14.homeport.shard.StepH\x00R\temptyStep\x126\n" +
+	"\acondemn\x18\xbc\x05 \x01(\v2\x19.homeport.v1.DeletionStepH\x00R\acondemn\x12;\n" +
+	"\n" +
+	"purge_step\x18\xbd\x05 \x01(\v2\x19.homeport.shard.PurgeStepH\x00R\tpurgeStep\x120\n" +
 	"\x06rescue\x18_ \x01(\v2\x16.homeport.shard.RescueH\x00R\x06rescue\x129\n" +
 	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x12@\n" +
 	"\flost_entries\x18n \x01(\v2\x1b.homeport.shard.LostEntriesH\x00R\vlostEntries\x123\n" +
@@ -6965,7 +7556,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xbf\x0e\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xf3\x0e\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -7013,7 +7604,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vage_seconds\x18\xb4\x01 \x01(\x04R\n" +
 	"ageSeconds\x12\x19\n" +
 	"\aemptied\x18\xb5\x01 \x03(\fR\aemptied\x12$\n" +
-	"\remptied_items\x18\xb6\x01 \x03(\fR\femptiedItems\x124\n" +
+	"\remptied_items\x18\xb6\x01 \x03(\fR\femptiedItems\x122\n" +
+	"\aremoval\x18\xbc\x05 \x01(\v2\x17.homeport.shard.RemovalR\aremoval\x124\n" +
 	"\bsettings\x18\xd2\x01 \x03(\v2\x17.homeport.shard.SettingR\bsettings\x123\n" +
 	"\tdecisions\x18\xd3\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisions\x122\n" +
 	"\x05order\x18\x95\x02 \x01(\v2\x1b.homeport.shard.OrderRecordR\x05order\x121\n" +
@@ -7023,7 +7615,46 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06claims\x18\xed\x04 \x01(\v2\x16.homeport.shard.ClaimsR\x06claimsB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
-	"\x0e_was_max_bytes\"3\n" +
+	"\x0e_was_max_bytes\"Z\n" +
+	"\bIdentity\x122\n" +
+	"\n" +
+	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
+	"\bcreation\x18\x02 \x01(\x06R\bcreation\"\xee\x01\n" +
+	"\aRemoval\x126\n" +
+	"\tcondemned\x18\x01 \x03(\v2\x18.homeport.shard.IdentityR\tcondemned\x12\x14\n" +
+	"\x05items\x18\x02 \x03(\fR\x05items\x12*\n" +
+	"\x03was\x18\x03 \x01(\v2\x18.homeport.shard.DeletionR\x03was\x12*\n" +
+	"\x03now\x18\x04 \x01(\v2\x18.homeport.shard.DeletionR\x03now\x12\x10\n" +
+	"\x03row\x18\x05 \x01(\fR\x03row\x12+\n" +
+	"\x11kept_dictionaries\x18\x06 \x03(\x06R\x10keptDictionaries\"\xb9\x01\n" +
+	"\bDeletion\x12+\n" +
+	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vepoch_bumps\x18\x04 \x01(\x04R\n" +
+	"epochBumps\x121\n" +
+	"\athrough\x18\x05 \x01(\v2\x17.homeport.shard.LogEndsR\athrough\"\xc8\x02\n" +
+	"\x05Purge\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x121\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x1b.homeport.shard.Purge.StageR\x05stage\x12\x16\n" +
+	"\x06awaits\x18\x03 \x01(\x04R\x06awaits\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\fR\x04from\x12\x14\n" +
+	"\x05swept\x18\x05 \x01(\bR\x05swept\x12+\n" +
+	"\x11kept_dictionaries\x18\x06 \x03(\x06R\x10keptDictionaries\x12\x18\n" +
+	"\aremoves\x18\a \x01(\bR\aremoves\x12)\n" +
+	"\x10unaudited_writes\x18\b \x01(\x04R\x0funauditedWrites\"@\n" +
+	"\x05Stage\x12\x0f\n" +
+	"\vSTAGE_SWEEP\x10\x00\x12\x13\n" +
+	"\x0fSTAGE_CONDEMNED\x10\x01\x12\x11\n" +
+	"\rSTAGE_DELETED\x10\x02\"t\n" +
+	"\tPurgeStep\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12(\n" +
+	"\x04step\x18\x02 \x01(\v2\x14.homeport.shard.StepR\x04step\x12%\n" +
+	"\x0eaudited_writes\x18\x03 \x01(\x04R\rauditedWrites\"v\n" +
+	"\bLogPurge\x121\n" +
+	"\athrough\x18\x01 \x01(\v2\x17.homeport.shard.LogEndsR\athrough\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"3\n" +
 	"\x05Asked\x12\x10\n" +
 	"\x03ops\x18\x01 \x01(\fR\x03ops\x12\x18\n" +
 	"\aresults\x18\x02 \x01(\fR\aresults\"\xd3\x01\n" +
@@ -7172,7 +7803,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xd7\x15\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xa3\x17\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -7224,7 +7855,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vempty_again\x18\xb9\x01 \x01(\bR\n" +
 	"emptyAgain\x12 \n" +
 	"\vall_emptied\x18\xba\x01 \x01(\bR\n" +
-	"allEmptied\x12\x16\n" +
+	"allEmptied\x12$\n" +
+	"\rhas_deletions\x18\xbc\x05 \x01(\bR\fhasDeletions\x12.\n" +
+	"\x06purges\x18\xbd\x05 \x03(\v2\x15.homeport.shard.PurgeR\x06purges\x128\n" +
+	"\n" +
+	"log_purges\x18\xbe\x05 \x03(\v2\x18.homeport.shard.LogPurgeR\tlogPurges\x12:\n" +
+	"\vlogs_purged\x18\xbf\x05 \x01(\v2\x18.homeport.shard.LogPurgeR\n" +
+	"logsPurged\x12\x16\n" +
 	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
 	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +
@@ -7352,7 +7989,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\tH\x00R\x04from\x88\x01\x01\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\tH\x01R\x04next\x88\x01\x01B\a\n" +
 	"\x05_fromB\a\n" +
-	"\x05_next*\xe7\x01\n" +
+	"\x05_next*\x9c\x02\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WRITE\x10\x00\x12\x11\n" +
@@ -7371,7 +8008,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x12\x0f\n" +
 	"\vKIND_EXPIRY\x10\v\x12\x0e\n" +
 	"\n" +
-	"KIND_CLAIM\x10\fB3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
+	"KIND_CLAIM\x10\f\x12\x10\n" +
+	"\fKIND_ERASURE\x10\r\x12\x11\n" +
+	"\rKIND_DELETION\x10\x0e\x12\x0e\n" +
+	"\n" +
+	"KIND_PURGE\x10\x0fB3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_core_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -7385,222 +8026,245 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_core_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
-	(*Command)(nil),                    // 1: homeport.shard.Command
-	(*TimePassed)(nil),                 // 2: homeport.shard.TimePassed
-	(*LostRecord)(nil),                 // 3: homeport.shard.LostRecord
-	(*Delivery)(nil),                   // 4: homeport.shard.Delivery
-	(*Create)(nil),                     // 5: homeport.shard.Create
-	(*SetQuota)(nil),                   // 6: homeport.shard.SetQuota
-	(*Move)(nil),                       // 7: homeport.shard.Move
-	(*Resolve)(nil),                    // 8: homeport.shard.Resolve
-	(*ReplayClean)(nil),                // 9: homeport.shard.ReplayClean
-	(*Batch)(nil),                      // 10: homeport.shard.Batch
-	(*PeerRestart)(nil),                // 11: homeport.shard.PeerRestart
-	(*Tick)(nil),                       // 12: homeport.shard.Tick
-	(*Reconcile)(nil),                  // 13: homeport.shard.Reconcile
-	(*PeerStanding)(nil),               // 14: homeport.shard.PeerStanding
-	(*Word)(nil),                       // 15: homeport.shard.Word
-	(*KeepFork)(nil),                   // 16: homeport.shard.KeepFork
-	(*Vouch)(nil),                      // 17: homeport.shard.Vouch
-	(*Takeover)(nil),                   // 18: homeport.shard.Takeover
-	(*Step)(nil),                       // 19: homeport.shard.Step
-	(*Salvage)(nil),                    // 20: homeport.shard.Salvage
-	(*LostEntries)(nil),                // 21: homeport.shard.LostEntries
-	(*Rescue)(nil),                     // 22: homeport.shard.Rescue
-	(*Seed)(nil),                       // 23: homeport.shard.Seed
-	(*Restore)(nil),                    // 24: homeport.shard.Restore
-	(*SetAside)(nil),                   // 25: homeport.shard.SetAside
-	(*Lacking)(nil),                    // 26: homeport.shard.Lacking
-	(*LostValue)(nil),                  // 27: homeport.shard.LostValue
-	(*Entry)(nil),                      // 28: homeport.shard.Entry
-	(*Asked)(nil),                      // 29: homeport.shard.Asked
-	(*Mark)(nil),                       // 30: homeport.shard.Mark
-	(*MarkChange)(nil),                 // 31: homeport.shard.MarkChange
-	(*KeyedRequest)(nil),               // 32: homeport.shard.KeyedRequest
-	(*Setting)(nil),                    // 33: homeport.shard.Setting
-	(*Decision)(nil),                   // 34: homeport.shard.Decision
-	(*KeyList)(nil),                    // 35: homeport.shard.KeyList
-	(*FirstStranded)(nil),              // 36: homeport.shard.FirstStranded
-	(*Undo)(nil),                       // 37: homeport.shard.Undo
-	(*Handover)(nil),                   // 38: homeport.shard.Handover
-	(*Resolution)(nil),                 // 39: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 40: homeport.shard.Beneath
-	(*Item)(nil),                       // 41: homeport.shard.Item
-	(*ItemOutline)(nil),                // 42: homeport.shard.ItemOutline
-	(*Watch)(nil),                      // 43: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 44: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 45: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 46: homeport.shard.Namesakes
-	(*State)(nil),                      // 47: homeport.shard.State
-	(*Replay)(nil),                     // 48: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 49: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 50: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 51: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 52: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 53: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 54: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 55: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 56: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 57: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 58: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 59: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 60: homeport.shard.ClearLosses
-	(*TenantDictionary)(nil),           // 61: homeport.shard.TenantDictionary
-	(*ClaimRule)(nil),                  // 62: homeport.shard.ClaimRule
-	(*Claims)(nil),                     // 63: homeport.shard.Claims
-	(*homeportv1.CommitRequest)(nil),   // 64: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 65: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 66: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 67: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 68: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 69: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 70: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 71: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 72: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 73: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 74: homeport.v1.Loss
+	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
+	(*Command)(nil),                    // 2: homeport.shard.Command
+	(*TimePassed)(nil),                 // 3: homeport.shard.TimePassed
+	(*LostRecord)(nil),                 // 4: homeport.shard.LostRecord
+	(*Delivery)(nil),                   // 5: homeport.shard.Delivery
+	(*Create)(nil),                     // 6: homeport.shard.Create
+	(*SetQuota)(nil),                   // 7: homeport.shard.SetQuota
+	(*Move)(nil),                       // 8: homeport.shard.Move
+	(*Resolve)(nil),                    // 9: homeport.shard.Resolve
+	(*ReplayClean)(nil),                // 10: homeport.shard.ReplayClean
+	(*Batch)(nil),                      // 11: homeport.shard.Batch
+	(*PeerRestart)(nil),                // 12: homeport.shard.PeerRestart
+	(*Tick)(nil),                       // 13: homeport.shard.Tick
+	(*Reconcile)(nil),                  // 14: homeport.shard.Reconcile
+	(*PeerStanding)(nil),               // 15: homeport.shard.PeerStanding
+	(*Word)(nil),                       // 16: homeport.shard.Word
+	(*KeepFork)(nil),                   // 17: homeport.shard.KeepFork
+	(*Vouch)(nil),                      // 18: homeport.shard.Vouch
+	(*Takeover)(nil),                   // 19: homeport.shard.Takeover
+	(*Step)(nil),                       // 20: homeport.shard.Step
+	(*Salvage)(nil),                    // 21: homeport.shard.Salvage
+	(*LostEntries)(nil),                // 22: homeport.shard.LostEntries
+	(*Rescue)(nil),                     // 23: homeport.shard.Rescue
+	(*Seed)(nil),                       // 24: homeport.shard.Seed
+	(*Restore)(nil),                    // 25: homeport.shard.Restore
+	(*SetAside)(nil),                   // 26: homeport.shard.SetAside
+	(*Lacking)(nil),                    // 27: homeport.shard.Lacking
+	(*LostValue)(nil),                  // 28: homeport.shard.LostValue
+	(*Entry)(nil),                      // 29: homeport.shard.Entry
+	(*Identity)(nil),                   // 30: homeport.shard.Identity
+	(*Removal)(nil),                    // 31: homeport.shard.Removal
+	(*Deletion)(nil),                   // 32: homeport.shard.Deletion
+	(*Purge)(nil),                      // 33: homeport.shard.Purge
+	(*PurgeStep)(nil),                  // 34: homeport.shard.PurgeStep
+	(*LogPurge)(nil),                   // 35: homeport.shard.LogPurge
+	(*Asked)(nil),                      // 36: homeport.shard.Asked
+	(*Mark)(nil),                       // 37: homeport.shard.Mark
+	(*MarkChange)(nil),                 // 38: homeport.shard.MarkChange
+	(*KeyedRequest)(nil),               // 39: homeport.shard.KeyedRequest
+	(*Setting)(nil),                    // 40: homeport.shard.Setting
+	(*Decision)(nil),                   // 41: homeport.shard.Decision
+	(*KeyList)(nil),                    // 42: homeport.shard.KeyList
+	(*FirstStranded)(nil),              // 43: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 44: homeport.shard.Undo
+	(*Handover)(nil),                   // 45: homeport.shard.Handover
+	(*Resolution)(nil),                 // 46: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 47: homeport.shard.Beneath
+	(*Item)(nil),                       // 48: homeport.shard.Item
+	(*ItemOutline)(nil),                // 49: homeport.shard.ItemOutline
+	(*Watch)(nil),                      // 50: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 51: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 52: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 53: homeport.shard.Namesakes
+	(*State)(nil),                      // 54: homeport.shard.State
+	(*Replay)(nil),                     // 55: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 56: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 57: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 58: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 59: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 60: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 61: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 62: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 63: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 64: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 65: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 66: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 67: homeport.shard.ClearLosses
+	(*TenantDictionary)(nil),           // 68: homeport.shard.TenantDictionary
+	(*ClaimRule)(nil),                  // 69: homeport.shard.ClaimRule
+	(*Claims)(nil),                     // 70: homeport.shard.Claims
+	(*homeportv1.CommitRequest)(nil),   // 71: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 72: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 73: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 74: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 75: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 76: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 77: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 78: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 79: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 80: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 81: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 82: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	64,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
-	10,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
-	5,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
-	7,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
-	8,   // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
-	12,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	13,  // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
-	17,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	18,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	19,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
-	20,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	23,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	9,   // 12: homeport.shard.Command.replay_clean:type_name -> homeport.shard.ReplayClean
-	61,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
-	59,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	60,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
-	6,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	19,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	19,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	22,  // 19: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	19,  // 20: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	21,  // 21: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	24,  // 22: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	25,  // 23: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
-	11,  // 24: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	19,  // 25: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	19,  // 26: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
-	16,  // 27: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
-	19,  // 28: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
-	61,  // 29: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
-	4,   // 30: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	3,   // 31: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	65,  // 32: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	65,  // 33: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	2,   // 34: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	66,  // 35: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	67,  // 36: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	66,  // 37: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	68,  // 38: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	69,  // 39: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	66,  // 40: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	70,  // 41: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	14,  // 42: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
-	15,  // 43: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	15,  // 44: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	15,  // 45: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	15,  // 46: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	28,  // 47: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	66,  // 48: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	49,  // 49: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	41,  // 50: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	41,  // 51: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	41,  // 52: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	47,  // 53: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	27,  // 54: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	27,  // 55: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	39,  // 56: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 57: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	71,  // 58: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	37,  // 59: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	38,  // 60: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	39,  // 61: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	72,  // 62: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	29,  // 63: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	31,  // 64: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	41,  // 65: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	32,  // 66: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	49,  // 67: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	49,  // 68: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	33,  // 69: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	41,  // 70: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	56,  // 71: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	41,  // 72: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	62,  // 73: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	63,  // 74: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	30,  // 75: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	30,  // 76: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 77: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	34,  // 78: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	34,  // 79: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	66,  // 80: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	34,  // 81: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	66,  // 82: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	66,  // 83: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	34,  // 84: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	36,  // 85: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	49,  // 86: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	49,  // 87: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	66,  // 88: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	66,  // 89: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	66,  // 90: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	66,  // 91: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	66,  // 92: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	73,  // 93: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	40,  // 94: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	28,  // 95: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	66,  // 96: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	73,  // 97: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	40,  // 98: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	70,  // 99: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	35,  // 100: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	66,  // 101: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	73,  // 102: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	44,  // 103: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	45,  // 104: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	49,  // 105: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	70,  // 106: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	55,  // 107: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	56,  // 108: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	56,  // 109: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	58,  // 110: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	57,  // 111: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	54,  // 112: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	53,  // 113: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	49,  // 114: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	49,  // 115: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	49,  // 116: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	50,  // 117: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	50,  // 118: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	49,  // 119: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	51,  // 120: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	72,  // 121: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	48,  // 122: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	21,  // 123: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	52,  // 124: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	49,  // 125: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	49,  // 126: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	72,  // 127: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	62,  // 128: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	74,  // 129: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	58,  // 130: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	131, // [131:131] is the sub-list for method output_type
-	131, // [131:131] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	71,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
+	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
+	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
+	9,   // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
+	13,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
+	14,  // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
+	18,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	19,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	20,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
+	21,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	24,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	10,  // 12: homeport.shard.Command.replay_clean:type_name -> homeport.shard.ReplayClean
+	68,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
+	66,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	67,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
+	20,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	20,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
+	72,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	34,  // 20: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
+	23,  // 21: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	20,  // 22: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	22,  // 23: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	25,  // 24: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	26,  // 25: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	12,  // 26: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	20,  // 27: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	20,  // 28: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
+	17,  // 29: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
+	20,  // 30: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
+	68,  // 31: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	5,   // 32: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	4,   // 33: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	73,  // 34: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	73,  // 35: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	3,   // 36: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	74,  // 37: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	75,  // 38: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	74,  // 39: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	76,  // 40: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	77,  // 41: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	74,  // 42: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	78,  // 43: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	15,  // 44: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	16,  // 45: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	16,  // 46: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	16,  // 47: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	16,  // 48: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	29,  // 49: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	74,  // 50: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	56,  // 51: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	48,  // 52: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	48,  // 53: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	48,  // 54: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	54,  // 55: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	28,  // 56: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	28,  // 57: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	46,  // 58: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 59: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	79,  // 60: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	44,  // 61: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	45,  // 62: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	46,  // 63: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	80,  // 64: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	36,  // 65: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	38,  // 66: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	48,  // 67: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	39,  // 68: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	56,  // 69: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	56,  // 70: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	31,  // 71: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
+	40,  // 72: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	48,  // 73: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	63,  // 74: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	48,  // 75: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	69,  // 76: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	70,  // 77: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	74,  // 78: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	30,  // 79: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
+	32,  // 80: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
+	32,  // 81: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
+	74,  // 82: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	56,  // 83: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	1,   // 84: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
+	20,  // 85: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	56,  // 86: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	37,  // 87: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	37,  // 88: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 89: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	41,  // 90: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	41,  // 91: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	74,  // 92: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	41,  // 93: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	74,  // 94: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	74,  // 95: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	41,  // 96: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	43,  // 97: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	56,  // 98: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	56,  // 99: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	74,  // 100: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	74,  // 101: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	74,  // 102: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	74,  // 103: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	74,  // 104: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	81,  // 105: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	47,  // 106: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	29,  // 107: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	74,  // 108: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	81,  // 109: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	47,  // 110: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	78,  // 111: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	42,  // 112: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	74,  // 113: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	81,  // 114: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	51,  // 115: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	52,  // 116: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	56,  // 117: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	78,  // 118: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	62,  // 119: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	63,  // 120: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	63,  // 121: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	65,  // 122: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	64,  // 123: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	61,  // 124: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	60,  // 125: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	56,  // 126: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	56,  // 127: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	56,  // 128: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	57,  // 129: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	57,  // 130: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	56,  // 131: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	58,  // 132: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	33,  // 133: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	35,  // 134: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	35,  // 135: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	80,  // 136: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	55,  // 137: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	22,  // 138: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	59,  // 139: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	56,  // 140: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	56,  // 141: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	80,  // 142: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	69,  // 143: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	82,  // 144: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	65,  // 145: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	146, // [146:146] is the sub-list for method output_type
+	146, // [146:146] is the sub-list for method input_type
+	146, // [146:146] is the sub-list for extension type_name
+	146, // [146:146] is the sub-list for extension extendee
+	0,   // [0:146] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -7632,6 +8296,8 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_SetQuota)(nil),
 		(*Command_MatchStep)(nil),
 		(*Command_EmptyStep)(nil),
+		(*Command_Condemn)(nil),
+		(*Command_PurgeStep)(nil),
 		(*Command_Rescue)(nil),
 		(*Command_PreserveLog)(nil),
 		(*Command_LostEntries)(nil),
@@ -7647,20 +8313,20 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[27].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[33].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[34].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[39].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[40].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[46].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[54].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[55].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[62].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[52].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[60].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[61].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   63,
+			NumEnums:      2,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,7 @@
 // space's manifest (manifest.go), which lists the pages and the segments. Opening reads only the manifests,
 // unless both are lost: the segments then say what they held (footer.go).
 // A segment is deleted when nothing in it is live, and compaction moves what is left in the emptiest (compact.go).
+// A purge has it empty them all (purge.go).
 // After a start, all are checked in the background (scrub.go). The index is kept twice, and a damaged value is kept
 // until another replica has supplied it (damage.go). Values that must outlive the index have labels (label.go).
 // A warning that must outlive any part of the index is a mark on each page (mark.go).

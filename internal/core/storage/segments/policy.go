@@ -69,8 +69,8 @@ func (v *version) smallSegmentBytes() int64 { return int64(v.space.store.tuning.
 // need is one or more if the version has more garbage, more segments or older ones than are tolerated.
 func (v *version) need(c conditions) float64 {
 	need := max(float64(v.size-v.live)/float64(v.toleratedGarbage(c)+1), float64(len(v.segments))/float64(v.toleratedSegments()))
-	for _, s := range v.segments {
-		if c.age(s) >= oldestSeconds {
+	for number, s := range v.segments {
+		if c.age(s) >= oldestSeconds || v.space.purges(number) {
 			return max(need, 1)
 		}
 	}
@@ -97,7 +97,7 @@ func (v *version) victims(c conditions) map[uint64]bool {
 		wasteful := garbage > v.toleratedGarbage(c)/2 && float64(s.size-s.live) > float64(s.live)*c.tolerance/2
 		// To sweep one that has only the root would just make another.
 		crowded := len(numbers)-len(victims) > v.toleratedSegments()/2 && s.live < v.smallSegmentBytes() && s.live > 0
-		if (wasteful || crowded || c.age(s) >= oldSeconds) && s.live <= budget {
+		if (wasteful || crowded || c.age(s) >= oldSeconds || v.space.purges(number)) && s.live <= budget {
 			victims[number] = true
 			garbage, budget = garbage-(s.size-s.live), budget-s.live
 		}

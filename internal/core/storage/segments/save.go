@@ -144,6 +144,7 @@ func (c *checkpoint) revise(index int) {
 	// A deletion is shorter than the entry that it hides, so a page that has lost all its keys would never reach the
 	// rule above. It would count as live for ever, and every list would have to go through it.
 	if delta = c.amend(base, delta, changes); rewrites || deletes && 2*delta.deletions() > (base.runs()-1)*runLength {
+		p.low = c.boundAfterDrops(p.low, base, delta)
 		c.rewrite(p, base, delta, func(_ []byte, p payload) payload { return p })
 	} else {
 		c.releaseBlock(p.delta)

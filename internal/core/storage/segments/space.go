@@ -29,7 +29,9 @@ type Space struct {
 	lastSegment atomic.Uint64
 	// unchecked is the highest segment that was there at the start and has not been scrubbed since, or zero.
 	unchecked atomic.Uint64
-	damage    damageList
+	// purgedThrough is the highest segment that is to be emptied however full it is. See purge.go.
+	purgedThrough atomic.Uint64
+	damage        damageList
 	// deletedMirrors has the open mirrors of the segments in deleted, by number.
 	deletedMirrors sync.Map
 	// These are for cachedvalues.go. A section counts as cached once it has ever had a value there.

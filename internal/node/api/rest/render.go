@@ -20,13 +20,15 @@ import (
 // Where JSON differs from protobuf.
 var (
 	renamed = map[protoreflect.FullName]string{"homeport.v1.Tenant.name": "tenant"}
-	hidden  = set("Credential.secret_hash", "Credential.tenant_creation", "Tenant.creation", "CommitResponse.span")
+	hidden  = set("Credential.secret_hash", "Credential.tenant_creation", "Tenant.creation", "CommitResponse.span",
+		"Operation.creation")
 	// omittedIfEmpty are fields that only some answers have.
 	omittedIfEmpty = set("Done.provisional", "Tenant.history", "CommitResponse.etag", "Credential.tenant", "DigestResponse.by_tenant",
 		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms", "StrandedWrite.before_unknown",
 		"StrandedWrite.conflict_key", "StrandedWrite.home", "StrandedWrite.before_omitted", "StrandedWrite.current_omitted",
 		"StrandedWrite.current_digest", "StrandedWrite.emptied", "StrandedWrite.made", "StrandedOp.null_documents",
 		"StrandedWrite.outcome_unknown", "StrandedWrite.incomplete", "StrandedWrite.may_be_in_force", "StrandedOp.if_match", "StrandedOp.if_absent",
+		"Operation.purged", "LogEntry.erased",
 		"Record.value", "Record.etag", "Record.absent",
 		"StrandedWrite.resolves", "StrandedSummary.unjudged", "StrandedSummary.superseded",
 		"Operation.conflicting", "Operation.tenant",

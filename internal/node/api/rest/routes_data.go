@@ -51,12 +51,13 @@ func dataRoutes() []*route {
 	}, orRemote(&route{
 		method: "GET", path: tenant, id: "getTenant", summary: "Read a tenant, as this region knows it.",
 		parameters: []*parameter{tenantParameter, afterParameter, waitParameter}, gives: ok(message(&pb.Tenant{})), request: getTenant,
-	}), {
+	}), deleteTenantRoute(tenant), {
 		method: "PUT", path: tenant + "/quota", id: "setQuota", summary: "Limit the bytes that a tenant may hold, or lift its limit.",
 		parameters: []*parameter{tenantParameter, quotaKeyParameter}, takes: newQuota{}, gives: ok(message(&pb.Tenant{})), request: setQuota,
 	}, {
 		method: "GET", path: "/v1/tenants", id: "listTenants", summary: "List tenants.",
-		parameters: []*parameter{ownerParameter, limitParameter, cursorParameter}, gives: ok(message(&pb.ListTenantsResponse{})), request: listTenants,
+		parameters: []*parameter{ownerParameter, deletedParameter, limitParameter, cursorParameter},
+		gives:      ok(message(&pb.ListTenantsResponse{})), request: listTenants,
 	}, {
 		method: "PUT", path: record, id: "putRecord", summary: "Save a JSON document of up to 1 MiB.",
 		parameters: recordParameters, takes: json.RawMessage{}, gives: saved, request: putRecord, answer: answerCommit,
@@ -125,6 +126,7 @@ func getTenant(in *input) *pb.Request {
 
 func listTenants(in *input) *pb.Request {
 	request := &pb.ListTenantsRequest{Cursor: in.text(cursorParameter), Limit: in.limit()}
+	request.Deleted = in.boolean(deletedParameter)
 	if owner := in.text(ownerParameter); owner != "" {
 		request.Owner = in.region("owner", owner)
 	}

@@ -30,6 +30,7 @@ var listBounds = map[protoreflect.FullName]*listBound{
 // conditions are the fields that guard a request, and do not if they are empty. One that is sent empty was meant to have a value.
 var conditions = []protoreflect.FullName{
 	"homeport.v1.Op.if",
+	"homeport.v1.DeleteTenantRequest.idempotency_key",
 	"homeport.v1.Op.if_match", "homeport.v1.CommitRequest.idempotency_key", "homeport.v1.ResolveRequest.if_current",
 	"homeport.v1.CreateTenantRequest.idempotency_key", "homeport.v1.GetRequest.after", "homeport.v1.ListRequest.after", "homeport.v1.GetTenantRequest.after",
 	"homeport.v1.SnapshotRequest.after", "homeport.v1.SnapshotRequest.moment",

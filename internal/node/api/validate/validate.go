@@ -55,7 +55,8 @@ func Request(request *pb.Request) *pb.Error {
 		return cmp.Or(Region("origin", r.Origin), validPage(r.Mark, r.Limit), validWait("", &r.WaitMs))
 	case *pb.Request_ListTenants:
 		r := body.ListTenants
-		return cmp.Or(Region("owner", cmp.Or(r.Owner, pb.East)), validPage(r.Cursor, r.Limit))
+		return cmp.Or(Region("owner", cmp.Or(r.Owner, pb.East)), validPage(r.Cursor, r.Limit),
+			That(!r.Deleted || r.Owner == 0, "a deleted tenant has no owner; give only one of owner and deleted"))
 	case *pb.Request_ListLosses:
 		return validPage(body.ListLosses.Cursor, body.ListLosses.Limit)
 	case *pb.Request_ListStranded:
@@ -68,6 +69,8 @@ func Request(request *pb.Request) *pb.Error {
 		return cmp.Or(validName("tenant", cmp.Or(r.Tenant, "any")), validPage(r.Cursor, r.Limit))
 	case *pb.Request_ReplayStep:
 		return Invalid("only nodes send the steps of a replay; begin one with replay_stranded")
+	case *pb.Request_DeletionStep, *pb.Request_DeletionQuery:
+		return Invalid("only nodes send the steps of a deletion; begin one with delete_tenant")
 	case nil:
 		return Invalid("the request is empty, or of a kind that this node does not know")
 	}
@@ -81,6 +84,9 @@ func validOrder(request *pb.Request) *pb.Error {
 		return cmp.Or(validName("tenant", body.SetQuota.GetTenant()),
 			validText("the idempotency key", body.SetQuota.GetIdempotencyKey(), limits.IdempotencyKeyBytes),
 			That(body.SetQuota.GetMaxBytes() <= math.MaxInt64, "max_bytes must be a number of bytes, or null to lift the quota"))
+	case *pb.Request_DeleteTenant:
+		return cmp.Or(validName("tenant", body.DeleteTenant.GetTenant()),
+			validText("the idempotency key", body.DeleteTenant.GetIdempotencyKey(), limits.IdempotencyKeyBytes))
 	case *pb.Request_Move:
 		return validMove(body.Move)
 	case *pb.Request_Failover:

@@ -53,6 +53,7 @@ type Question struct {
 	//	*Question_Replaced
 	//	*Question_Hurry
 	//	*Question_Word
+	//	*Question_Deletion
 	Body          isQuestion_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -219,6 +220,15 @@ func (x *Question) GetWord() *homeportv1.VouchRequest {
 	return nil
 }
 
+func (x *Question) GetDeletion() *homeportv1.DeletionQuery {
+	if x != nil {
+		if x, ok := x.Body.(*Question_Deletion); ok {
+			return x.Deletion
+		}
+	}
+	return nil
+}
+
 type isQuestion_Body interface {
 	isQuestion_Body()
 }
@@ -250,6 +260,11 @@ type Question_Word struct {
 	Word *homeportv1.VouchRequest `protobuf:"bytes,580,opt,name=word,proto3,oneof"`
 }
 
+type Question_Deletion struct {
+	// Asks what this node still has of a tenant that its shard has deleted. The response has the obstacle.
+	Deletion *homeportv1.DeletionQuery `protobuf:"bytes,700,opt,name=deletion,proto3,oneof"`
+}
+
 func (*Question_Request) isQuestion_Body() {}
 
 func (*Question_Move) isQuestion_Body() {}
@@ -261,6 +276,8 @@ func (*Question_Replaced) isQuestion_Body() {}
 func (*Question_Hurry) isQuestion_Body() {}
 
 func (*Question_Word) isQuestion_Body() {}
+
+func (*Question_Deletion) isQuestion_Body() {}
 
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -539,7 +556,7 @@ var File_internal_core_frontdoor_router_routerpb_router_proto protoreflect.FileD
 
 const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x9c\x04\n" +
+	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xd7\x04\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -558,7 +575,8 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x06survey\x18\x06 \x01(\v2\x17.homeport.router.SurveyH\x00R\x06survey\x12\x1c\n" +
 	"\breplaced\x18\x14 \x01(\tH\x00R\breplaced\x12\x16\n" +
 	"\x05hurry\x18( \x01(\bH\x00R\x05hurry\x120\n" +
-	"\x04word\x18\xc4\x04 \x01(\v2\x19.homeport.v1.VouchRequestH\x00R\x04wordB\x06\n" +
+	"\x04word\x18\xc4\x04 \x01(\v2\x19.homeport.v1.VouchRequestH\x00R\x04word\x129\n" +
+	"\bdeletion\x18\xbc\x05 \x01(\v2\x1a.homeport.v1.DeletionQueryH\x00R\bdeletionB\x06\n" +
 	"\x04body\"E\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
@@ -606,31 +624,33 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP() []b
 
 var file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_core_frontdoor_router_routerpb_router_proto_goTypes = []any{
-	(*Question)(nil),                // 0: homeport.router.Question
-	(*Survey)(nil),                  // 1: homeport.router.Survey
-	(*Answer)(nil),                  // 2: homeport.router.Answer
-	(*homeportv1.Request)(nil),      // 3: homeport.v1.Request
-	(*shardpb.Move)(nil),            // 4: homeport.shard.Move
-	(*homeportv1.VouchRequest)(nil), // 5: homeport.v1.VouchRequest
-	(*homeportv1.Response)(nil),     // 6: homeport.v1.Response
-	(*homeportv1.ShardStatus)(nil),  // 7: homeport.v1.ShardStatus
-	(*homeportv1.NodeTraffic)(nil),  // 8: homeport.v1.NodeTraffic
-	(*homeportv1.Wait)(nil),         // 9: homeport.v1.Wait
+	(*Question)(nil),                 // 0: homeport.router.Question
+	(*Survey)(nil),                   // 1: homeport.router.Survey
+	(*Answer)(nil),                   // 2: homeport.router.Answer
+	(*homeportv1.Request)(nil),       // 3: homeport.v1.Request
+	(*shardpb.Move)(nil),             // 4: homeport.shard.Move
+	(*homeportv1.VouchRequest)(nil),  // 5: homeport.v1.VouchRequest
+	(*homeportv1.DeletionQuery)(nil), // 6: homeport.v1.DeletionQuery
+	(*homeportv1.Response)(nil),      // 7: homeport.v1.Response
+	(*homeportv1.ShardStatus)(nil),   // 8: homeport.v1.ShardStatus
+	(*homeportv1.NodeTraffic)(nil),   // 9: homeport.v1.NodeTraffic
+	(*homeportv1.Wait)(nil),          // 10: homeport.v1.Wait
 }
 var file_internal_core_frontdoor_router_routerpb_router_proto_depIdxs = []int32{
-	3, // 0: homeport.router.Question.request:type_name -> homeport.v1.Request
-	4, // 1: homeport.router.Question.move:type_name -> homeport.shard.Move
-	1, // 2: homeport.router.Question.survey:type_name -> homeport.router.Survey
-	5, // 3: homeport.router.Question.word:type_name -> homeport.v1.VouchRequest
-	6, // 4: homeport.router.Answer.response:type_name -> homeport.v1.Response
-	7, // 5: homeport.router.Answer.shards:type_name -> homeport.v1.ShardStatus
-	8, // 6: homeport.router.Answer.traffic:type_name -> homeport.v1.NodeTraffic
-	9, // 7: homeport.router.Answer.waits:type_name -> homeport.v1.Wait
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: homeport.router.Question.request:type_name -> homeport.v1.Request
+	4,  // 1: homeport.router.Question.move:type_name -> homeport.shard.Move
+	1,  // 2: homeport.router.Question.survey:type_name -> homeport.router.Survey
+	5,  // 3: homeport.router.Question.word:type_name -> homeport.v1.VouchRequest
+	6,  // 4: homeport.router.Question.deletion:type_name -> homeport.v1.DeletionQuery
+	7,  // 5: homeport.router.Answer.response:type_name -> homeport.v1.Response
+	8,  // 6: homeport.router.Answer.shards:type_name -> homeport.v1.ShardStatus
+	9,  // 7: homeport.router.Answer.traffic:type_name -> homeport.v1.NodeTraffic
+	10, // 8: homeport.router.Answer.waits:type_name -> homeport.v1.Wait
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_frontdoor_router_routerpb_router_proto_init() }
@@ -645,6 +665,7 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_init() {
 		(*Question_Replaced)(nil),
 		(*Question_Hurry)(nil),
 		(*Question_Word)(nil),
+		(*Question_Deletion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

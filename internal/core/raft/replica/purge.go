@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tidewell.dev/homeport/internal/core/storage/durable"
+)
+
+// What a state machine deletes stays in the node's files for a while: in the store until a compaction comes to it, and
+// in the log until that has been written over, which on an idle node is never. A purge ends that, in three steps:
+//
+//  1. A checkpoint takes the deletions to the store, and leaves the log's entries unneeded.
+//  2. Compaction empties every segment of the replica's store. The node begins a new file of its log, and deletes all
+//     the others as soon as no follower and no repair needs them.
+//  3. When those files are gone, the replica records that, so that a restart does not begin again.
+//
+// Each replica sees to this by itself. So does one that was away, or is back on an old disk, once it has caught up.
+
+// purgedFolder has, for each group, the last mark that its files here were purged for.
+const purgedFolder = "copies/purged"
+
+// Purger is a state machine that may want what it has deleted gone from the files.
+type Purger interface {
+	// PurgeMark runs on the loop. Each new mark calls for a purge, and nil for none.
+	PurgeMark() []byte
+}
+
+// purger takes a replica's files through one purge at a time.
+type purger struct {
+	*Group
+	// purgedFor is the mark that is recorded, once that has been read.
+	purgedFor []byte
+	markRead  bool
+	// purging is the mark of the purge that is under way, which the state had at an index.
+	purging   []byte
+	purgeFrom uint64
+	// logThrough is the log's last segment that must go. It is zero until the checkpoint is durable.
+	logThrough uint32
+	onWorker   bool
+}
+
+// tendPurge runs once a second.
+func (pu *purger) tendPurge() {
+	state, can := pu.state.(Purger)
+	if !can || pu.onWorker {
+		return
+	}
+	switch {
+	case !pu.status.Ready || pu.applied.Index < pu.purgeFrom:
+		pu.purging, pu.purgeFrom = nil, 0
+	case pu.purging == nil:
+		pu.beginPurge(state.PurgeMark())
+	case pu.checkpointer.saved < pu.purgeFrom:
+		if !pu.checkpointer.saving && !pu.checkpointer.awaitsRoom() {
+			pu.host.save(pu.Group)
+		}
+	case pu.logThrough == 0:
+		pu.repairer.savedKeys().Purge()
+		pu.logThrough = pu.host.purgeLog()
+	default:
+		pu.finishPurge()
+	}
+}
+
+func (pu *purger) markPath() string {
+	return pu.host.folder.path(fmt.Sprintf("%s/%d", purgedFolder, pu.id))
+}
+
+func (pu *purger) beginPurge(mark []byte) {
+	switch {
+	case mark == nil || bytes.Equal(mark, pu.purgedFor):
+	case pu.markRead:
+		pu.purging, pu.purgeFrom = mark, pu.applied.Index
+		pu.logThrough = 0
+	default:
+		var recorded []byte
+		pu.onWorker = true
+		pu.host.offLoop(func() (err error) {
+			recorded, err = durable.ReadFile(pu.host.folder.fs, pu.markPath())
+			return err
+		}, func(error) { // A mark that cannot be read costs only another purge.
+			pu.onWorker, pu.markRead = false, true
+			pu.purgedFor = recorded
+		})
+	}
+}
+
+// finishPurge records the mark if the files are gone.
+func (pu *purger) finishPurge() {
+	h, keys := pu.host, pu.repairer.savedKeys()
+	mark, logThrough, logs := pu.purging, pu.logThrough, h.logs.files()
+	gone := false
+	pu.onWorker = true
+	h.offLoop(func() error {
+		storeGone, storeErr := keys.Purged()
+		logGone, logErr := logs.purged(logThrough)
+		gone = storeGone && logGone
+		if !gone {
+			return errors.Join(storeErr, logErr)
+		}
+		made := durable.MakeFolder(h.folder.fs, h.folder.path(purgedFolder))
+		return errors.Join(made, durable.WriteFile(h.folder.fs, pu.markPath(), mark))
+	}, func(err error) {
+		pu.onWorker = false
+		if err != nil {
+			pu.logger().Warn("a purge could not be finished, and will be tried again", "error", err)
+		} else if gone {
+			pu.purgedFor, pu.purging = mark, nil
+		}
+	})
+}
+
+// purgeLog has all the files go that the log has now, and returns the number of the last.
+func (h *Host) purgeLog() uint32 {
+	last := h.logs.last()
+	h.logs.purgedThrough = last.number
+	h.logs.startSegment(last.number+1, last)
+	h.syncer.request()
+	h.turnSoon()
+	return last.number
+}
+
+func (s *logStore) last() *segment { return s.segments[len(s.segments)-1] }
+
+// dropSpares comes before a sync writes, since a file that is used again keeps the end of what it had.
+func (s *logStore) dropSpares(through uint32) {
+	var kept []*segment
+	for _, spare := range s.spares {
+		if spare.number <= through {
+			s.remove(spare)
+		} else {
+			kept = append(kept, spare)
+		}
+	}
+	s.spares = kept
+}
+
+// purged reports whether the files up to a segment's are gone. It blocks.
+func (s *logStore) purged(through uint32) (bool, error) {
+	names, err := s.fs.List(s.dir)
+	last := filepath.Base(s.path(through))
+	isLeft := func(name string) bool { return filepath.Ext(name) == filepath.Ext(last) && name <= last }
+	return err == nil && !slices.ContainsFunc(names, isLeft), err
+}
+
+// CheckPurged says why the node's files may still have what a group has deleted, in words that follow the node's name,
+// or says nothing. If the node has a replica, covers is asked whether the mark that it last purged for will do.
+// Otherwise only the log can have anything, and the node purges that now.
+func (h *Host) CheckPurged(id GroupID, covers func(mark []byte) bool, done func(obstacle string)) {
+	const notYet = "has yet to purge its files"
+	var logThrough uint32
+	if g := h.groups[id]; g == nil {
+		logThrough = max(h.leftAt[id], h.logs.replayed.segment)
+	} else if !g.status.Ready || !covers(g.purger.purgedFor) {
+		done(notYet)
+		return
+	}
+	if h.logs.purgedThrough < logThrough {
+		h.purgeLog()
+	}
+	if logThrough != 0 { // Any file that was begun before that may be an older one under a new name.
+		logThrough = h.logs.purgedThrough
+	}
+	logs, obstacle := h.logs.files(), notYet
+	h.offLoop(func() error {
+		gone, err := logs.purged(logThrough)
+		if gone {
+			obstacle, err = h.folder.keptCopies(id)
+		}
+		return err
+	}, func(err error) {
+		if err != nil {
+			obstacle = "cannot list its files: " + err.Error()
+		}
+		done(obstacle)
+	})
+}
+
+// keptCopies tells of a file that a repair has copied a group's writes to, if there is one. It blocks.
+func (f *folder) keptCopies(id GroupID) (obstacle string, _ error) {
+	for _, dir := range []string{unfiledFolder, preservedFolder} {
+		names, err := f.fs.List(f.path(dir))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			if strings.HasPrefix(name, fmt.Sprintf("%d-", id)) {
+				return fmt.Sprintf("keeps %s/%s, which may have its documents; see docs/runbooks/damaged-data.md", dir, name), nil
+			}
+		}
+	}
+	return "", nil
+}

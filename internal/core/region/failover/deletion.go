@@ -1,0 +1,240 @@
+package failover
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/failover/failoverpb"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A deletion has its shard condemn the tenant, and the shards of both regions do the rest (shard/deletions.go). The
+// operation only asks how far they have come: until no replica shows the tenant, and then until no file holds it.
+// If its shard forgets the order meanwhile, it gives it again.
+
+const (
+	// The pause between two questions is an eighth of the time that the answer has been no, up to these.
+	longestPauseWhileDeleting = time.Second
+	longestPauseWhilePurging  = 15 * time.Second
+	// surelyStaleAfter is how long after its leader a replica that does not answer may still show a tenant.
+	surelyStaleAfter = limits.StaleAfter * 5 / 4
+)
+
+// deleting is a leader's memory of a deletion. The next leader does without it.
+type deleting struct {
+	asking           bool
+	began, notBefore machine.Instant
+	// deleted has this region's answer and the other's, for as long as they say that the tenant is deleted.
+	deleted [2]*pb.DeletionProgress
+	// deletedSince is since when both have, or zero.
+	deletedSince machine.Instant
+}
+
+func (j *job) isDeletion() bool { return j.record.GetOperation().GetKind() == kindDelete }
+
+// awaitsPurge reports whether a job is a deletion that is yet to say purged, and among the operations that are kept.
+func (l *leadership) awaitsPurge(j *job) bool {
+	return j.isDeletion() && !j.record.Operation.GetPurged() && j.serial+limits.KeptOperations > l.serial
+}
+
+// deleteTenant begins a deletion, unless the request repeats one.
+func (l *leadership) deleteTenant(actor string, r *pb.DeleteTenantRequest, reply func(*pb.Response)) {
+	l.lookUp(actor, r.Tenant, func(tenant *pb.Tenant, err *pb.Error) {
+		if l.over() {
+			reply(leaderChanged().Response())
+			return
+		}
+		if first := l.storedDeletion(r); first != nil {
+			reply(operationResponse(first))
+			return
+		}
+		j := l.runningDeletion(r.Tenant, tenant)
+		if j == nil {
+			refusal := cmp.Or(err, l.refusalToDelete(tenant))
+			if refusal != nil {
+				reply(refusal.Response())
+				return
+			}
+			j = l.beginDeletion(actor, r.IdempotencyKey, tenant)
+		}
+		// Once the caller has heard, its next request should find the tenant gone. If this try fails, others follow.
+		j.callers = append(j.callers, func(accepted *pb.Response) {
+			if accepted.GetError() != nil {
+				reply(accepted)
+			} else {
+				l.condemn(j, func() { reply(accepted) })
+			}
+		})
+		j.dirty = true
+		l.save(j)
+	})
+}
+
+// lookUp also asks the other region, which may have created the tenant a moment ago.
+func (l *leadership) lookUp(actor, name string, done func(*pb.Tenant, *pb.Error)) {
+	ask := func(far bool, answered func(*pb.Response)) {
+		body := &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name, Latest: true}}
+		l.ask(actor, &pb.Request{Far: far, Body: body}, answered)
+	}
+	conclude := func(answer *pb.Response) {
+		if answer.Unconfirmed {
+			done(nil, pb.Errorf(pb.Code_CODE_FENCED, "a region without its lease cannot tell whose tenant %q is; "+
+				"send this to the other region, or try again", name))
+		} else {
+			done(answer.GetTenant(), answer.GetError())
+		}
+	}
+	ask(false, func(near *pb.Response) {
+		standing := l.lease.Standing()
+		missing := near.GetError().GetCode() == pb.Code_CODE_TENANT_NOT_FOUND && !near.Unconfirmed
+		if missing && standing.LinkUp && !standing.Deposed.Valid() {
+			ask(true, conclude)
+		} else {
+			conclude(near)
+		}
+	})
+}
+
+// ask calls answered with a response of its own, and never before it has returned.
+func (l *leadership) ask(actor string, request *pb.Request, answered func(*pb.Response)) {
+	l.shards.Do(actor, request, func(lent *pb.Response) {
+		answer := lent.CloneVT()
+		l.m.Soon(func() { answered(answer) })
+	})
+}
+
+// storedDeletion returns the operation that a request's key has begun, or nil.
+func (l *leadership) storedDeletion(r *pb.DeleteTenantRequest) *pb.Operation {
+	if r.IdempotencyKey == "" {
+		return nil
+	}
+	for _, name := range l.directory.Documents(recordPrefix) {
+		record := l.load(name)
+		if record.IdempotencyKey == r.IdempotencyKey && record.Deletion.GetTenant() == r.Tenant {
+			return record.Operation
+		}
+	}
+	return nil
+}
+
+// runningDeletion returns that of a tenant or, if the tenant is nil, of any that had its name.
+func (l *leadership) runningDeletion(name string, tenant *pb.Tenant) *job {
+	for _, j := range l.jobs {
+		of := j.record.Deletion
+		same := tenant == nil || of.GetFirstHome() == tenant.FirstHome && of.GetCreation() == tenant.Creation
+		if j.isDeletion() && j.running() && of.Tenant == name && same {
+			return j
+		}
+	}
+	return nil
+}
+
+func (l *leadership) refusalToDelete(tenant *pb.Tenant) *pb.Error {
+	standing, there := l.lease.Standing(), l.region.Other()
+	running := slices.DeleteFunc(slices.Clone(l.jobs), func(j *job) bool { return !j.isDeletion() || !j.running() })
+	switch {
+	case !l.lease.Holds(standing.Term):
+		return pb.Errorf(pb.Code_CODE_FENCED, "%s has no lease; send this to %s, or try again", l.region.Name(), there.Name())
+	case tenant.GetOwner() == there && !standing.LinkUp && standing.Deposed != there:
+		return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE,
+			"%s owns the tenant and cannot be reached; delete it there, or try again later", there.Name())
+	case len(running) >= limits.RunningDeletions:
+		return pb.Errorf(pb.Code_CODE_OVERLOADED, "%d deletions are under way; wait for one to end", len(running))
+	default:
+		return nil
+	}
+}
+
+func (l *leadership) beginDeletion(actor, key string, tenant *pb.Tenant) *job {
+	record := &failoverpb.Record{
+		Operation: &pb.Operation{
+			Kind: kindDelete, Tenant: tenant.Name, Creation: tenant.Creation, Total: 1, Purged: new(false),
+		},
+		Deletion:       &pb.DeletionStep{Tenant: tenant.Name, FirstHome: tenant.FirstHome, Creation: tenant.Creation},
+		Actor:          actor,
+		IdempotencyKey: key,
+	}
+	j := l.begin(record, nil)
+	l.directory.Audit(actor, "delete_tenant", fmt.Sprintf("%s, as operation %s", tenant.Name, record.Operation.Id))
+	return j
+}
+
+func (l *leadership) condemn(j *job, done func()) {
+	step := &pb.Request{Body: &pb.Request_DeletionStep{DeletionStep: j.record.Deletion}}
+	l.ask(j.record.Actor, step, func(*pb.Response) { done() })
+}
+
+// advanceDeletion asks this region and then the other, if that is due.
+func (l *leadership) advanceDeletion(j *job) {
+	d := &j.deleting
+	if d.asking || l.m.Now() < d.notBefore || j.record.Operation.GetPurged() {
+		return
+	}
+	d.asking, d.began = true, cmp.Or(d.began, l.m.Now())
+	l.askAboutDeletion(j, false, func(near *pb.Response) {
+		if progress := near.GetDeletionProgress(); progress != nil && !progress.Condemned {
+			l.condemn(j, func() { d.asking = false })
+			return
+		}
+		l.askAboutDeletion(j, true, func(far *pb.Response) {
+			j.noteDeletion(l.m.Now(), cmp.Or(obstacleIn(l.region, near), obstacleIn(l.region.Other(), far)))
+			l.save(j)
+		})
+	})
+}
+
+// askAboutDeletion does not call answered once the leadership is over.
+func (l *leadership) askAboutDeletion(j *job, far bool, answered func(*pb.Response)) {
+	deleted := &j.deleting.deleted[0]
+	if far {
+		deleted = &j.deleting.deleted[1]
+	}
+	query := &pb.DeletionQuery{Step: j.record.Deletion, Files: !j.running(), Earlier: *deleted}
+	request := &pb.Request{Far: far, Body: &pb.Request_DeletionQuery{DeletionQuery: query}}
+	l.ask(j.record.Actor, request, func(answer *pb.Response) {
+		*deleted = nil
+		if answer.GetDeletionProgress().GetDeleted() {
+			*deleted = answer.GetDeletionProgress()
+		}
+		if !l.over() {
+			answered(answer)
+		}
+	})
+}
+
+func obstacleIn(region pb.Region, answer *pb.Response) string {
+	progress := answer.GetDeletionProgress()
+	if progress != nil && progress.Obstacle == "" {
+		return ""
+	}
+	return fmt.Sprintf("in %s, %s", region.Name(), cmp.Or(progress.GetObstacle(), answer.GetError().GetDetail()))
+}
+
+// noteDeletion takes the first obstacle that either region has named.
+func (j *job) noteDeletion(now machine.Instant, obstacle string) {
+	d, o := &j.deleting, j.record.Operation
+	d.deletedSince = cmp.Or(d.deletedSince, now)
+	if slices.Contains(d.deleted[:], nil) {
+		d.deletedSince = 0
+	}
+	noneCanShowIt := d.deletedSince != 0 && now.Sub(d.deletedSince) >= surelyStaleAfter
+	switch {
+	case j.running() && (obstacle == "" || noneCanShowIt):
+		o.Done = o.Total
+		j.end(stateDone, "")
+	case obstacle == "":
+		o.Purged = new(true)
+		j.end(stateDone, "")
+	default:
+		j.wait(obstacle)
+	}
+	longest := longestPauseWhilePurging
+	if j.running() {
+		longest = longestPauseWhileDeleting
+	}
+	d.asking, d.notBefore = false, now.Add(min(now.Sub(d.began)/8, longest))
+}

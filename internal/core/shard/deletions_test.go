@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func (l *lone) condemn(name string, tenant identity) {
+	order := &pb.DeletionStep{Tenant: name, FirstHome: tenant.firstHome, Creation: tenant.creation}
+	if e := l.do(&shardpb.Command{Body: &shardpb.Command_Condemn{Condemn: order}}).GetError(); e != nil {
+		l.t.Fatal(e)
+	}
+}
+
+func (l *lone) rowOf(name string) *row {
+	_, t := l.tenants.Load().fetch(l.source(l.group.Store()), name)
+	return t
+}
+
+func (l *lone) condemnAcme() { l.condemn("acme", l.rowOf("acme").identity()) }
+
+// stepPurges takes one step of each that is due, and returns the writes that it has had the audit trail count.
+func (l *lone) stepPurges(delivered uint64) (audited uint64) {
+	for _, p := range l.DuePurges(delivered) {
+		audited += Unaudited(p)
+		l.Delivered(delivered)
+		l.do(PurgeStep(p, 2, Unaudited(p)))
+	}
+	return audited
+}
+
+// finishPurges returns the writes that each region's audit trail has counted.
+func finishPurges(east, west *lone) (inEast, inWest uint64) {
+	for range 20 {
+		inEast += east.stepPurges(west.ShardState().Inbox.End)
+		inWest += west.stepPurges(east.ShardState().Inbox.End)
+		exchange(east, west)
+	}
+	if len(east.State().Purges)+len(west.State().Purges) > 0 {
+		east.t.Fatalf("East still has the purges %v, and West %v", east.State().Purges, west.State().Purges)
+	}
+	return inEast, inWest
+}
+
+func TestAPurgeLeavesNothingUnderTheNameButTheDeletion(t *testing.T) {
+	east, west := peerShards(t)
+	east.moveAcme(pb.West)
+	exchange(east, west)
+	for i := range 7 {
+		west.write(fmt.Sprint("stranded ", i))
+	}
+	east.takeOver()
+	west.rejoin(east)
+	exchange(east, west)
+	east.setQuota("key", 1000)
+	east.resolve(&pb.ResolveRequest{Id: east.ledger()[0].Id})
+	west.condemnAcme()
+
+	inEast, inWest := finishPurges(east, west)
+	if inEast != 6 || inWest != 6 {
+		t.Errorf("the regions have counted %d and %d writes, and six were open", inEast, inWest)
+	}
+	for _, region := range []*lone{east, west} {
+		for table := range schema.OfTenants {
+			_, end := region.keys.ofTenant(table, "acme")
+			has := region.source(region.group.Store()).hasKeys(region.keys.named(table, "acme"), end)
+			kept := table == schema.Condemned || table == schema.Deletions || table == schema.Watches // until a tick
+			if has != kept {
+				t.Errorf("in %s, whether table %v has the tenant is %t", region.region.Name(), table, has)
+			}
+		}
+		if open := region.State().StrandedOpen; open != 0 {
+			t.Errorf("%s counts %d open items", region.region.Name(), open)
+		}
+	}
+}
+
+func TestADayOfLogsIsTrimmedHalfAnHourAfterAPurge(t *testing.T) {
+	east, west := peerShards(t)
+	east.write("gone")
+	east.condemnAcme()
+	finishPurges(east, west)
+	purgedThrough := east.ShardState().Outbox.End
+	east.createNewco(&shardpb.Create{Home: pb.East})
+	wait := func(d time.Duration) {
+		a := east.ShardState()
+		east.do(east.Tick(&shardpb.Tick{
+			Term: a.Term, Delivered: a.Outbox.End,
+			ElapsedMs: uint64(d.Milliseconds()), RetentionMs: uint64(24 * time.Hour.Milliseconds()),
+		}))
+	}
+	wait(29 * time.Minute)
+	if east.ShardState().Outbox.Trimmed != 0 || east.PurgeMark() != nil {
+		t.Fatal("the log's readers have not had their half hour")
+	}
+	wait(time.Minute)
+	if trimmed := east.ShardState().Outbox.Trimmed; trimmed != purgedThrough || east.PurgeMark() == nil {
+		t.Fatalf("the outbox is trimmed through %d, want %d", trimmed, purgedThrough)
+	}
+}

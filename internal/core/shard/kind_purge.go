@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// purgeKind drops a deleted tenant's row, and its part of every table (deletions.go). That is one range of keys in
+// each, so it takes no longer for a large tenant.
+//
+// To retract it restores only the tombstone, which the survivor's takeover hands over. The rest is not missed: the
+// survivor has the deletion too, and purges the tenant in its turn.
+type purgeKind struct{}
+
+// sparedByPurge are the tables of which a purge must not drop a name's whole part, since it may be other tenants' too.
+// Every other table that is keyed by tenant is purged.
+var sparedByPurge = []schema.Table{
+	schema.Condemned, schema.Deletions, schema.UndoneEpochs, schema.Deferred, // They have no documents.
+	schema.Ledger, schema.ItemParts, schema.Watches, // The sweep has gone through them, item by item.
+	schema.TenantDictionaries, schema.SpareDictionaries, // See dropDictionaries.
+}
+
+// appendPurge is for a tombstone that this region owns.
+func (o *outboxWriter) appendPurge(c *change, p *shardpb.Purge) {
+	a, t := c.shardState, *c.current(p.Tenant)
+	t.dictionary = tenantDictionary{}
+	was := c.deletionOf(p.Tenant)
+	now := &shardpb.Deletion{
+		Origin: was.GetOrigin(), Offset: was.GetOffset(), Epoch: t.epoch,
+		EpochBumps: max(a.Outbox.EpochBumps, a.Inbox.EpochBumps), Through: c.logEnds(),
+	}
+	removal := &shardpb.Removal{Was: was, Now: now, Row: t.appendTo(nil), KeptDictionaries: p.KeptDictionaries}
+	o.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_PURGE, Tenant: p.Tenant, Epoch: t.epoch, Removal: removal})
+}
+
+func (purgeKind) check(e *shardpb.Entry) error { return deletionKind{}.check(e) }
+
+func (purgeKind) misfit(c *change, origin pb.Region, e *shardpb.Entry) error {
+	return misfitOfRemoval(c.current(e.Tenant), origin, e, true)
+}
+
+func (purgeKind) enact(c *change, l *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
+	name := e.Tenant
+	*c.edit(name) = row{}
+	c.handoverBytes -= HandoverBytes(name)
+	c.purged = true
+	for t := range schema.OfTenants {
+		if !slices.Contains(sparedByPurge, t) {
+			_, end := c.ofTenant(t, name)
+			c.dropWithNotes(c.named(t, name), end)
+		}
+	}
+	c.dropDictionaries(name, e.Removal.KeptDictionaries)
+	l.editWatch(c, name, func(w *shardpb.Watch) {
+		w.Periods, w.Marks = nil, 0
+		if w.Open == 0 {
+			w.Forks = nil
+		}
+	})
+	c.setDeletion(name, e.Removal.Now)
+	c.advancePurge(name, stageSweep, origin, offset)
+}
+
+func (purgeKind) retract(c *change, _ *ledger, e *shardpb.Entry) {
+	*c.edit(e.Tenant) = *parseRow(e.Removal.Row)
+	c.handoverBytes += HandoverBytes(e.Tenant)
+	c.setDeletion(e.Tenant, e.Removal.Was)
+	c.purgeOf(e.Tenant).Stage = stageDeleted
+}
+
+// dropDictionaries drops those under a name, but for some.
+func (c *change) dropDictionaries(name string, kept []uint64) {
+	for i, t := range []schema.Table{schema.TenantDictionaries, schema.SpareDictionaries} {
+		start, end := c.ofTenant(t, name)
+		for _, id := range slices.Sorted(slices.Values(kept)) {
+			key := c.dictionaryKeys(name, compression.ID(id))[i]
+			c.dropWithNotes(start, key)
+			start = slices.Concat(key, []byte{0})
+		}
+		c.dropWithNotes(start, end)
+	}
+}
+
+// dropWithNotes deletes a range of keys, and ends the search for any of them that a re-seed went without.
+func (c *change) dropWithNotes(start, end []byte) {
+	c.deleteRange(start, end)
+	if c.state.MayHaveStandIns {
+		c.deleteRange(c.noteOf(start), c.noteOf(end))
+	}
+}
+
+func (purgeKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
+func (purgeKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
+func (purgeKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
+func (purgeKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
+func (purgeKind) item() itemKind                                                               { return nil }
+func (purgeKind) setting() settingKind                                                         { return nil }

@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A purge leaves the tenant's writes in the logs, where no reader is shown them. They go as all entries do, by being
+// trimmed, but no later than longestAfterPurge. Each replica then rids its files of all that it has deleted
+// (replica/purge.go).
+
+// longestAfterPurge leaves the other half of the hour that is promised for the files.
+const longestAfterPurge = 30 * time.Minute
+
+// purgeLogsLater notes where the logs end. Each run ends there too, since a run goes only with its last entry.
+func (l *logStore) purgeLogsLater(c *change) {
+	l.storeRuns(c)
+	state := c.state
+	if n := len(state.LogPurges); n > 0 && state.LogPurges[n-1].AgeMs == state.AgeMs {
+		state.LogPurges = state.LogPurges[:n-1]
+	}
+	next := &shardpb.LogPurge{Through: c.logEnds(), Incarnation: c.shardState.Outbox.Head().Incarnation, AgeMs: state.AgeMs}
+	state.LogPurges = append(state.LogPurges, next)
+}
+
+// purgeLogs is a part of each tick.
+func (ap *applier) purgeLogs(c *change) {
+	a, state := c.shardState, c.state
+	for len(state.LogPurges) > 0 {
+		next := state.LogPurges[0]
+		if state.AgeMs >= next.AgeMs+uint64(longestAfterPurge.Milliseconds()) {
+			ap.logs.trim(c, c.here, min(endOf(next.Through, c.here), ap.undos.unneeded(c)))
+			ap.logs.trim(c, c.here.Other(), endOf(next.Through, c.here.Other()))
+		}
+		trimmed := logEnds{a.Log(pb.East).Trimmed, a.Log(pb.West).Trimmed}
+		if !trimmed.reach(logEndsOf(next.Through)) {
+			return
+		}
+		state.LogsPurged, state.LogPurges = next, state.LogPurges[1:]
+	}
+}
+
+// keepsOldKeys reports whether the replica keeps values that its bank may have deleted, for the sake of some repair.
+func keepsOldKeys(state *shardpb.State) bool { return state.OldBankKept || state.MayHaveStandIns }
+
+// PurgeMark implements replica.Purger.
+func (s *Shard) PurgeMark() []byte {
+	if s.state.LogsPurged == nil || keepsOldKeys(s.state) {
+		return nil
+	}
+	return codec.Encode(s.state.LogsPurged)
+}
+
+// deletionProgress is the shard's part of the answer to a query. Each member must then speak for itself.
+func (r *reading) deletionProgress(q *pb.DeletionQuery) *pb.Response {
+	step, state, progress := q.GetStep(), &shardpb.State{}, &pb.DeletionProgress{}
+	r.atOneMoment(func() {
+		r.load(r.stateKey(), state)
+		progress.Condemned = r.isCondemned(step.GetTenant(), identity{step.GetFirstHome(), step.GetCreation()})
+	})
+	latest := state.LogsPurged
+	if n := len(state.LogPurges); n > 0 {
+		latest = state.LogPurges[n-1]
+	}
+	through := logEndsOf(latest.GetThrough())
+	if earlier := q.GetEarlier(); earlier != nil { // Later deletions must not put this one off.
+		through = logEnds{min(through.east, earlier.EastOffset), min(through.west, earlier.WestOffset)}
+	}
+	progress.EastOffset, progress.WestOffset = through.east, through.west
+	progress.Deleted = progress.Condemned && findPurge(state, step.GetTenant()) == nil
+	switch {
+	case !progress.Deleted:
+		progress.Obstacle = fmt.Sprintf("shard %d has yet to delete the tenant in both regions", r.shard.ID)
+	case q.GetFiles() && !logEndsOf(state.LogsPurged.GetThrough()).reach(through):
+		progress.Obstacle = fmt.Sprintf("the logs of shard %d have yet to be trimmed", r.shard.ID)
+	}
+	return &pb.Response{Body: &pb.Response_DeletionProgress{DeletionProgress: progress}}
+}
+
+// HasDeleted reports whether this replica has a deletion of which its leader has said so much.
+func (s *Shard) HasDeleted(p *pb.DeletionProgress) bool {
+	ends := logEnds{s.ShardState().Log(pb.East).End, s.ShardState().Log(pb.West).End}
+	return ends.reach(logEnds{p.GetEastOffset(), p.GetWestOffset()})
+}
+
+// MarkCovers reports whether files that were purged for a PurgeMark are rid of such a deletion's tenant.
+func (s *Shard) MarkCovers(mark []byte, p *pb.DeletionProgress) bool {
+	purged := &shardpb.LogPurge{}
+	if purged.UnmarshalVT(mark) != nil || purged.Through == nil || s.PurgeMark() == nil {
+		return false
+	}
+	ofThisHistory := s.ShardState().Outbox.Has(purged.Incarnation, endOf(purged.Through, s.region))
+	return ofThisHistory && logEndsOf(purged.Through).reach(logEnds{p.GetEastOffset(), p.GetWestOffset()})
+}

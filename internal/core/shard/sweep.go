@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+)
+
+// The ledger may have items of several tenants under one name, if a takeover has undone a creation (creations.go). A
+// deletion takes only its own tenant's. So they are not dropped as a range: a sweep goes through them in steps, and
+// names those that go in an erasure. Each item that is filed later under the name begins another sweep. Until that
+// reaches it, no client is shown the item or can replay it.
+
+// doomedUnder returns a test for the items under a name that are of a condemned tenant.
+func (s *source) doomedUnder(name string, tenant *row) func(*shardpb.Item) bool {
+	if !s.hasCondemned(name) {
+		return func(*shardpb.Item) bool { return false }
+	}
+	var creations []*shardpb.Item
+	s.creationsOf(name, func(creation *shardpb.Item) { creations = append(creations, creation) })
+	lastEpoch := s.deletionOf(name).GetEpoch()
+	return func(item *shardpb.Item) bool {
+		if of := tenantAmong(creations, item); of != (identity{}) {
+			return s.isCondemned(name, of)
+		}
+		// Its tenant's creation was in force, so the epochs tell which tenant that was.
+		return tenant.deleted || madeUnder(item) != 0 && madeUnder(item) <= lastEpoch
+	}
+}
+
+// madeUnder returns the epoch in which a write was made, or zero if that is unknown.
+func madeUnder(item *shardpb.Item) uint64 {
+	if isRescued(item) {
+		return item.WrittenEpoch
+	}
+	return item.Write.Epoch
+}
+
+// tenantAmong returns an item's tenant, if the item or one of the ledger's creations says which that is.
+func tenantAmong(creations []*shardpb.Item, item *shardpb.Item) identity {
+	if isCreation(item) {
+		return identityOf(item.Write)
+	}
+	for _, creation := range slices.Backward(creations) {
+		if follows(item, creation) && (madeUnder(item) == 0 || beganAt(creation) <= madeUnder(item)) {
+			return identityOf(creation.Write)
+		}
+	}
+	return writtenTo(item)
+}
+
+func (c *change) isDoomed(item *shardpb.Item) bool {
+	name := item.Write.Tenant
+	return c.state.HasDeletions && c.doomedUnder(name, c.current(name))(item)
+}
+
+// doomedItems is doomedUnder for any name. It is quick if a name's items come together.
+func (r *reading) doomedItems() func(*shardpb.Item) bool {
+	var name string
+	doomed := func(*shardpb.Item) bool { return false }
+	return func(item *shardpb.Item) bool {
+		if r.view.hasDeletions && item.Write.Tenant != name {
+			name = item.Write.Tenant
+			doomed = r.doomedUnder(name, r.storedRow(name))
+		}
+		return doomed(item)
+	}
+}
+
+// sweep takes one step. The creations go last, since they say whose the writes are.
+func (rs *resolver) sweep(c *change, p *shardpb.Purge, room page) {
+	tenant := c.current(p.Tenant)
+	var creations []*shardpb.Item
+	c.creationsOf(p.Tenant, func(creation *shardpb.Item) { creations = append(creations, creation) })
+	for _, creation := range creations {
+		if tenant.deleted && creation.State == replayed { // To force it was to say that the two tenants are one.
+			rs.condemn(c, p.Tenant, identityOf(creation.Write))
+		}
+	}
+	doomed := c.doomedUnder(p.Tenant, tenant)
+	names := c.nextDoomedWrites(p, doomed, room)
+	for _, creation := range creations {
+		if p.Swept && doomed(creation) {
+			names = append(names, nameOf(creation))
+		}
+	}
+	if len(names) > 0 && c.err == nil {
+		rs.outbox.append(c, erasure(p.Tenant, &shardpb.Removal{Items: names}))
+	}
+}
+
+// nextDoomedWrites names those among the next items, and moves the sweep past all of them.
+func (c *change) nextDoomedWrites(p *shardpb.Purge, doomed func(*shardpb.Item) bool, room page) (names [][]byte) {
+	start, end := c.ledgerOf(p.Tenant)
+	if len(p.From) > 0 {
+		start = c.item(p.From)
+	}
+	p.From = nil
+	c.scan(start, end, func(key, value []byte) bool {
+		if !room.take(len(value)) {
+			p.From = bytes.Clone(c.rest(key))
+			return false
+		}
+		item := &shardpb.Item{}
+		c.check(item.UnmarshalVTUnsafe(value))
+		switch {
+		case c.err != nil || isCreation(item):
+		case doomed(item):
+			names = append(names, bytes.Clone(c.rest(key)))
+		default:
+			c.loadParts(item)
+			room.bytes -= item.SizeVT() - len(value)
+			keepDictionariesOf(p, item.Write)
+		}
+		return c.err == nil
+	})
+	p.Swept = p.From == nil
+	return names
+}
+
+func keepDictionariesOf(p *shardpb.Purge, write *shardpb.Entry) {
+	keep := func(compressed []byte) {
+		if id := compression.Needs(compressed); id.OfTenant() && !slices.Contains(p.KeptDictionaries, uint64(id)) {
+			p.KeptDictionaries = append(p.KeptDictionaries, uint64(id))
+		}
+	}
+	for _, op := range write.Ops {
+		keep(op.Value)
+	}
+	for _, stored := range write.Undo.GetBefore() {
+		if !isStandIn(stored) {
+			keep(parseRecord(stored).compressed)
+		}
+	}
+}
