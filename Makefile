@@ -91,7 +91,7 @@ processes:
 	go test -race -timeout 120m ./client $$(go list ./test/... | grep -v -e /stories -e /simulation -e /test/audit -e /test/history)
 
 ## To attack it harder. See docs/testing.md.
-.PHONY: simulate simulate-load torture audit audit-witness audit-two-sites audit-rivals mutants fuzz model schemathesis alerts
+.PHONY: simulate simulate-load torture audit audit-witness audit-two-sites audit-rivals mutants fuzz model schemathesis alerts chart
 
 # Whole clusters on simulated machines, on every core. SEED replays one run with its logs, and
 # TENANT adds that tenant's timeline.
@@ -157,3 +157,10 @@ schemathesis: build
 alerts:
 	promtool check rules deploy/prometheus/alerts.yml
 	promtool test rules deploy/prometheus/alerts_test.yml
+
+# test/kubernetes also renders the chart, and runs its pods.
+chart:
+	for site in east west witness; do \
+		go tool -modfile=tools/helm/go.mod helm lint --strict --quiet deploy/helm/homeport \
+			--values test/kubernetes/testdata/values.yaml --set site=$$site || exit 1; \
+	done

@@ -96,13 +96,18 @@ func Dir(t testing.TB) string {
 
 var crash = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|panic serving`)
 
+// DemandNoCrash fails the test if a process's log shows a race or a panic.
+func DemandNoCrash(t testing.TB, logPath string) {
+	content, _ := os.ReadFile(logPath)
+	if at := crash.FindIndex(content); at != nil {
+		t.Errorf("%s:\n%s", filepath.Base(logPath), content[at[0]:min(at[0]+6000, len(content))])
+	}
+}
+
 func review(t testing.TB, cluster *local.Cluster, dir string) {
 	logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*.log"))
 	for _, path := range logs {
-		content, _ := os.ReadFile(path)
-		if at := crash.FindIndex(content); at != nil {
-			t.Errorf("%s:\n%s", filepath.Base(path), content[at[0]:min(at[0]+6000, len(content))])
-		}
+		DemandNoCrash(t, path)
 	}
 	for _, path := range logs {
 		if name := strings.TrimSuffix(filepath.Base(path), ".log"); t.Failed() {

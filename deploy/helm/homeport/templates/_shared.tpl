@@ -1,0 +1,58 @@
+{{/* The labels that select a site's pods of one role. Takes the root and the role. */}}
+{{- define "homeport.labels" -}}
+app.kubernetes.io/name: homeport
+app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
+app.kubernetes.io/component: {{ last . }}
+{{- end }}
+
+{{/* A pod's name in DNS. Takes the root, a site and the pod's number. */}}
+{{- define "homeport.host" -}}
+{{- $site := index . 1 -}}
+{{- $domain := required (printf "domains.%s is empty" $site) (get (first .).Values.domains $site) -}}
+{{ $site }}-{{ last . }}.{{ $site }}.{{ $domain }}
+{{- end }}
+
+{{/* What every pod has. Takes the root and the role's values. */}}
+{{- define "homeport.pod" -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+imagePullSecrets: {{ toJson (first .).Values.imagePullSecrets }}
+nodeSelector: {{ toJson (last .).nodeSelector }}
+tolerations: {{ toJson (last .).tolerations }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 7100
+  runAsGroup: 7100
+  fsGroup: 7100
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+{{- end }}
+
+{{/*
+What every container has. Takes the root and the role's values.
+There is no liveness probe: a restart mends no fault here, and one of a whole region under load would be an outage.
+*/}}
+{{- define "homeport.container" -}}
+image: {{ (first .).Values.image | quote }}
+resources: {{ toJson (last .).resources }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+readinessProbe:
+  httpGet: {scheme: HTTPS, port: 7100, path: /readyz}
+  periodSeconds: 2
+  timeoutSeconds: 2
+{{- end }}
+
+{{/* The claim of a data volume. Takes the role's values. */}}
+{{- define "homeport.claim" -}}
+- metadata: {name: data}
+  spec:
+    accessModes: [ReadWriteOnce]
+    {{- with .storageClass }}
+    storageClassName: {{ quote . }}
+    {{- end }}
+    resources:
+      requests: {storage: {{ quote .storage }}}
+{{- end }}

@@ -1,0 +1,107 @@
+{{- if ne .Values.site "witness" }}
+{{- $region := .Values.site }}
+{{- $labels := include "homeport.labels" (list . "node") }}
+{{- $host := printf "$(NAME).%s.%s" $region (get .Values.domains $region) }}
+{{- $founders := list }}
+{{- $far := list }}
+{{- range $i := until 3 }}
+{{- $founders = append $founders (printf "%s-%d=%s:7102" $region $i (include "homeport.host" (list $ $region $i))) }}
+{{- $far = append $far (printf "%s:7102" (include "homeport.host" (list $ (eq $region "east" | ternary "west" "east") $i))) }}
+{{- end }}
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $region }}
+spec:
+  serviceName: {{ $region }}
+  replicas: {{ .Values.nodes.count }}
+  # No node is ready without the others. An update still takes one pod at a time.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- $labels | nindent 8 }}
+    spec:
+      {{- include "homeport.pod" (list . .Values.nodes) | nindent 6 }}
+      affinity:
+        # In every namespace, since nodes of one name would share their page in /dev/shm.
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              namespaceSelector: {}
+              labelSelector:
+                matchLabels: {app.kubernetes.io/name: homeport, app.kubernetes.io/component: node}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {{- $labels | nindent 14 }}
+      containers:
+        - name: node
+          {{- include "homeport.container" (list . .Values.nodes) | nindent 10 }}
+          env:
+            - name: NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+          args:
+            - node
+            - --name=$(NAME)
+            - --zone=$(ZONE)
+            - --region={{ $region }}
+            - {{ print "--cluster=" .Values.cluster | quote }}
+            - --shards={{ .Values.shards }}
+            - --bind=0.0.0.0
+            - --http={{ $host }}:7100
+            - --grpc={{ $host }}:7101
+            - --peer={{ $host }}:7102
+            - --founders={{ join "," $founders }}
+            - --far={{ join "," $far }}
+            {{- if .Values.domains.witness }}
+            - --witness={{ include "homeport.host" (list . "witness" 0) }}:7102
+            {{- end }}
+            - --data=/var/lib/homeport
+            - --certs=/etc/homeport/$(NAME)
+            - --admin-token-file=/etc/homeport/admin.token
+            - --log-format=json
+            {{- range .Values.nodes.flags }}
+            - {{ quote . }}
+            {{- end }}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/homeport}
+            - {name: secrets, mountPath: /etc/homeport, readOnly: true}
+            - {name: proof, mountPath: /dev/shm}
+      volumes:
+        # A pod's own /dev/shm goes with the pod. The machine's proves to the next pod that its disk is current.
+        - name: proof
+          hostPath: {path: /dev/shm, type: Directory}
+        # Pods share one template, so each has its whole region's keys. A subPath would never see a renewal.
+        - name: secrets
+          projected:
+            defaultMode: 288 # 0440
+            sources:
+              - secret:
+                  name: homeport-admin
+                  items: [{key: admin.token, path: admin.token}]
+              {{- range $i := until (int .Values.nodes.count) }}
+              - secret:
+                  name: homeport-{{ $region }}-{{ $i }}
+                  items:
+                    {{- range list "ca.crt" "tls.crt" "tls.key" }}
+                    - {key: {{ . }}, path: {{ $region }}-{{ $i }}/{{ . }}}
+                    {{- end }}
+              {{- end }}
+  volumeClaimTemplates: {{- include "homeport.claim" .Values.nodes | nindent 4 }}
+---
+# A ready node says that another may be stopped, and never that two may.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $region }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+{{- end }}

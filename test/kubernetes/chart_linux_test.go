@@ -1,0 +1,121 @@
+package kubernetes
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// object has the fields of a rendered object that the tests act on.
+type object struct {
+	Kind     string
+	Metadata struct{ Name string }
+	Data     map[string]string
+	Spec     struct {
+		Replicas    int
+		ServiceName string `yaml:"serviceName"`
+		Template    struct{ Spec podSpec }
+	}
+}
+
+type podSpec struct {
+	Containers []container
+	Volumes    []volume
+}
+
+type container struct {
+	Args []string
+	Env  []struct {
+		Name      string
+		ValueFrom map[string]map[string]string `yaml:"valueFrom"`
+	}
+	Mounts []struct {
+		Name string
+		Path string `yaml:"mountPath"`
+	} `yaml:"volumeMounts"`
+	Probe struct {
+		Get struct{ Scheme, Port, Path string } `yaml:"httpGet"`
+	} `yaml:"readinessProbe"`
+}
+
+type volume struct {
+	Name      string
+	HostPath  struct{ Path string } `yaml:"hostPath"`
+	Projected struct{ Sources []map[string]projection }
+}
+
+type projection struct {
+	Name  string
+	Items []struct{ Key, Path string }
+}
+
+var helmPath = sync.OnceValues(exec.Command("go", "tool", "-modfile=../../tools/helm/go.mod", "-n", "helm").Output)
+
+func template(t *testing.T, settings ...string) ([]byte, error) {
+	helm, err := helmPath()
+	must(t, err)
+	chart := t.TempDir() // By reading the chart itself, the test tells go test that its result depends on it.
+	must(t, os.CopyFS(chart, os.DirFS("../../deploy/helm/homeport")))
+	command := exec.Command(string(bytes.TrimSpace(helm)), "template", chart,
+		"--values=testdata/values.yaml", "--set="+strings.Join(settings, ","))
+	var complaint strings.Builder
+	command.Stderr = &complaint
+	output, err := command.Output()
+	if err != nil {
+		return nil, errors.Join(err, errors.New(string(output)+complaint.String()))
+	}
+	return output, nil
+}
+
+func render(t *testing.T, settings ...string) (objects []object) {
+	t.Helper()
+	rendered, err := template(t, settings...)
+	must(t, err)
+	decoder := yaml.NewDecoder(bytes.NewReader(rendered))
+	for {
+		var o object
+		err := decoder.Decode(&o)
+		if errors.Is(err, io.EOF) {
+			return objects
+		}
+		must(t, err)
+		objects = append(objects, o)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTheChartNamesAWrongValue(t *testing.T) {
+	for setting, named := range map[string]string{
+		"site=north":                    "site",
+		"site=east,image=":              "image",
+		"site=east,nodes.count=2":       "count",
+		"site=east,nodes.replicas=6":    "replicas",
+		"site=east,domains.west=":       "west",
+		"site=witness,domains.witness=": "domains.witness",
+	} {
+		if _, err := template(t, setting); err == nil || !strings.Contains(err.Error(), named) {
+			t.Errorf("%s gave: %v", setting, err)
+		}
+	}
+}
+
+func TestTheChartRunsOnTwoSites(t *testing.T) {
+	rendered, err := template(t, "site=west", "domains.witness=")
+	must(t, err)
+	if bytes.Contains(rendered, []byte("--witness")) || !bytes.Contains(rendered, []byte("--far=east-0.east.")) {
+		t.Errorf("West must know of East, and of no witness:\n%s", rendered)
+	}
+}
