@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,11 +20,14 @@ import (
 func backupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup FILE",
-		Short: "Save every tenant's records to a file, while traffic goes on",
+		Short: "Save every tenant's records and quota to a file, while traffic goes on",
 		Long: `Replication copies a bad delete as faithfully as anything else; a backup is the way back. Each tenant is
 saved as it was after one of its writes, with all that was acknowledged before the backup began. The
 file is compressed and checksummed, and appears only once it is whole. It is not encrypted, and has
-neither the ledger nor the credentials. For "-", the backup is written to standard output.`,
+neither the ledger nor the credentials. For "-", the backup is written to standard output.
+
+A tenant that cannot be read is named, and the command fails, but only after saving the others. Such a
+backup replaces no file: it is then saved as FILE.incomplete.`,
 		Example: "  homeport backup monday.backup\n  homeport backup acme.backup --tenant acme --region west\n" +
 			"  homeport backup - | gpg --encrypt --recipient ops > monday.backup.gpg",
 		Args: cobra.ExactArgs(1),
@@ -39,23 +44,40 @@ neither the ledger nor the credentials. For "-", the backup is written to standa
 }
 
 func (s *session) backUp(cluster archive.Cluster, path string, tenants []string) error {
-	var totals archive.Totals
-	write := func(to io.Writer) (err error) {
-		totals, err = cluster.Backup(s.ctx, to, tenants)
-		return err
-	}
 	if path == "-" || userfile.IsStdout(path) {
-		if err := cmp.Or(write(s.out), s.flush()); err != nil {
-			return fmt.Errorf("the backup is incomplete, and cannot be restored: %w", err)
-		}
-		s.note("Saved %s.", describeTotals(totals))
-		return nil
+		return s.backUpToOutput(cluster, tenants)
 	}
-	if err := userfile.Write(path, 0o600, write); err != nil {
+	var totals archive.Totals
+	var leftOut error
+	dir, replaces := userfile.Place(path)
+	cluster.TempDir = dir
+	err := userfile.Write(path, 0o600, func(to io.Writer) (err error) {
+		totals, err = cluster.Backup(s.ctx, to, tenants)
+		if !errors.Is(err, archive.ErrLeftOut) {
+			return err
+		}
+		leftOut = err
+		if replaces { // The older backup may be all that is left of those tenants.
+			path = filepath.Join(dir, filepath.Base(path)+".incomplete")
+			return userfile.Elsewhere(path)
+		}
+		return nil
+	})
+	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
 	s.result(totals, "Saved %s in %s.", describeTotals(totals), path)
-	return nil
+	return leftOut
+}
+
+func (s *session) backUpToOutput(cluster archive.Cluster, tenants []string) error {
+	totals, err := cluster.Backup(s.ctx, s.out, tenants)
+	err = cmp.Or(s.flush(), err)
+	if err != nil && !errors.Is(err, archive.ErrLeftOut) {
+		return fmt.Errorf("the backup is incomplete, and cannot be restored: %w", err)
+	}
+	s.note("Saved %s.", describeTotals(totals))
+	return err
 }
 
 func (s *session) archive() archive.Cluster {

@@ -30,7 +30,7 @@ func homeport(t *testing.T, c *harness.Cluster, args ...string) []byte {
 	return output
 }
 
-const busyKeys = 6000 // six pages
+const busyKeys = 42_000 // three pages of a snapshot, and too many to be read ahead
 
 // busyTenant is written without pause, all over its keys, by writers who remember every commit.
 type busyTenant struct {

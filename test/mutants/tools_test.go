@@ -24,7 +24,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: take the other region's answer for a region's own",
-		[]edit{{"../operate/snapshot/snapshot.go", "response.AnsweredBy != r.only.Other()", "true"}},
+		[]edit{{"../operate/snapshot/snapshot.go", "response.AnsweredBy != r.region.Other()", "true"}},
 		catcher{"internal/operate/verify", "TestASecondLookClearsOnlyATenantThatIsAlike"},
 	},
 	{

@@ -86,6 +86,7 @@ func (s *Shard) describeTenant(name string, r *row) *pb.Tenant {
 	return &pb.Tenant{
 		Name: name, Home: r.home, FirstHome: r.firstHome, Creation: r.creation, Owner: r.owner, Epoch: r.epoch, Seq: r.seq, Shard: s.ID,
 		Records: uint64(r.size.records), Bytes: uint64(r.size.bytes), MaxBytes: r.quota.orDefault(s.DefaultMaxBytes).maxBytes(),
+		OwnQuota: r.quota != 0,
 	}
 }
 

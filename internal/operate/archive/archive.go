@@ -5,7 +5,7 @@
 //
 // The format is JSON lines: a tenant's own line, then one for each of its records.
 //
-//	{"tenant":"acme","home":"east","epoch":3,"seq":42}
+//	{"tenant":"acme","home":"east","epoch":3,"seq":42,"max_bytes":1000000}
 //	{"tenant":"acme","key":"order-1","value":{"crates": 12}}
 //
 // Documents keep their exact bytes. One that a line cannot hold as it is, because it has a line break
@@ -27,6 +27,8 @@ type Cluster struct {
 	Regions []pb.Region
 	// Progress is given the totals as they grow.
 	Progress func(Totals)
+	// TempDir is where a large tenant waits, compressed, until all of it has been read. Empty means the system's.
+	TempDir string
 }
 
 // Totals counts what has been done.
@@ -36,6 +38,8 @@ type Totals struct {
 	Records int `json:"records"`
 	// Deleted counts the records that a restore removed.
 	Deleted int `json:"deleted,omitempty"`
+	// LeftOut names the tenants that a backup or an export could not read.
+	LeftOut []string `json:"left_out,omitempty"`
 	// Token is given by the restore of one tenant. A read without it may show what the tenant held before.
 	Token string `json:"token,omitempty"`
 }

@@ -1,15 +1,15 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 )
 
 // A backup is an export between two more lines, compressed with Zstandard. The first says what the
@@ -25,30 +25,28 @@ type heading struct {
 
 func seal(sum []byte) []byte { return fmt.Appendf(nil, `{"sha256":"%x"}`+"\n", sum) }
 
-// Backup saves the named tenants, or all, as Export reads them. After an error, what it has written
-// lacks the checksum, and will not pass for a backup.
+// Backup saves the named tenants, or all, as Export reads them. After ErrLeftOut it has made a backup of the others,
+// which names those that it lacks. After any other error, what it has written has no checksum, and will not pass for one.
 func (c Cluster) Backup(ctx context.Context, to io.Writer, names []string) (totals Totals, err error) {
-	err = sealed(to, time.Now(), func(w io.Writer) (err error) {
-		totals, err = c.Export(ctx, w, names)
+	err = sealed(to, time.Now(), func(out *output) (err error) {
+		totals, err = c.export(ctx, out, names)
 		return err
 	})
 	return totals, err
 }
 
-func sealed(file io.Writer, taken time.Time, export func(io.Writer) error) error {
-	compressed, err := zstd.NewWriter(file)
+func sealed(file io.Writer, taken time.Time, export func(*output) error) error {
+	first, err := json.Marshal(heading{backupFormat, taken.UTC()})
 	if err != nil {
 		return err
 	}
-	defer compressed.Close()
-	sum := sha256.New()
-	w := io.MultiWriter(compressed, sum)
-	if err := json.NewEncoder(w).Encode(heading{backupFormat, taken.UTC()}); err != nil {
+	out := &output{to: file, sum: sha256.New().(hash.Cloner)}
+	if err := out.write(part{lines: append(first, '\n')}.compressed()); err != nil {
 		return err
 	}
-	if err := export(w); err != nil {
+	err = export(out)
+	if err != nil && !errors.Is(err, ErrLeftOut) {
 		return err
 	}
-	_, err = compressed.Write(seal(sum.Sum(nil)))
-	return errors.Join(err, compressed.Close())
+	return cmp.Or(out.write(part{lines: seal(out.sum.Sum(nil))}.compressed()), err)
 }

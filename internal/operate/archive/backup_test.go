@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,9 +18,16 @@ var awkward = map[string][]byte{
 	"lines": []byte("{\r\n \"a\": \"\u2028<\"\n}\n"), "spaced": []byte(" 1\t"), "number": []byte(`1.0e+400`),
 }
 
+func linesOf(tenant string, epoch uint64, records map[string][]byte) []byte {
+	text := ownLine(&pb.Tenant{Name: tenant, Home: pb.West}, snapshot.Point{Epoch: epoch})
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		text = appendRecords(text, tenant, []*pb.Op{{Key: key, Value: records[key]}})
+	}
+	return text
+}
+
 func smallBackup(t testing.TB) []byte {
-	text := appendTenant(nil, pb.West, &snapshot.Snapshot{Tenant: "acme", Records: awkward})
-	return backupOf(t, appendTenant(text, pb.East, &snapshot.Snapshot{Tenant: "empty"}))
+	return backupOf(t, append(linesOf("acme", 0, awkward), linesOf("empty", 0, nil)...))
 }
 
 func contents(file []byte) (map[string]map[string][]byte, error) {
@@ -28,8 +36,9 @@ func contents(file []byte) (map[string]map[string][]byte, error) {
 		return nil, err
 	}
 	tenants := map[string]map[string][]byte{}
-	return tenants, b.tenants(func(own *line, records map[string][]byte) bool {
-		tenants[own.Tenant] = records
+	return tenants, b.slices(func(s *slice) bool {
+		maps.Copy(s.records, tenants[s.name])
+		tenants[s.name] = s.records
 		return true
 	})
 }

@@ -18,61 +18,87 @@ type Backup struct {
 	Taken time.Time
 	// Records counts those of each tenant that can be restored.
 	Records map[string]int
+	// Epochs has the epoch that each of those tenants had.
+	Epochs map[string]uint64
 	// Unusable says why each other tenant cannot be.
 	Unusable map[string]error
 
 	// uncreatable says why a tenant can be restored only into one that exists.
 	uncreatable map[string]error
+	// sliced names the tenants that have several slices.
+	sliced []string
 
 	file   io.ReadSeeker
 	chosen map[string]bool // empty for all
 }
 
-// savedTenant is one tenant of a backup.
-type savedTenant struct {
+// sliceBytes of a tenant's records are checked or restored at a time.
+const sliceBytes = 8 << 20
+
+// slice is what a backup has of one tenant, from one key up to another. Most tenants are one slice.
+type slice struct {
 	name    string
 	own     *line
 	records map[string][]byte
-	// flaw is what is wrong with the first of its lines that is of no use. Such a tenant is not restored
+	// start is empty in a tenant's first slice, and end in its last.
+	start, end string
+	// count is of the tenant's records so far, and weight is of these.
+	count, weight int
+	greatestKey   string
+	// flaw is what is wrong with the first of the tenant's lines that is of no use. Such a tenant is not restored
 	// at all, since restoring part of it would delete the rest.
 	flaw error
 }
 
-func (t *savedTenant) add(saved savedLine) error {
+func (s *slice) add(saved savedLine) error {
 	switch l := saved.parsed; {
 	case saved.flaw != nil:
 		return saved.flaw
-	case l.Tenant != t.name:
+	case l.Tenant != s.name:
 		return errors.New("it names two tenants")
-	case (l.Key == "") != (t.own == nil):
+	case (l.Key == "") != (s.own == nil):
 		return errors.New("the tenant's own line must come once, and before its records")
 	case l.Key == "":
-		t.own = l
-	case t.records[l.Key] != nil:
+		s.own = l
+	case s.records[l.Key] != nil:
 		return fmt.Errorf("the record %s comes twice", l.Key)
+	case l.Key < s.start:
+		return fmt.Errorf("the record %s is out of order", l.Key)
 	default:
-		t.records[l.Key] = l.Value
+		s.records[l.Key] = l.Value
+		s.count++
+		s.weight += recordBytes + len(l.Value)
+		s.greatestKey = max(s.greatestKey, l.Key)
 	}
 	return nil
+}
+
+// endsBefore reports whether a line of the same tenant begins its next slice.
+func (s *slice) endsBefore(saved savedLine) bool {
+	return s.weight >= sliceBytes && saved.flaw == nil && saved.parsed.Key > s.greatestKey
+}
+
+// cutAt ends the slice, and returns the next.
+func (s *slice) cutAt(key string) *slice {
+	s.end = key
+	records := make(map[string][]byte, len(s.records))
+	return &slice{name: s.name, own: s.own, records: records, start: key, count: s.count, flaw: s.flaw}
 }
 
 // Check reads a backup through with the very code that a restore uses, so a tenant that passes can
 // be restored. If tenants are named, the others are only checksummed.
 // The file must stay open while the backup is used.
 func Check(file io.ReadSeeker, tenants ...string) (b *Backup, err error) {
-	b = &Backup{Records: map[string]int{}, Unusable: map[string]error{}, uncreatable: map[string]error{}, file: file, chosen: map[string]bool{}}
+	b = &Backup{
+		Records: map[string]int{}, Epochs: map[string]uint64{}, Unusable: map[string]error{},
+		uncreatable: map[string]error{}, file: file, chosen: map[string]bool{},
+	}
 	for _, tenant := range tenants {
 		b.chosen[tenant] = true
 	}
-	b.Taken, err = b.read(func(t *savedTenant) error {
-		if _, again := b.Records[t.name]; again || b.Unusable[t.name] != nil {
-			t.flaw = cmp.Or(b.Unusable[t.name], errors.New("its lines are not all together"))
-		}
-		if b.Records[t.name] = len(t.records); t.flaw != nil {
-			delete(b.Records, t.name)
-			b.Unusable[t.name] = t.flaw
-		} else if why := t.own.creatable(); why != nil {
-			b.uncreatable[t.name] = why
+	b.Taken, err = b.read(func(s *slice) error {
+		if s.end == "" {
+			b.note(s)
 		}
 		return nil
 	})
@@ -82,14 +108,35 @@ func Check(file io.ReadSeeker, tenants ...string) (b *Backup, err error) {
 	return b, nil
 }
 
-// tenants calls take with each tenant that passed the check, until it returns false.
-func (b *Backup) tenants(take func(own *line, records map[string][]byte) bool) error {
-	_, err := b.read(func(t *savedTenant) error {
-		switch checked, known := b.Records[t.name]; {
-		case b.Unusable[t.name] != nil:
-		case !known || t.flaw != nil || len(t.records) != checked:
+// note judges a tenant by its last slice.
+func (b *Backup) note(s *slice) {
+	if _, again := b.Records[s.name]; again || b.Unusable[s.name] != nil {
+		s.flaw = cmp.Or(b.Unusable[s.name], errors.New("its lines are not all together"))
+	}
+	if s.flaw != nil {
+		delete(b.Records, s.name)
+		delete(b.Epochs, s.name)
+		b.Unusable[s.name] = s.flaw
+		return
+	}
+	b.Records[s.name] = s.count
+	b.Epochs[s.name] = s.own.Epoch
+	if s.start != "" {
+		b.sliced = append(b.sliced, s.name)
+	}
+	if why := s.own.creatable(); why != nil {
+		b.uncreatable[s.name] = why
+	}
+}
+
+// slices calls take with each one of the tenants that passed the check, until it returns false.
+func (b *Backup) slices(take func(*slice) bool) error {
+	_, err := b.read(func(s *slice) error {
+		switch checked, known := b.Records[s.name]; {
+		case b.Unusable[s.name] != nil:
+		case !known || s.flaw != nil || s.end == "" && s.count != checked:
 			return errors.New("the file has changed since it was checked")
-		case !take(t.own, t.records):
+		case !take(s):
 			return errStopped
 		}
 		return nil
@@ -97,8 +144,8 @@ func (b *Backup) tenants(take func(own *line, records map[string][]byte) bool) e
 	return err
 }
 
-// read calls take with each chosen tenant, and returns when the backup was taken if its checksum matches.
-func (b *Backup) read(take func(*savedTenant) error) (time.Time, error) {
+// read calls take with each slice of the chosen tenants, and returns when the backup was taken if its checksum matches.
+func (b *Backup) read(take func(*slice) error) (time.Time, error) {
 	if _, err := b.file.Seek(0, io.SeekStart); err != nil {
 		return time.Time{}, err
 	}
@@ -126,10 +173,10 @@ func (b *Backup) read(take func(*savedTenant) error) (time.Time, error) {
 }
 
 // readTenants reads from a backup's second line to its checksum.
-func (b *Backup) readTenants(r *bufio.Reader, heading []byte, take func(*savedTenant) error) error {
+func (b *Backup) readTenants(r *bufio.Reader, heading []byte, take func(*slice) error) error {
 	body := &backupBody{reader: r, chosen: b.chosen, sum: sha256.New(), number: 1}
 	body.sum.Write(heading)
-	var t *savedTenant
+	var t *slice
 	flush := func() error {
 		if t == nil {
 			return nil
@@ -142,11 +189,17 @@ func (b *Backup) readTenants(r *bufio.Reader, heading []byte, take func(*savedTe
 			return err
 		}
 		for _, l := range lines {
+			next := t
 			if l.begins {
+				next = &slice{name: l.tenant, records: map[string][]byte{}}
+			} else if t.endsBefore(l) {
+				next = t.cutAt(l.parsed.Key)
+			}
+			if next != t {
 				if err := flush(); err != nil {
 					return err
 				}
-				t = &savedTenant{name: l.tenant, records: map[string][]byte{}}
+				t = next
 			}
 			if err := t.add(l); err != nil && t.flaw == nil {
 				t.flaw = fmt.Errorf("line %d: %w", l.number, err)

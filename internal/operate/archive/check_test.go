@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"io"
 	"maps"
 	"math"
 	"strings"
@@ -11,16 +10,12 @@ import (
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
-	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 func backupOf(t testing.TB, export []byte) []byte {
 	var file bytes.Buffer
-	err := sealed(&file, time.Now(), func(w io.Writer) error {
-		_, err := w.Write(export)
-		return err
-	})
+	err := sealed(&file, time.Now(), func(out *output) error { return out.write(part{lines: export}.compressed()) })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +33,7 @@ func roundTrip(t *testing.T, tenant, key, document string, epoch uint64) (accept
 	if document == "" || validate.Request(&pb.Request{Body: &pb.Request_Commit{Commit: commit}}) != nil {
 		return false
 	}
-	export := appendTenant(nil, pb.East, &snapshot.Snapshot{Tenant: tenant, Point: snapshot.Point{Epoch: epoch}, Records: records})
+	export := linesOf(tenant, epoch, records)
 	imported := map[string][]byte{}
 	err := split(bytes.NewReader(export), func(b *batch) bool {
 		for _, op := range b.ops {
@@ -82,7 +77,7 @@ func FuzzRoundTrip(f *testing.F) {
 func TestATenantThatCannotBeRestoredIsNamedAndSparesTheOthers(t *testing.T) {
 	const own = `{"tenant":"bad","home":"east"}` + "\n"
 	good := func(name string) string {
-		return string(appendTenant(nil, pb.West, &snapshot.Snapshot{Tenant: name, Records: awkward}))
+		return string(linesOf(name, 0, awkward))
 	}
 	for _, bad := range []string{
 		own + `{"tenant":"bad","key":"k","value":` + nested(10_001, "") + `}`,

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -14,23 +13,6 @@ func keysOf(b *batch) (keys string) {
 		keys += op.Key
 	}
 	return keys
-}
-
-func TestARestoreFreesRoomBeforeItMakesCommitsSideBySide(t *testing.T) {
-	large, small := bytes.Repeat([]byte("1"), commitBytes), []byte("2")
-	present := map[string][]byte{"same": small, "x": large, "y": small}
-	wanted := map[string][]byte{"same": small, "x": small, "a": large, "b": large, "c": small}
-	var got [][]string
-	for _, step := range differences(present, wanted) {
-		var commits []string
-		for _, b := range step {
-			commits = append(commits, keysOf(b))
-		}
-		got = append(got, commits)
-	}
-	if fmt.Sprint(got) != "[[x] [ya] [b c]]" {
-		t.Errorf("the steps are %v", got)
-	}
 }
 
 func TestAnImportJoinsATenantsLinesInOrderButNonePastAFailure(t *testing.T) {

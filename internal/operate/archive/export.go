@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,115 +11,180 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell.dev/homeport/client"
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// source is a tenant, and the region that has most of it.
-type source struct {
-	tenant *pb.Tenant
-	reader *snapshot.Reader
-}
+// Tenants of up to smallTenantBytes are read ahead of their turn, whole, within readAheadBytes. A larger one is
+// read in its turn, a part at a time.
+const (
+	smallTenantBytes = 8 << 20
+	readAheadBytes   = 32 << 20
+)
+
+// ErrLeftOut means that some tenants could not be read. All the others were written, each of them whole.
+var ErrLeftOut = errors.New("these tenants could not be read")
+
+// errLarge means that a tenant is not to be held in memory.
+var errLarge = errors.New("the tenant is large")
 
 // Export writes the named tenants, or all, in the order of their names. Each is as it was after one
 // of its writes, no older than any that the regions had when the export began.
-func (c Cluster) Export(ctx context.Context, w io.Writer, names []string) (totals Totals, _ error) {
+func (c Cluster) Export(ctx context.Context, w io.Writer, names []string) (Totals, error) {
+	return c.export(ctx, &output{to: w}, names)
+}
+
+// exporter writes tenants in turn.
+type exporter struct {
+	Cluster
+	out *output
+	// named says that each tenant was asked for by its name.
+	named    bool
+	totals   Totals
+	failures []error
+}
+
+// turn is a tenant that is being read ahead.
+type turn struct {
+	source
+	weight int
+	// done is closed once whole or err is set.
+	done  chan struct{}
+	whole part
+	err   error
+}
+
+func (c Cluster) export(ctx context.Context, out *output, names []string) (Totals, error) {
 	sources, err := c.sources(ctx, names)
 	if err != nil {
-		return totals, err
+		return Totals{}, err
 	}
-	type exported struct {
-		lines           []byte
-		records, weight int
-	}
-	// Tenants are read ahead, and written in turn.
+	e := &exporter{Cluster: c, out: out, named: len(names) > 0}
+	turns, held, compress := make(chan *turn, tenantsAtOnce), newWindow(readAheadBytes), out.isBackup()
 	working, ctx := errgroup.WithContext(ctx)
-	turns, held := make(chan chan exported, tenantsAtOnce), newWindow(heldBytes)
 	working.Go(func() error {
 		defer close(turns)
 		for _, name := range slices.Sorted(maps.Keys(sources)) {
-			from, turn := sources[name], make(chan exported, 1)
-			weight := weightOfTenant(from.tenant)
-			if held.enter(ctx, weight) != nil || !send(ctx, turns, turn) {
+			t := &turn{source: sources[name], done: make(chan struct{})}
+			t.weight = min(weightOfTenant(t.tenant), smallTenantBytes)
+			if held.enter(ctx, t.weight) != nil || !send(ctx, turns, t) {
 				return ctx.Err()
 			}
-			working.Go(func() error {
-				defer close(turn)
-				s, err := from.reader.Including(ctx, from.tenant)
-				if err == nil {
-					turn <- exported{appendTenant(nil, from.tenant.Home, s), len(s.Records), weight}
-				}
-				return err
-			})
+			go t.readAhead(ctx, compress)
 		}
 		return nil
 	})
 	working.Go(func() error {
-		for turn := range turns {
-			tenant, read := <-turn
-			if !read {
-				return nil // its reader returns the error
-			}
-			if _, err := w.Write(tenant.lines); err != nil {
+		for t := range turns {
+			if err := e.take(ctx, t); err != nil {
 				return err
 			}
-			held.leave(tenant.weight)
-			totals.Tenants, totals.Records = totals.Tenants+1, totals.Records+tenant.records
-			c.Progress(totals)
+			held.leave(t.weight)
 		}
 		return nil
 	})
 	err = working.Wait()
-	return totals, err
+	if err == nil && len(e.failures) > 0 && e.totals.Tenants > 0 {
+		return e.totals, fmt.Errorf("%w:\n%w", ErrLeftOut, errors.Join(e.failures...))
+	}
+	return e.totals, errors.Join(append(e.failures, err)...)
 }
 
-func (c Cluster) sources(ctx context.Context, names []string) (map[string]source, error) {
-	sources := map[string]source{}
-	for _, region := range c.Regions {
-		pinned := c.Client.In(region)
-		reader, err := snapshot.NewReader(ctx, pinned)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", region.Name(), err)
-		}
-		tenants, err := describe(ctx, pinned, names)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", region.Name(), err)
-		}
-		for _, t := range tenants {
-			known := sources[t.Name].tenant
-			// A change of home raises neither number, and the owner has it first.
-			if order := cmp.Or(cmp.Compare(t.Epoch, known.GetEpoch()), cmp.Compare(t.Seq, known.GetSeq())); order > 0 || order == 0 && t.Owner == region {
-				sources[t.Name] = source{t, reader}
-			}
-		}
+func (t *turn) readAhead(ctx context.Context, compress bool) {
+	defer close(t.done)
+	if t.weight == smallTenantBytes {
+		t.err = errLarge
+		return
 	}
-	for _, name := range names {
-		if sources[name].tenant == nil {
-			return nil, pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "there is no tenant %q", name)
-		}
+	t.err = snapshot.Persist(func() error {
+		t.whole = part{}
+		return t.read(ctx, func(p part) part { return p }, t.gather)
+	})
+	if t.err == nil && compress {
+		t.whole = t.whole.compressed()
 	}
-	return sources, nil
 }
 
-// describe returns those of the named tenants that a region has, or all that it has. These are quorum reads, since a
-// follower may lack a write or a whole tenant that its region has acknowledged.
-func describe(ctx context.Context, region *client.Client, names []string) (tenants []*pb.Tenant, _ error) {
-	for _, name := range names {
-		switch response, err := region.Do(ctx, latestTenant(name, "")); {
-		case err == nil:
-			tenants = append(tenants, response.GetTenant())
-		case !errors.Is(err, client.ErrTenantNotFound):
-			return nil, err
-		}
+// gather gives up on a tenant that has grown much since it was described.
+func (t *turn) gather(p part) error {
+	const slack = 64 << 10
+	if len(t.whole.lines)+len(p.lines) > 2*t.weight+slack {
+		t.whole = part{}
+		return errLarge
 	}
-	for more, cursor := len(names) == 0, ""; more; more = cursor != "" {
-		page := &pb.ListTenantsRequest{Cursor: cursor, Limit: limits.PageItems, Latest: true}
-		response, err := region.Do(ctx, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: page}})
+	t.whole.lines = append(t.whole.lines, p.lines...)
+	t.whole.records += p.records
+	return nil
+}
+
+// read gives the parts of one snapshot to take, in order. They are prepared side by side.
+func (s source) read(ctx context.Context, prepare func(part) part, take func(part) error) error {
+	moment, err := s.reader.Including(ctx, s.tenant)
+	if err != nil {
+		return err
+	}
+	if err := take(prepare(part{lines: ownLine(s.tenant, moment.Point)})); err != nil {
+		return err
+	}
+	parts := snapshot.Pages(ctx, moment, func(puts []*pb.Op) part {
+		return prepare(part{lines: appendRecords(nil, s.tenant.Name, puts), records: len(puts)})
+	})
+	for p, err := range parts {
+		if err == nil {
+			err = take(p)
+		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		tenants, cursor = append(tenants, response.GetListTenants().GetItems()...), response.GetListTenants().GetNext()
 	}
-	return tenants, nil
+	return nil
+}
+
+// take writes a tenant, or notes why it cannot. An error ends the export.
+func (e *exporter) take(ctx context.Context, t *turn) error {
+	<-t.done
+	records, err := t.whole.records, t.err
+	if err == nil {
+		err = ofOutput(e.out.write(t.whole))
+	} else if errors.Is(err, errLarge) {
+		records, err = e.stream(ctx, t.source)
+	}
+	_, unwritten := errors.AsType[outputError](err)
+	switch {
+	case err == nil:
+		e.totals.Tenants++
+		e.totals.Records += records
+		e.Progress(e.totals)
+	case unwritten || ctx.Err() != nil:
+		return err
+	case errors.Is(err, client.ErrTenantNotFound) && !e.named: // It has been deleted since it was listed.
+	default:
+		return e.leaveOut(t.tenant.Name, err)
+	}
+	return nil
+}
+
+func (e *exporter) stream(ctx context.Context, from source) (records int, err error) {
+	fill := func(write func(part) error) error {
+		records = 0
+		return from.read(ctx, part.compressed, func(p part) error {
+			records += p.records
+			e.Progress(Totals{Tenants: e.totals.Tenants, Records: e.totals.Records + records})
+			return write(p)
+		})
+	}
+	err = snapshot.Persist(func() error { return e.out.writeWhole(e.TempDir, fill) })
+	return records, err
+}
+
+func (e *exporter) leaveOut(tenant string, why error) error {
+	e.failures = append(e.failures, fmt.Errorf("tenant %s: %w", tenant, why))
+	e.totals.LeftOut = append(e.totals.LeftOut, tenant)
+	switch {
+	case len(e.failures) >= mostFailures:
+		return errors.New("so many tenants have failed that the rest were not tried")
+	case e.out.isBackup():
+		return e.out.write(part{lines: leftOutLine(tenant, why)}.compressed())
+	}
+	return nil
 }

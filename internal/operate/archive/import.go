@@ -57,7 +57,7 @@ func (b *batch) join(next *batch) {
 func (c Cluster) Import(ctx context.Context, r io.Reader) (Totals, error) {
 	im := &importer{writer: c.newWriter(), queues: map[string][]*batch{}}
 	im.working.SetLimit(tenantsAtOnce)
-	admitted := map[string]bool{}
+	admitted, quotas := map[string]bool{}, map[string]*line{}
 	err := split(r, func(b *batch) bool {
 		if !admitted[b.tenant] {
 			im.stop.note(b, c.admit(ctx, b))
@@ -66,14 +66,31 @@ func (c Cluster) Import(ctx context.Context, r io.Reader) (Totals, error) {
 		if im.stop.precedes(b) || im.held.enter(ctx, b.weight()) != nil {
 			return false
 		}
+		if b.create != nil && b.create.MaxBytes != nil {
+			quotas[b.tenant] = b.create
+		}
 		im.enqueue(ctx, b)
 		return true
 	})
 	_ = im.working.Wait() // Failures are noted in im.stop.
+	im.settleQuotas(ctx, quotas)
 	if err = cmp.Or(im.stop.err, err); err == nil {
 		err = errors.Join(c.confirm(ctx, &im.made)...)
 	}
 	return im.done.totals, err
+}
+
+// settleQuotas takes the last line of each tenant that gave one.
+func (im *importer) settleQuotas(ctx context.Context, quotas map[string]*line) {
+	for _, own := range quotas {
+		im.working.Go(func() error {
+			if b := (&batch{tenant: own.Tenant, first: own.number, last: own.number}); !im.stop.precedes(b) {
+				im.stop.note(b, im.settleQuota(ctx, own))
+			}
+			return nil
+		})
+	}
+	_ = im.working.Wait()
 }
 
 // importer has a goroutine for each tenant that has batches waiting.
@@ -196,6 +213,9 @@ func split(r io.Reader, take func(*batch) bool) error {
 func (im *importer) importBatch(ctx context.Context, b *batch) error {
 	if b.create != nil {
 		if err := im.ensure(ctx, b.create); err != nil {
+			return err
+		}
+		if err := im.widenQuota(ctx, b.create); err != nil {
 			return err
 		}
 		im.made.keep(b.tenant, nil)

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -31,6 +30,9 @@ type line struct {
 
 	Home       string
 	Epoch, Seq uint64
+	MaxBytes   *uint64
+	// LeftOut says why a backup lacks the tenant.
+	LeftOut string
 
 	Key   string
 	Value json.RawMessage
@@ -51,6 +53,10 @@ func (l *line) member(name string) any {
 		return &l.Epoch
 	case "seq":
 		return &l.Seq
+	case "max_bytes":
+		return &l.MaxBytes
+	case "left_out":
+		return &l.LeftOut
 	case "key":
 		return &l.Key
 	case "value":
@@ -78,21 +84,34 @@ func (l *line) creatable() error {
 	return nil
 }
 
-// appendTenant needs to escape no name, since names have only plain characters.
-func appendTenant(b []byte, home pb.Region, s *snapshot.Snapshot) []byte {
-	b = fmt.Appendf(b, `{"tenant":"%s","home":"%s","epoch":%d,"seq":%d}`+"\n", s.Tenant, home.Name(), s.Epoch, s.Seq)
-	opening, size := `{"tenant":"`+s.Tenant+`","key":"`, 0
-	for key, document := range s.Records {
-		size += len(opening) + len(key) + len(`","value":`) + len(document) + len("}\n")
+// ownLine returns a tenant's. No line needs to escape a name, since names have only plain characters.
+func ownLine(t *pb.Tenant, at snapshot.Point) []byte {
+	b := fmt.Appendf(nil, `{"tenant":"%s","home":"%s","epoch":%d,"seq":%d`, t.Name, t.Home.Name(), at.Epoch, at.Seq)
+	if t.OwnQuota {
+		b = fmt.Appendf(b, `,"max_bytes":%d`, t.GetMaxBytes())
+	}
+	return append(b, "}\n"...)
+}
+
+// leftOutLine stands in a backup for a tenant that could not be read.
+func leftOutLine(tenant string, why error) []byte {
+	quoted, _ := json.Marshal(why.Error())
+	return fmt.Appendf(nil, `{"tenant":"%s","left_out":%s}`+"\n", tenant, quoted)
+}
+
+func appendRecords(b []byte, tenant string, puts []*pb.Op) []byte {
+	opening, size := `{"tenant":"`+tenant+`","key":"`, 0
+	for _, put := range puts {
+		size += len(opening) + len(put.Key) + len(`","value":`) + len(put.Value) + len("}\n")
 	}
 	b = slices.Grow(b, size)
-	for _, key := range slices.Sorted(maps.Keys(s.Records)) {
-		member, document := `","value":`, s.Records[key]
+	for _, put := range puts {
+		member, document := `","value":`, put.Value
 		if !fitsALine(document) {
 			member = `","text":`
 			document, _ = json.Marshal(string(document))
 		}
-		b = append(append(b, opening...), key...)
+		b = append(append(b, opening...), put.Key...)
 		b = append(append(b, member...), document...)
 		b = append(b, "}\n"...)
 	}
@@ -195,12 +214,14 @@ func parseLine(text []byte) (*line, error) {
 		err = errors.New("it escapes half of a surrogate pair, which is no character") // and which encoding/json has replaced too
 	case l.Tenant == "":
 		err = errors.New(`it has no "tenant"`)
+	case l.LeftOut != "":
+		err = fmt.Errorf("it could not be read when the backup was taken: %q", l.LeftOut)
 	case l.Key == "" && (l.Home == "" || l.Value != nil || l.Text != ""):
 		err = errors.New(`it needs either a "home", or a "key" and a "value"`)
 	case l.Key == "":
 		l.home, err = pb.ParseRegion(l.Home)
-	case l.Home != "" || l.Epoch != 0 || l.Seq != 0:
-		err = errors.New(`a record takes no "home", "epoch" or "seq"; give its tenant a line of its own`)
+	case l.Home != "" || l.Epoch != 0 || l.Seq != 0 || l.MaxBytes != nil:
+		err = errors.New(`a record takes no "home", "epoch", "seq" or "max_bytes"; give its tenant a line of its own`)
 	case (l.Value == nil) == (l.Text == ""):
 		err = errors.New(`a record needs one of "value" and "text"`)
 	case l.Value == nil:
@@ -211,6 +232,12 @@ func parseLine(text []byte) (*line, error) {
 	}
 	if refusal := validate.Request(l.request()); refusal != nil {
 		return nil, refusal
+	}
+	if l.MaxBytes != nil {
+		quota := &pb.SetQuotaRequest{Tenant: l.Tenant, MaxBytes: l.MaxBytes}
+		if refusal := validate.Request(&pb.Request{Body: &pb.Request_SetQuota{SetQuota: quota}}); refusal != nil {
+			return nil, refusal
+		}
 	}
 	return l, nil
 }

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell.dev/homeport/client"
-	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -21,51 +19,88 @@ import (
 // as a cluster that is down, and each may take half a minute to fail.
 const mostFailures = 100
 
-// Restore makes tenants' records what they are in the backup. The map says which tenants, and under
-// what name each. One tenant's failure does not stop the others; the error names each that failed.
+// Restore makes tenants' records what they are in the backup, and gives them the quotas that it has. The map says which
+// tenants, and under what name each. One tenant's failure does not stop the others; the error names each that failed.
 // Only what differs is written, so a restore that stopped is finished by repeating it.
 func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (Totals, error) {
-	reader, err := snapshot.NewReader(ctx, c.Client)
-	if err != nil {
-		return Totals{}, err
+	r := &restorer{writer: c.newWriter(), compared: newWindow(heldBytes)}
+	err := r.makeRoom(ctx, b, as)
+	if err == nil {
+		err = r.pass(ctx, b, as)
 	}
-	w, compared := c.newWriter(), newWindow(heldBytes)
-	var mu sync.Mutex
-	var failures []error
-	var onlyToken string
+	undone := c.confirm(ctx, &r.made)
+	totals := r.done.totals
+	totals.Tenants -= len(undone)
+	if len(as) == 1 {
+		totals.Token = r.lastToken
+	}
+	return totals, errors.Join(append(append(r.failures, undone...), err)...)
+}
+
+// restorer is what the tenants of one restore share.
+type restorer struct {
+	*writer
+	// compared bounds what is held of the records that the tenants have now.
+	compared window
+	// onlyFreeing has a pass make no change that takes room.
+	onlyFreeing bool
+
+	mu        sync.Mutex
+	failures  []error
+	lastToken string
+}
+
+// makeRoom is for the tenants that have a quota and several slices. What their last slices free, their first may need.
+func (r *restorer) makeRoom(ctx context.Context, b *Backup, as map[string]string) error {
+	tight := map[string]string{}
+	for _, tenant := range b.sliced {
+		if name, wanted := as[tenant]; wanted {
+			if t, err := r.glance(ctx, name); err == nil && t.MaxBytes != nil && t.Records > 0 {
+				tight[tenant] = name
+			}
+		}
+	}
+	if len(tight) == 0 {
+		return nil
+	}
+	// A tenant that fails here is tried again in the full pass, which has the last word.
+	return (&restorer{writer: r.writer, compared: r.compared, onlyFreeing: true}).pass(ctx, b, tight)
+}
+
+// pass reads the backup once. Tenants are restored side by side, and the slices of one in turn.
+func (r *restorer) pass(ctx context.Context, b *Backup, as map[string]string) error {
 	var working errgroup.Group
 	working.SetLimit(tenantsAtOnce)
-	err = b.tenants(func(own *line, records map[string][]byte) bool {
-		if name, wanted := as[own.Tenant]; wanted {
-			target := *own
-			target.Tenant = name
-			weight := weightOf(records)
-			if w.held.enter(ctx, weight) != nil {
-				return false
-			}
-			working.Go(func() error {
-				defer w.held.leave(weight)
-				token, err := w.restoreTenant(ctx, reader, &target, records, compared)
-				mu.Lock()
-				defer mu.Unlock()
-				if err != nil {
-					w.made.drop(name)
-					failures = append(failures, fmt.Errorf("tenant %s: %w", name, err))
-				} else if len(as) == 1 {
-					onlyToken = token
-				}
-				return nil
-			})
+	var tenant *restoration
+	var lastDone chan struct{}
+	err := b.slices(func(s *slice) bool {
+		name, wanted := as[s.name]
+		if !wanted {
+			return ctx.Err() == nil
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		return ctx.Err() == nil && len(failures) < mostFailures
+		if r.held.enter(ctx, s.weight) != nil {
+			return false
+		}
+		if s.start == "" {
+			tenant = &restoration{restorer: r, own: *s.own}
+			tenant.own.Tenant = name
+		}
+		of, before, done := tenant, lastDone, make(chan struct{})
+		lastDone = done
+		working.Go(func() error {
+			defer close(done)
+			defer r.held.leave(s.weight)
+			if s.start != "" {
+				<-before
+			}
+			of.take(ctx, s)
+			return nil
+		})
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return ctx.Err() == nil && len(r.failures) < mostFailures
 	})
-	err = errors.Join(working.Wait(), err)
-	undone := c.confirm(ctx, &w.made)
-	w.done.totals.Tenants -= len(undone)
-	w.done.totals.Token = onlyToken
-	return w.done.totals, errors.Join(append(append(failures, undone...), err)...)
+	return errors.Join(working.Wait(), err)
 }
 
 // Foresee names the tenants that Restore would have to create, and could not. It changes nothing.
@@ -83,41 +118,6 @@ func (c Cluster) Foresee(ctx context.Context, b *Backup, as map[string]string) e
 		}
 	}
 	return errors.Join(failures...)
-}
-
-// restoreTenant returns a token of the tenant as it has left it. The records that it has now are held within compared.
-func (w *writer) restoreTenant(
-	ctx context.Context, reader *snapshot.Reader, own *line, wanted map[string][]byte, compared window,
-) (string, error) {
-	if err := w.ensure(ctx, own); err != nil {
-		return "", err
-	}
-	t, err := w.atOwner(ctx, own.Tenant, "") // so that the latest writes are undone too
-	if err != nil {
-		return "", err
-	}
-	if slices.Contains(w.Regions, t.Owner) {
-		reader = reader.In(t.Owner)
-	}
-	if err := compared.enter(ctx, weightOfTenant(t)); err != nil {
-		return "", err
-	}
-	defer compared.leave(weightOfTenant(t))
-	present, err := reader.Including(ctx, t)
-	if err != nil {
-		return "", err
-	}
-	// What is left alone is right only for as long as the writes that made it so are in force.
-	last := &pb.CommitResponse{Token: present.Token, Seq: present.Seq}
-	w.made.keep(t.Name, last)
-	for _, step := range differences(present.Records, wanted) {
-		last, err = w.commitAll(ctx, t.Name, step)
-		if err != nil {
-			return "", err
-		}
-	}
-	w.done.add(Totals{Tenants: 1})
-	return last.Token, nil
 }
 
 // commitsAtOnce of one tenant keep its shard busy while each waits for its disks.
@@ -143,42 +143,4 @@ func (w *writer) commitAll(ctx context.Context, tenant string, commits []*batch)
 	return slices.MaxFunc(answers, func(a, b *pb.CommitResponse) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Seq, b.Seq))
 	}), nil
-}
-
-// differences returns the commits that turn one set of records into another, in steps. Those of one step may be made in
-// any order. The changes that free room come first, so a tenant that fits its quota before and after
-// also fits it in between.
-func differences(present, wanted map[string][]byte) (steps [][]*batch) {
-	var shrinking, growing []string
-	for key, document := range present {
-		if len(wanted[key]) < len(document) {
-			shrinking = append(shrinking, key)
-		}
-	}
-	for key, document := range wanted {
-		if was := present[key]; len(document) >= len(was) && !bytes.Equal(document, was) {
-			growing = append(growing, key)
-		}
-	}
-	slices.Sort(shrinking)
-	slices.Sort(growing)
-
-	var commits []*batch
-	freeing := 0 // so many of the first commits have a change that frees room
-	for i, key := range append(shrinking, growing...) {
-		if len(commits) == 0 || commits[len(commits)-1].full() {
-			commits = append(commits, new(batch))
-		}
-		last := commits[len(commits)-1]
-		last.add(&pb.Op{Key: key, Value: wanted[key]})
-		last.size += len(present[key]) // its undo holds what it replaces
-		if i < len(shrinking) {
-			freeing = len(commits)
-		}
-	}
-	steps = slices.Collect(slices.Chunk(commits[:freeing], 1))
-	if freeing < len(commits) {
-		steps = append(steps, commits[freeing:])
-	}
-	return steps
 }

@@ -35,11 +35,4 @@ func (w window) enter(ctx context.Context, bytes int) error {
 
 func (w window) leave(bytes int) { w.room.Release(int64(min(bytes, w.most))) }
 
-func weightOf(records map[string][]byte) (bytes int) {
-	for _, document := range records {
-		bytes += recordBytes + len(document)
-	}
-	return bytes
-}
-
 func weightOfTenant(t *pb.Tenant) int { return int(t.Bytes + recordBytes*t.Records) }

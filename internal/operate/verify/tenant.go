@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -9,14 +8,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -128,42 +125,6 @@ func compareSeqs(east, west *pb.Tenant) string {
 	return fmt.Sprintf("east is at write %d, and west at write %d", east.GetSeq(), west.GetSeq())
 }
 
-// compareRecords reads East, then West at or after that, and brings East's records up to West's.
-func (c *comparison) compareRecords(ctx context.Context, tenant string) (string, error) {
-	east, err := c.east.snapshots.Take(ctx, tenant, "")
-	if err != nil {
-		return unread(err)
-	}
-	soon, cancel := context.WithTimeout(ctx, arrival)
-	defer cancel()
-	if err := c.west.snapshots.Shows(soon, tenant, east.Token); err != nil {
-		return fmt.Sprintf("west does not show east's write %d: %v", east.Seq, err), ctx.Err()
-	}
-	west, err := c.west.snapshots.Take(ctx, tenant, east.Token)
-	if err != nil {
-		return unread(err)
-	}
-	if err := c.east.snapshots.Advance(ctx, east, west.Point); err != nil {
-		return fmt.Sprintf("east does not show west's write %d: %v", west.Seq, err), ctx.Err()
-	}
-	return describeRecords(east, west), nil
-}
-
-// unread makes a difference of a region's failure to answer from its own records. Any other error ends the comparison.
-func unread(err error) (what string, _ error) {
-	if errors.Is(err, snapshot.ErrPassedOn) {
-		return err.Error(), nil
-	}
-	return "", err
-}
-
-func describeRecords(east, west *snapshot.Snapshot) string {
-	if keys := differing(east.Records, west.Records, bytes.Equal); keys != "" {
-		return fmt.Sprintf("after write %d these records differ: %s", west.Seq, keys)
-	}
-	return ""
-}
-
 // ledgerHashes has a hash of each of a tenant's items, which may together be larger than memory.
 type ledgerHashes map[string][sha256.Size]byte
 
@@ -196,10 +157,13 @@ func lastingDifferences(pause time.Duration, read func() (east, west ledgerHashe
 			return "", nil
 		}
 		if look == looks {
-			cleared := func(id string, _ [sha256.Size]byte) bool { return !suspects[id] }
-			maps.DeleteFunc(east, cleared)
-			maps.DeleteFunc(west, cleared)
-			return "these stranded writes differ: " + differing(east, west, func(a, b [sha256.Size]byte) bool { return a == b }), nil
+			var found differences
+			for _, id := range slices.Sorted(maps.Keys(suspects)) {
+				_, inEast := east[id]
+				_, inWest := west[id]
+				found.add(id, inEast, inWest)
+			}
+			return "these stranded writes differ: " + found.String(), nil
 		}
 		time.Sleep(pause)
 	}
@@ -224,27 +188,4 @@ func hashItem(w *pb.StrandedWrite) [sha256.Size]byte {
 		op.NullDocuments = slices.DeleteFunc(op.NullDocuments, func(which string) bool { return which == "current" })
 	}
 	return sha256.Sum256(codec.Encode(w))
-}
-
-// differing names the first keys whose values are not the same in both regions.
-func differing[V any](east, west map[string]V, same func(a, b V) bool) string {
-	all := maps.Clone(east)
-	maps.Copy(all, west)
-	var found []string
-	for _, key := range slices.Sorted(maps.Keys(all)) {
-		a, inEast := east[key]
-		b, inWest := west[key]
-		switch {
-		case !inWest:
-			found = append(found, key+" (only in east)")
-		case !inEast:
-			found = append(found, key+" (only in west)")
-		case !same(a, b):
-			found = append(found, key)
-		}
-	}
-	if len(found) > keysNamed {
-		found = append(found[:keysNamed], fmt.Sprintf("and %d more", len(found)-keysNamed))
-	}
-	return strings.Join(found, ", ")
 }

@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"tidewell.dev/homeport/internal/operate/snapshot"
@@ -9,21 +11,31 @@ import (
 
 // No fault makes two regions differ at the same write, so test/commands cannot show this.
 func TestRecordsThatDifferAreNamed(t *testing.T) {
-	at := func(documents map[string]string) *snapshot.Snapshot {
-		s := &snapshot.Snapshot{Point: snapshot.Point{Seq: 7}, Records: map[string][]byte{}}
-		for key, document := range documents {
-			s.Records[key] = []byte(document)
+	at := func(documents map[string]string) pages {
+		return func(yield func([]*pb.Op, error) bool) {
+			for _, key := range slices.Sorted(maps.Keys(documents)) {
+				if !yield(nil, nil) || !yield([]*pb.Op{{Key: key, Value: []byte(documents[key])}}, nil) {
+					return
+				}
+			}
 		}
-		return s
 	}
 	east := at(map[string]string{"a": "1", "b": "1", "c": "1", "e": "1", "f": "1", "g": "1"})
 	west := at(map[string]string{"a": "1", "b": "1 ", "d": "1"})
 	const want = "after write 7 these records differ: b, c (only in east), d (only in west), e (only in east), f (only in east), and 1 more"
-	if got := describeRecords(east, west); got != want {
+	if got, _ := describeRecords(east, nil, west, 7); got != want {
 		t.Errorf("got %q", got)
 	}
-	if got := describeRecords(east, east); got != "" {
+	if got, _ := describeRecords(east, nil, east, 7); got != "" {
 		t.Errorf("got %q of the same records", got)
+	}
+	changes := snapshot.Changes{"b": []byte("1 "), "c": nil, "d": []byte("1"), "e": nil, "f": nil, "g": nil, "h": {1}}
+	if got, _ := describeRecords(east, changes, west, 7); got != "after write 7 these records differ: h (only in east)" {
+		t.Errorf("got %q after the changes", got)
+	}
+	broken := func(yield func([]*pb.Op, error) bool) { yield(nil, snapshot.ErrBroken) }
+	if got, err := describeRecords(at(nil), nil, broken, 7); err == nil {
+		t.Errorf("got %q of records that could not be read", got)
 	}
 }
 

@@ -89,11 +89,7 @@ func (c *comparison) meet(ctx context.Context, cluster *client.Client, name pb.R
 		return r, err
 	}
 	c.shards = int(status.ShardCount)
-	snapshots, err := snapshot.NewReader(ctx, r.client)
-	if err != nil {
-		return r, err
-	}
-	r.snapshots = snapshots.Only(name, lookEvery)
+	r.snapshots = snapshot.NewDigestReader(cluster, name, lookEvery)
 	return r, nil
 }
 

@@ -57,6 +57,8 @@ func (s *scripted) Submit(_ string, requests []*pb.Request, reply func(*pb.Respo
 			response.GetDigest().Tables = []*pb.TableDigest{{Table: "settings", Digest: s.settings}}
 		case *pb.Request_GetTenant:
 			response.Body = &pb.Response_Tenant{Tenant: tenant}
+		case *pb.Request_Snapshot:
+			response.Body = &pb.Response_Snapshot{Snapshot: &pb.SnapshotResponse{Epoch: 1, Seq: 2}}
 		case *pb.Request_List:
 			response.Body, response.AnsweredBy = &pb.Response_List{List: &pb.ListResponse{Epoch: 1, Seq: 2}}, s.answeredBy
 		}

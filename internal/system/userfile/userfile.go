@@ -34,6 +34,11 @@ func Write(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	return errors.Join(write(stream), stream.Close())
 }
 
+// Elsewhere is an error with which the writer of a regular file has it kept under another path, in the same folder.
+type Elsewhere string
+
+func (e Elsewhere) Error() string { return "the file is to be " + string(e) }
+
 // follow returns the end of a chain of links, and whether that is a regular file or may become one.
 func follow(path string) (target string, regular bool, _ error) {
 	const mostLinks = 40
@@ -79,7 +84,11 @@ func replace(path string, mode fs.FileMode, write func(io.Writer) error) error {
 		return err
 	}
 	defer os.Remove(partial)
-	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
+	err = write(file)
+	if elsewhere, diverted := errors.AsType[Elsewhere](err); diverted {
+		path, err = string(elsewhere), nil
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(partial, path); err != nil {
@@ -129,16 +138,35 @@ func OpenSeekable(path string, stdin io.Reader) (*os.File, error) {
 
 // spool copies a stream to a file that has no name.
 func spool(stream io.Reader) (*os.File, error) {
-	file, err := os.CreateTemp("", "homeport-*")
+	file, err := Nameless("")
 	if err != nil {
 		return nil, err
 	}
-	err = os.Remove(file.Name())
-	if err == nil {
-		_, err = io.Copy(io.NewOffsetWriter(file, 0), stream)
-	}
-	if err != nil {
+	if _, err := io.Copy(io.NewOffsetWriter(file, 0), stream); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+// Nameless creates a file that is gone once it is closed. It takes room in dir, or in the temporary folder for "".
+func Nameless(dir string) (*os.File, error) {
+	file, err := os.CreateTemp(dir, "homeport-*")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// Place returns the folder in which a Write would make a regular file, and whether that would replace one.
+// The folder is "" for a pipe or a device.
+func Place(path string) (dir string, replaces bool) {
+	target, regular, _ := follow(path) // Write reports the error.
+	if !regular {
+		return "", false
+	}
+	_, err := os.Stat(target)
+	return filepath.Dir(target), err == nil
 }

@@ -1,0 +1,34 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A tenant may hold more than its quota. So a line's quota is set before its records only if that makes room for them.
+
+// widenQuota sets the quota of a tenant's own line, if a lower one is in force.
+func (c Cluster) widenQuota(ctx context.Context, own *line) error {
+	return c.setQuotaIf(ctx, own, func(t *pb.Tenant) bool { return t.MaxBytes != nil && *t.MaxBytes < *own.MaxBytes })
+}
+
+// settleQuota gives a tenant the quota of its own line. If that has none, the tenant keeps what it has.
+func (c Cluster) settleQuota(ctx context.Context, own *line) error {
+	return c.setQuotaIf(ctx, own, func(t *pb.Tenant) bool { return !t.OwnQuota || t.GetMaxBytes() != *own.MaxBytes })
+}
+
+func (c Cluster) setQuotaIf(ctx context.Context, own *line, needed func(*pb.Tenant) bool) error {
+	if own.MaxBytes == nil {
+		return nil
+	}
+	t, err := c.atOwner(ctx, own.Tenant, "")
+	if err == nil && needed(t) {
+		_, err = c.Client.SetQuota(ctx, own.Tenant, own.MaxBytes)
+	}
+	if err != nil {
+		return fmt.Errorf("its quota could not be set: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/operate/snapshot"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// restoration is the restore of one tenant, a slice at a time.
+type restoration struct {
+	*restorer
+	own    line
+	failed bool
+
+	reader *client.Client
+	// weight is that of the records that the tenant had.
+	weight int
+	// token is of the last read or write, and the next read is after it.
+	token string
+}
+
+func (t *restoration) take(ctx context.Context, s *slice) {
+	if t.failed {
+		return
+	}
+	err := t.restore(ctx, s)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lastToken = t.token
+	if err != nil {
+		t.failed, t.lastToken = true, ""
+		t.made.drop(t.own.Tenant)
+		t.failures = append(t.failures, fmt.Errorf("tenant %s: %w", t.own.Tenant, err))
+	}
+}
+
+func (t *restoration) restore(ctx context.Context, s *slice) error {
+	if s.start == "" {
+		if err := t.begin(ctx); err != nil {
+			return err
+		}
+	}
+	weight := min(t.weight, s.weight+sliceBytes)
+	if err := t.compared.enter(ctx, weight); err != nil {
+		return err
+	}
+	defer t.compared.leave(weight)
+	kept, err := t.freeRoom(ctx, s)
+	if err != nil || t.onlyFreeing {
+		return err
+	}
+	if err := t.change(ctx, kept, s.records); err != nil || s.end != "" {
+		return err
+	}
+	if err := t.settleQuota(ctx, &t.own); err != nil {
+		return err
+	}
+	t.done.add(Totals{Tenants: 1})
+	return nil
+}
+
+// begin finds a token that is no older than the owner's last write, so that the latest writes are undone too.
+func (t *restoration) begin(ctx context.Context) error {
+	if err := t.ensure(ctx, &t.own); err != nil {
+		return err
+	}
+	present, err := t.atOwner(ctx, t.own.Tenant, "")
+	if err != nil {
+		return err
+	}
+	t.reader, t.weight = t.Client, weightOfTenant(present)
+	if slices.Contains(t.Regions, present.Owner) {
+		t.reader = t.Client.In(present.Owner)
+	}
+	reached, err := snapshot.Reach(present, func() (snapshot.Point, error) {
+		page, err := t.reader.List(ctx, &pb.ListRequest{Tenant: present.Name, Limit: 1})
+		if errors.Is(err, client.ErrTenantNotFound) { // The other region has just created it.
+			err = nil
+		}
+		return snapshot.Point{Epoch: page.GetEpoch(), Seq: page.GetSeq(), Token: page.GetToken()}, err
+	})
+	if err != nil {
+		return err
+	}
+	t.token = reached.Token
+	return t.widenQuota(ctx, &t.own)
+}
+
+// freeRoom goes through the records that the tenant has in a slice's range, and makes the changes that shrink it.
+// It returns what is then there, which is no more than the slice has.
+func (t *restoration) freeRoom(ctx context.Context, s *slice) (kept map[string][]byte, _ error) {
+	kept = map[string][]byte{}
+	request := &pb.ListRequest{Tenant: t.own.Tenant, Start: s.start, End: s.end, Limit: limits.PageItems}
+	for more := true; more; more = request.Cursor != "" {
+		request.After = t.token
+		page, err := t.reader.List(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		// What is left alone is right only for as long as the writes that made it so are in force.
+		t.made.keep(t.own.Tenant, &pb.CommitResponse{Token: page.Token, Epoch: page.Epoch, Seq: page.Seq})
+		t.token, request.Cursor = page.Token, page.Next
+		larger, smaller := map[string][]byte{}, map[string][]byte{}
+		for _, record := range page.Items {
+			switch wanted := s.records[record.Key]; {
+			case len(wanted) >= len(record.Value):
+				kept[strings.Clone(record.Key)] = bytes.Clone(record.Value) // They would keep their whole page in memory.
+			case wanted == nil:
+				larger[record.Key] = record.Value
+			default:
+				larger[record.Key], smaller[strings.Clone(record.Key)] = record.Value, wanted
+			}
+		}
+		if err := t.change(ctx, larger, smaller); err != nil {
+			return nil, err
+		}
+		maps.Copy(kept, smaller)
+	}
+	return kept, nil
+}
+
+func (t *restoration) change(ctx context.Context, present, wanted map[string][]byte) error {
+	commits := differences(present, wanted)
+	if len(commits) == 0 {
+		return nil
+	}
+	last, err := t.commitAll(ctx, t.own.Tenant, commits)
+	if err == nil {
+		t.token = last.Token
+	}
+	return err
+}
+
+// differences returns the commits that turn one set of records into another.
+func differences(present, wanted map[string][]byte) (commits []*batch) {
+	var keys []string
+	for key := range present {
+		if wanted[key] == nil {
+			keys = append(keys, key)
+		}
+	}
+	for key, document := range wanted {
+		if !bytes.Equal(document, present[key]) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		if len(commits) == 0 || commits[len(commits)-1].full() {
+			commits = append(commits, new(batch))
+		}
+		last := commits[len(commits)-1]
+		last.add(&pb.Op{Key: key, Value: wanted[key]})
+		last.size += len(present[key]) // its undo holds what it replaces
+	}
+	return commits
+}
