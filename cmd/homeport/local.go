@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,7 @@ A TARGET is a node such as east-0, a region, witness, or a gateway such as gatew
 	link.Hidden = true
 	command.AddCommand(
 		localUpCommand(&dir),
+		localAddCommand(&dir),
 		whole("down", "Stop every process, and keep the data", (*local.Cluster).Down),
 		whole("cut", "Silently drop all traffic between the regions", (*local.Cluster).Cut),
 		part("isolate REGION", "east", "Cut a region from the other and from the witness", (*local.Cluster).Isolate),
@@ -129,6 +131,27 @@ func localUpCommand(dir *string) *cobra.Command {
 	// This frees the terminal. Off, so that no process is left behind unasked. Turn it on in scripts. Gain not measured. See
 	// journal/decisions/local-cluster.md.
 	flags.BoolVar(&detach, "detach", false, "return once both regions serve, and leave them running")
+	return command
+}
+
+func localAddCommand(dir *string) *cobra.Command {
+	var command *cobra.Command
+	add := func(c *local.Cluster, args []string) error {
+		nodes, err := strconv.Atoi(args[1])
+		if err != nil {
+			return fmt.Errorf("%q is not a number of nodes", args[1])
+		}
+		added, err := c.Grow(command.Context(), args[0], nodes)
+		if err != nil {
+			return err
+		}
+		for _, n := range added {
+			fmt.Fprintf(command.OutOrStdout(), "%s is a member, at %s\n", n.Name, n.HTTP)
+		}
+		fmt.Fprintln(command.OutOrStdout(), "Shards now move to the new nodes; follow that with `homeport node list`.")
+		return nil
+	}
+	command = localAction(dir, "add REGION N", " east 3", "Start and admit N more nodes", cobra.ExactArgs(2), add)
 	return command
 }
 

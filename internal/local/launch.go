@@ -96,7 +96,7 @@ func (c *Cluster) arguments(s *state, m member) []string {
 	set("admin-token-file", c.path("certs", certs.TokenFile))
 	set("manual-failover", s.ManualFailover)
 	set("proxy-own-site", s.Partitionable)
-	set("memory", cmp.Or(s.Memory, memory.Share(2*s.Nodes).String()))
+	set("memory", cmp.Or(s.Memory, memory.Share(2*s.Nodes+s.Added[east]+s.Added[west]).String()))
 	if found, err := s.find(witness); err == nil {
 		set("witness", found[0].peer)
 	}

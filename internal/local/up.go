@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/certs"
-	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -148,8 +147,12 @@ func (c *Cluster) checkDown(*state) error {
 }
 
 func checkPorts(s *state) error {
-	addresses := []string{s.address(linkPort)}
-	for _, m := range s.members() {
+	return checkPortsOf(append(s.members(), member{http: s.address(linkPort)}))
+}
+
+func checkPortsOf(members []member) error {
+	var addresses []string
+	for _, m := range members {
 		addresses = append(addresses, m.http, cmp.Or(m.grpc, m.http), cmp.Or(m.peer, m.http))
 	}
 	for _, address := range addresses {
@@ -182,27 +185,4 @@ func (c *Cluster) issueMissing(s *state) error {
 		}
 	}
 	return nil
-}
-
-// AddNode launches one more node of a region. It joins when the region is told to add it.
-func (c *Cluster) AddNode(region string) (added clusterfile.Node, err error) {
-	if _, err := otherRegion(region); err != nil {
-		return added, err
-	}
-	err = c.with(func(s *state) error {
-		index := len(s.region(region))
-		if index == MostNodes {
-			return fmt.Errorf("there are no ports for more than %d nodes a region", MostNodes)
-		}
-		s.Added = map[string]int{east: s.Added[east], west: s.Added[west]}
-		s.Added[region]++
-		m := s.region(region)[index]
-		if err := errors.Join(c.issueMissing(s), c.rewire(s)); err != nil {
-			return err
-		}
-		err := c.launchMembers(s, []member{m})
-		added = c.describe(s, m)
-		return err
-	})
-	return added, err
 }

@@ -28,6 +28,26 @@ var toolMutants = []mutant{
 		catcher{"internal/operate/verify", "TestASecondLookClearsOnlyATenantThatIsAlike"},
 	},
 	{
+		"tools: go on with a snapshot from a later moment",
+		[]edit{{"shard/readsnapshot.go", "p.Offset != shown.lastOffset", "false"}},
+		catcher{"test/stories/requests", "TestASnapshotOutlivesItsHolderOnlyUntilTheTenantIsWritten"},
+	},
+	{
+		"tools: let a tenant hold any number of moments",
+		[]edit{{"shard/moments.go", "own < ownMoments", "own >= 0"}},
+		catcher{"test/stories/requests", "TestATenantsOwnSnapshotsCannotStopABackup"},
+	},
+	{
+		"tools: let a slow reader fill the disk",
+		[]edit{{"shard/moments.go", "if worst == nil {", "if worst == nil || total > 0 {"}},
+		catcher{"test/stories/requests", "TestASlowReaderLosesItsMomentBeforeTheDiskFills"},
+	},
+	{
+		"tools: restore a record outside its slice",
+		[]edit{{"../operate/archive/check.go", "case l.Key < s.start:", "case false:"}},
+		catcher{"internal/operate/archive", "TestTheSlicesOfALargeTenantCoverEveryKeyOnce"},
+	},
+	{
 		"tools: force a creation among several on its namesake",
 		[]edit{{"shard/kind_creation.go", "v.conflict == conflictTenant && r.Request.InOrder", "false"}},
 		catcher{"internal/core/shard", "TestACreationIsForcedOnItsNamesakeOnlyAlone"},

@@ -82,7 +82,7 @@ func (t *restoration) begin(ctx context.Context) error {
 		t.reader = t.Client.In(present.Owner)
 	}
 	reached, err := snapshot.Reach(present, func() (snapshot.Point, error) {
-		page, err := t.reader.List(ctx, &pb.ListRequest{Tenant: present.Name, Limit: 1})
+		page, err := t.list(ctx, &pb.ListRequest{Tenant: present.Name, Limit: 1})
 		if errors.Is(err, client.ErrTenantNotFound) { // The other region has just created it.
 			err = nil
 		}
@@ -102,7 +102,7 @@ func (t *restoration) freeRoom(ctx context.Context, s *slice) (kept map[string][
 	request := &pb.ListRequest{Tenant: t.own.Tenant, Start: s.start, End: s.end, Limit: limits.PageItems}
 	for more := true; more; more = request.Cursor != "" {
 		request.After = t.token
-		page, err := t.reader.List(ctx, request)
+		page, err := t.list(ctx, request)
 		if err != nil {
 			return nil, err
 		}
@@ -126,6 +126,12 @@ func (t *restoration) freeRoom(ctx context.Context, s *slice) (kept map[string][
 		maps.Copy(kept, smaller)
 	}
 	return kept, nil
+}
+
+// list waits for none of the client's earlier writes, which a takeover may have stranded.
+func (t *restoration) list(ctx context.Context, request *pb.ListRequest) (*pb.ListResponse, error) {
+	response, err := t.reader.Do(ctx, &pb.Request{Body: &pb.Request_List{List: request}})
+	return response.GetList(), err
 }
 
 func (t *restoration) change(ctx context.Context, present, wanted map[string][]byte) error {

@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/vfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -101,4 +102,28 @@ func TestATenantsOwnSnapshotsCannotStopABackup(t *testing.T) {
 	}
 	Equal(c, "the refusal", refusal.GetCode(), pb.Code_CODE_OVERLOADED)
 	Equal(c, "an operator's page", recordsOf(c.DoAt(leader, snapshot(&pb.SnapshotRequest{Hold: true}))), "a=4 ")
+}
+
+func TestASlowReaderLosesItsMomentBeforeTheDiskFills(t *testing.T) {
+	c := NewCluster(t, func(config *core.Config) { config.LogRetention = time.Second })
+	c.Create("acme", East)
+	overwrite := func(seed int) {
+		for i := range 20 {
+			c.Must(East, Put("acme", fmt.Sprint(i), Noise(seed+i, 50<<10), ""))
+		}
+	}
+	overwrite(0)
+	c.Checkpoint()
+	next := restOf(c.Must(East, snapshot(&pb.SnapshotRequest{Limit: 1})).GetSnapshot())
+	next.GetSnapshot().Limit = 1
+	overwrite(100)
+	for range 10 { // The first files are deleted meanwhile.
+		c.Run(limits.MomentIdle / 2)
+		c.Must(East, next)
+	}
+	for _, n := range c.Nodes[East] {
+		n.Disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: 2 << 20, TotalBytes: 8 << 20})
+	}
+	c.Run(5 * time.Second)
+	c.Expect(pb.Code_CODE_TRIMMED, East, next)
 }
