@@ -45,7 +45,7 @@ func TestALargeTenantIsSavedThoughItsNodesRestartAndRestoredWithinItsQuota(t *te
 		_, err := cluster.Commit(t.Context(), "large", []*pb.Op{{Key: "a0"}, {Key: "a9"}})
 		disturbances = append(disturbances, err)
 		for _, node := range []string{"east-0", "east-1", "east-2"} {
-			disturbances = append(disturbances, c.Stop(node), c.Start(node), c.Cluster.WaitServing(t.Context()))
+			disturbances = append(disturbances, c.Stop(node), c.Start(node), c.WaitServing(t.Context()))
 		}
 	}
 	tools := archive.Cluster{Client: cluster, Regions: []pb.Region{pb.East}, Progress: disturb}
