@@ -380,6 +380,8 @@ type Tenant struct {
 	// The quota in force: its own, or else the answering node's default. Unset if there is neither.
 	MaxBytes *uint64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	Shard    uint32  `protobuf:"varint,10,opt,name=shard,proto3" json:"shard,omitempty"`
+	// max_bytes is its own, and not a default.
+	OwnQuota bool `protobuf:"varint,15,opt,name=own_quota,json=ownQuota,proto3" json:"own_quota,omitempty"`
 	// The home that it was created with.
 	FirstHome Region `protobuf:"varint,120,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
 	// Tells the tenant from another of its name that a takeover has undone. Zero if it is older than this field.
@@ -486,6 +488,13 @@ func (x *Tenant) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *Tenant) GetOwnQuota() bool {
+	if x != nil {
+		return x.OwnQuota
+	}
+	return false
 }
 
 func (x *Tenant) GetFirstHome() Region {
@@ -2532,7 +2541,7 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\bFailedOp\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
-	"\x04etag\x18\x03 \x01(\tR\x04etag\"\x93\x03\n" +
+	"\x04etag\x18\x03 \x01(\tR\x04etag\"\xb0\x03\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -2544,7 +2553,8 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05bytes\x18\b \x01(\x04R\x05bytes\x12 \n" +
 	"\tmax_bytes\x18\t \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12\x14\n" +
 	"\x05shard\x18\n" +
-	" \x01(\rR\x05shard\x122\n" +
+	" \x01(\rR\x05shard\x12\x1b\n" +
+	"\town_quota\x18\x0f \x01(\bR\bownQuota\x122\n" +
 	"\n" +
 	"first_home\x18x \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1b\n" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreationB\f\n" +
