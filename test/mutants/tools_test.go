@@ -104,8 +104,8 @@ var toolMutants = []mutant{
 	},
 	{
 		"restore: fill room while it is still being freed",
-		[]edit{{"../operate/archive/restore.go", "freeing = len(commits)", "freeing = 0"}},
-		catcher{"internal/operate/archive", "TestARestoreFreesRoomBeforeItMakesCommitsSideBySide"},
+		[]edit{{"../operate/archive/restore.go", "if len(tight) == 0 {", "if len(tight) >= 0 {"}},
+		catcher{"test/commands", "TestALargeTenantIsSavedThoughItsNodesRestartAndRestoredWithinItsQuota"},
 	},
 	{
 		"client: keep a refusal that lies in a frame",
