@@ -54,7 +54,7 @@ func (c *Client) CreateCredential(ctx context.Context, name, role, tenant string
 	return secret, c.PutCredential(ctx, name, role, tenant, secret)
 }
 
-// PutCredential makes the secret a bearer token of the role "admin", "application" or "tenant", in
+// PutCredential makes the secret a bearer token of the role "admin", "application", "reader" or "tenant", in
 // place of any earlier one of that name. Only the last role takes a tenant. The secret's hash is
 // sent, never the secret. It must have at least 20 characters, and should be random.
 func (c *Client) PutCredential(ctx context.Context, name, role, tenant, secret string) error {

@@ -146,7 +146,7 @@ func (c *Client) Send(spec Call) {
 	}
 	// A gateway's callers make no retries, so it holds a decision on the ledger through a takeover, as it does any write.
 	k.traits.patient = k.traits.patient || c.config.Gateway && request.GetResolve() != nil
-	if request.GetReadLog().GetWaitMs() > 0 {
+	if request.GetReadLog().GetWaitMs() > 0 || request.GetChanges().GetWaitMs() > 0 {
 		k.poll = request.CloneVT()
 	}
 	k.needsLink = k.both || request.GetCreateTenant() != nil
@@ -183,7 +183,12 @@ func (k *call) encode(request *pb.Request) error {
 // shortenPoll has the next attempt wait only for what is left of the wait. To begin it again would outlast the call.
 func (k *call) shortenPoll() {
 	rest := k.poll.CloneVT()
-	rest.GetReadLog().WaitMs = uint32(max(k.poll.Wait()-time.Since(k.started), 0).Milliseconds())
+	left := uint32(max(k.poll.Wait()-time.Since(k.started), 0).Milliseconds())
+	if changes := rest.GetChanges(); changes != nil {
+		changes.WaitMs = left
+	} else {
+		rest.GetReadLog().WaitMs = left
+	}
 	_ = k.encode(rest) // It has been encoded before.
 }
 

@@ -33,7 +33,7 @@ func traitsOf(r *pb.Request) traits {
 		*pb.Request_CreateTenant, *pb.Request_GetTenant, *pb.Request_SetQuota:
 		t.roams, t.patient = true, true
 	case *pb.Request_Resolve, *pb.Request_ReadLog, *pb.Request_ListTenants, *pb.Request_ListStranded,
-		*pb.Request_SummarizeStranded, *pb.Request_ReplayStranded,
+		*pb.Request_SummarizeStranded, *pb.Request_ReplayStranded, *pb.Request_Changes,
 		*pb.Request_ListTakeovers, *pb.Request_Status, *pb.Request_WhoAmI:
 		t.roams = true
 	case *pb.Request_DeleteTenant:

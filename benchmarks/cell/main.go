@@ -19,6 +19,7 @@ const usage = `Usage: benchmarks/cell/run [flags] TRIAL...
   write     the CPU for an update on all six copies, just under the highest rate that is served
   get       the same for a get
   list      the same for a list of 20
+  feed      the peak without and with a consumer of the change feed, in turn: server cores, and its delay
   replay    a bulk replay of stranded writes under the peak: its rate, and the write latency beside the usual
   threads   the most writes a second with 2 threads a node and with 8, and what is served in an overload
   orders    orders of 40 lines from both coasts to one merchant, each one commit of adds

@@ -16,6 +16,7 @@ var trials = map[string]func(context.Context) (string, error){
 	"list":    lists.cost,
 	"threads": scaleThreads,
 
+	"feed":     followPeak,
 	"orders":   wayToOrder(orderByAdds).trial,
 	"replay":   replayInBulk,
 	"rewrites": wayToOrder(orderByRewrites).trial,

@@ -29,8 +29,8 @@ func credentialCreateCommand() *cobra.Command {
 		Example: "  homeport credential create storefront --role application\n  homeport credential create acme-shop --role tenant --tenant acme",
 		Args:    cobra.ExactArgs(1),
 	}
-	role := command.Flags().String("role", "application", "admin, application or tenant")
-	offer(command, "role", "admin", "application", "tenant")
+	role := command.Flags().String("role", "application", "admin, application, reader or tenant")
+	offer(command, "role", "admin", "application", "reader", "tenant")
 	tenant := command.Flags().String("tenant", "", `the one tenant that the role "tenant" may use`)
 	return remote(command, func(s *session, args []string) error {
 		c, existing, err := findCredential(s, args[0])

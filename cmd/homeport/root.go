@@ -36,7 +36,7 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 
 	group(root, "Read and write:",
 		getCommand(), putCommand(), deleteCommand(), addCommand(), mergeCommand(), commitCommand(),
-		listCommand(), logCommand(), importCommand(), exportCommand())
+		listCommand(), changesCommand(), logCommand(), importCommand(), exportCommand())
 
 	group(root, "Measure and check it:",
 		benchCommand(), recordCommand(), checkCommand())

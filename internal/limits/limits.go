@@ -39,6 +39,15 @@ const (
 	SnapshotPageItems = PageBytes / DecodedItemBytes
 )
 
+// What a cursor of the change feed may hold. With the longest names and offsets, it still fits in HeaderBytes.
+const (
+	FeedShards      = 400
+	FeedCursorBytes = 15 << 10
+)
+
+// FeedWait is how long a follower of the change feed waits for an item, unless it says otherwise.
+const FeedWait = 5 * time.Second
+
 // StrandedContextBytes bounds the documents that an item of the ledger shows beside its own: what it
 // overwrote, and what its records hold now. There is room for a whole commit of each.
 const StrandedContextBytes = 2 * CommitBytes

@@ -4458,7 +4458,7 @@ func (x *ChangeNodeRequest) GetPeer() string {
 type Credential struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// "admin", "application" or "tenant".
+	// "admin", "application", "reader" or "tenant".
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	// The one tenant that the role "tenant" may use.
 	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`

@@ -185,6 +185,8 @@ type Request struct {
 	//	*Request_Digest
 	//	*Request_SummarizeStranded
 	//	*Request_ReplayStep
+	//	*Request_Changes
+	//	*Request_ShardChanges
 	//	*Request_ListLosses
 	//	*Request_ClearLosses
 	//	*Request_Move
@@ -447,6 +449,24 @@ func (x *Request) GetReplayStep() *ReplayStep {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ReplayStep); ok {
 			return x.ReplayStep
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetChanges() *ChangesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Changes); ok {
+			return x.Changes
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetShardChanges() *ShardChangesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ShardChanges); ok {
+			return x.ShardChanges
 		}
 	}
 	return nil
@@ -719,6 +739,14 @@ type Request_ReplayStep struct {
 	ReplayStep *ReplayStep `protobuf:"bytes,24,opt,name=replay_step,json=replayStep,proto3,oneof"`
 }
 
+type Request_Changes struct {
+	Changes *ChangesRequest `protobuf:"bytes,25,opt,name=changes,proto3,oneof"`
+}
+
+type Request_ShardChanges struct {
+	ShardChanges *ShardChangesRequest `protobuf:"bytes,26,opt,name=shard_changes,json=shardChanges,proto3,oneof"`
+}
+
 type Request_ListLosses struct {
 	ListLosses *ListLossesRequest `protobuf:"bytes,30,opt,name=list_losses,json=listLosses,proto3,oneof"`
 }
@@ -841,6 +869,10 @@ func (*Request_SummarizeStranded) isRequest_Body() {}
 
 func (*Request_ReplayStep) isRequest_Body() {}
 
+func (*Request_Changes) isRequest_Body() {}
+
+func (*Request_ShardChanges) isRequest_Body() {}
+
 func (*Request_ListLosses) isRequest_Body() {}
 
 func (*Request_ClearLosses) isRequest_Body() {}
@@ -910,6 +942,8 @@ type Response struct {
 	//	*Response_Digest
 	//	*Response_SummarizeStranded
 	//	*Response_ReplayedStep
+	//	*Response_Changes
+	//	*Response_ShardChanges
 	//	*Response_ListLosses
 	//	*Response_Operation
 	//	*Response_FailoverPlan
@@ -1146,6 +1180,24 @@ func (x *Response) GetReplayedStep() *ReplayedStep {
 	return nil
 }
 
+func (x *Response) GetChanges() *ChangesResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Changes); ok {
+			return x.Changes
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetShardChanges() *ShardChanges {
+	if x != nil {
+		if x, ok := x.Body.(*Response_ShardChanges); ok {
+			return x.ShardChanges
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetListLosses() *ListLossesResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_ListLosses); ok {
@@ -1321,6 +1373,14 @@ type Response_ReplayedStep struct {
 	ReplayedStep *ReplayedStep `protobuf:"bytes,24,opt,name=replayed_step,json=replayedStep,proto3,oneof"`
 }
 
+type Response_Changes struct {
+	Changes *ChangesResponse `protobuf:"bytes,25,opt,name=changes,proto3,oneof"`
+}
+
+type Response_ShardChanges struct {
+	ShardChanges *ShardChanges `protobuf:"bytes,26,opt,name=shard_changes,json=shardChanges,proto3,oneof"`
+}
+
 type Response_ListLosses struct {
 	ListLosses *ListLossesResponse `protobuf:"bytes,30,opt,name=list_losses,json=listLosses,proto3,oneof"`
 }
@@ -1405,6 +1465,10 @@ func (*Response_SummarizeStranded) isResponse_Body() {}
 
 func (*Response_ReplayedStep) isResponse_Body() {}
 
+func (*Response_Changes) isResponse_Body() {}
+
+func (*Response_ShardChanges) isResponse_Body() {}
+
 func (*Response_ListLosses) isResponse_Body() {}
 
 func (*Response_Operation) isResponse_Body() {}
@@ -1485,7 +1549,7 @@ var File_proto_homeportv1_homeport_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
-	"\x1fproto/homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"@\n" +
+	"\x1fproto/homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x1cproto/homeportv1/admin.proto\x1a\x1eproto/homeportv1/changes.proto\x1a\x1bproto/homeportv1/data.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\xbf\x01\n" +
 	"\rResponseBatch\x123\n" +
@@ -1493,7 +1557,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x10R\x05clock\x12+\n" +
-	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\x8a\x15\n" +
+	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\x8c\x16\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
@@ -1521,7 +1585,9 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\x06digest\x18\x16 \x01(\v2\x1a.homeport.v1.DigestRequestH\x00R\x06digest\x12V\n" +
 	"\x12summarize_stranded\x18\x17 \x01(\v2%.homeport.v1.SummarizeStrandedRequestH\x00R\x11summarizeStranded\x12:\n" +
 	"\vreplay_step\x18\x18 \x01(\v2\x17.homeport.v1.ReplayStepH\x00R\n" +
-	"replayStep\x12A\n" +
+	"replayStep\x127\n" +
+	"\achanges\x18\x19 \x01(\v2\x1b.homeport.v1.ChangesRequestH\x00R\achanges\x12G\n" +
+	"\rshard_changes\x18\x1a \x01(\v2 .homeport.v1.ShardChangesRequestH\x00R\fshardChanges\x12A\n" +
 	"\vlist_losses\x18\x1e \x01(\v2\x1e.homeport.v1.ListLossesRequestH\x00R\n" +
 	"listLosses\x12D\n" +
 	"\fclear_losses\x18\x1f \x01(\v2\x1f.homeport.v1.ClearLossesRequestH\x00R\vclearLosses\x12.\n" +
@@ -1547,7 +1613,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAudit\x126\n" +
 	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmI\x12J\n" +
 	"\x0efinish_upgrade\x187 \x01(\v2!.homeport.v1.FinishUpgradeRequestH\x00R\rfinishUpgradeB\x06\n" +
-	"\x04body\"\xfe\x0e\n" +
+	"\x04body\"\xfa\x0f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x124\n" +
@@ -1570,7 +1636,9 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\x06status\x18\x15 \x01(\v2\x1b.homeport.v1.StatusResponseH\x00R\x06status\x125\n" +
 	"\x06digest\x18\x16 \x01(\v2\x1b.homeport.v1.DigestResponseH\x00R\x06digest\x12W\n" +
 	"\x12summarize_stranded\x18\x17 \x01(\v2&.homeport.v1.SummarizeStrandedResponseH\x00R\x11summarizeStranded\x12@\n" +
-	"\rreplayed_step\x18\x18 \x01(\v2\x19.homeport.v1.ReplayedStepH\x00R\freplayedStep\x12B\n" +
+	"\rreplayed_step\x18\x18 \x01(\v2\x19.homeport.v1.ReplayedStepH\x00R\freplayedStep\x128\n" +
+	"\achanges\x18\x19 \x01(\v2\x1c.homeport.v1.ChangesResponseH\x00R\achanges\x12@\n" +
+	"\rshard_changes\x18\x1a \x01(\v2\x19.homeport.v1.ShardChangesH\x00R\fshardChanges\x12B\n" +
 	"\vlist_losses\x18\x1e \x01(\v2\x1f.homeport.v1.ListLossesResponseH\x00R\n" +
 	"listLosses\x126\n" +
 	"\toperation\x18  \x01(\v2\x16.homeport.v1.OperationH\x00R\toperation\x12@\n" +
@@ -1589,7 +1657,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\vTenantScope\x122\n" +
 	"\n" +
 	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
-	"\bcreation\x18\x02 \x01(\x06R\bcreation2\x84\x06\n" +
+	"\bcreation\x18\x02 \x01(\x06R\bcreation2\x96\a\n" +
 	"\bHomeport\x12S\n" +
 	"\fCreateTenant\x12 .homeport.v1.CreateTenantRequest\x1a!.homeport.v1.CreateTenantResponse\x12?\n" +
 	"\tGetTenant\x12\x1d.homeport.v1.GetTenantRequest\x1a\x13.homeport.v1.Tenant\x12H\n" +
@@ -1599,7 +1667,9 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\x03Get\x12\x17.homeport.v1.GetRequest\x1a\x18.homeport.v1.GetResponse\x12D\n" +
 	"\aGetMany\x12\x1b.homeport.v1.GetManyRequest\x1a\x1c.homeport.v1.GetManyResponse\x12;\n" +
 	"\x04List\x12\x18.homeport.v1.ListRequest\x1a\x19.homeport.v1.ListResponse\x12D\n" +
-	"\aReadLog\x12\x1b.homeport.v1.ReadLogRequest\x1a\x1c.homeport.v1.ReadLogResponse\x12A\n" +
+	"\aReadLog\x12\x1b.homeport.v1.ReadLogRequest\x1a\x1c.homeport.v1.ReadLogResponse\x12F\n" +
+	"\aChanges\x12\x1b.homeport.v1.ChangesRequest\x1a\x1c.homeport.v1.ChangesResponse0\x01\x12H\n" +
+	"\vReadChanges\x12\x1b.homeport.v1.ChangesRequest\x1a\x1c.homeport.v1.ChangesResponse\x12A\n" +
 	"\x06Routes\x12\x1a.homeport.v1.RoutesRequest\x1a\x1b.homeport.v1.RoutesResponse\x12E\n" +
 	"\bExchange\x12\x19.homeport.v1.RequestBatch\x1a\x1a.homeport.v1.ResponseBatch(\x010\x01B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
 
@@ -1641,56 +1711,60 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*DigestRequest)(nil),             // 21: homeport.v1.DigestRequest
 	(*SummarizeStrandedRequest)(nil),  // 22: homeport.v1.SummarizeStrandedRequest
 	(*ReplayStep)(nil),                // 23: homeport.v1.ReplayStep
-	(*ListLossesRequest)(nil),         // 24: homeport.v1.ListLossesRequest
-	(*ClearLossesRequest)(nil),        // 25: homeport.v1.ClearLossesRequest
-	(*MoveRequest)(nil),               // 26: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),           // 27: homeport.v1.FailoverRequest
-	(*FailbackRequest)(nil),           // 28: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),              // 29: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),       // 30: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),     // 31: homeport.v1.ListOperationsRequest
-	(*InitRequest)(nil),               // 32: homeport.v1.InitRequest
-	(*ReplayStrandedRequest)(nil),     // 33: homeport.v1.ReplayStrandedRequest
-	(*DeleteTenantRequest)(nil),       // 34: homeport.v1.DeleteTenantRequest
-	(*DeletionStep)(nil),              // 35: homeport.v1.DeletionStep
-	(*DeletionQuery)(nil),             // 36: homeport.v1.DeletionQuery
-	(*ListNodesRequest)(nil),          // 37: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),         // 38: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),      // 39: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil),   // 40: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),    // 41: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),          // 42: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),             // 43: homeport.v1.WhoAmIRequest
-	(*FinishUpgradeRequest)(nil),      // 44: homeport.v1.FinishUpgradeRequest
-	(*Error)(nil),                     // 45: homeport.v1.Error
-	(*CommitResponse)(nil),            // 46: homeport.v1.CommitResponse
-	(*GetResponse)(nil),               // 47: homeport.v1.GetResponse
-	(*ListResponse)(nil),              // 48: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),      // 49: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                    // 50: homeport.v1.Tenant
-	(*StrandedWrite)(nil),             // 51: homeport.v1.StrandedWrite
-	(*GetManyResponse)(nil),           // 52: homeport.v1.GetManyResponse
-	(*SnapshotResponse)(nil),          // 53: homeport.v1.SnapshotResponse
-	(*RoutesResponse)(nil),            // 54: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),           // 55: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),       // 56: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),      // 57: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),     // 58: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),            // 59: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),            // 60: homeport.v1.DigestResponse
-	(*SummarizeStrandedResponse)(nil), // 61: homeport.v1.SummarizeStrandedResponse
-	(*ReplayedStep)(nil),              // 62: homeport.v1.ReplayedStep
-	(*ListLossesResponse)(nil),        // 63: homeport.v1.ListLossesResponse
-	(*Operation)(nil),                 // 64: homeport.v1.Operation
-	(*FailoverPlan)(nil),              // 65: homeport.v1.FailoverPlan
-	(*Done)(nil),                      // 66: homeport.v1.Done
-	(*ListOperationsResponse)(nil),    // 67: homeport.v1.ListOperationsResponse
-	(*InitResponse)(nil),              // 68: homeport.v1.InitResponse
-	(*DeletionProgress)(nil),          // 69: homeport.v1.DeletionProgress
-	(*ListNodesResponse)(nil),         // 70: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil),   // 71: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),         // 72: homeport.v1.ListAuditResponse
-	(*Credential)(nil),                // 73: homeport.v1.Credential
+	(*ChangesRequest)(nil),            // 24: homeport.v1.ChangesRequest
+	(*ShardChangesRequest)(nil),       // 25: homeport.v1.ShardChangesRequest
+	(*ListLossesRequest)(nil),         // 26: homeport.v1.ListLossesRequest
+	(*ClearLossesRequest)(nil),        // 27: homeport.v1.ClearLossesRequest
+	(*MoveRequest)(nil),               // 28: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),           // 29: homeport.v1.FailoverRequest
+	(*FailbackRequest)(nil),           // 30: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),              // 31: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),       // 32: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),     // 33: homeport.v1.ListOperationsRequest
+	(*InitRequest)(nil),               // 34: homeport.v1.InitRequest
+	(*ReplayStrandedRequest)(nil),     // 35: homeport.v1.ReplayStrandedRequest
+	(*DeleteTenantRequest)(nil),       // 36: homeport.v1.DeleteTenantRequest
+	(*DeletionStep)(nil),              // 37: homeport.v1.DeletionStep
+	(*DeletionQuery)(nil),             // 38: homeport.v1.DeletionQuery
+	(*ListNodesRequest)(nil),          // 39: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),         // 40: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),      // 41: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil),   // 42: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),    // 43: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),          // 44: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),             // 45: homeport.v1.WhoAmIRequest
+	(*FinishUpgradeRequest)(nil),      // 46: homeport.v1.FinishUpgradeRequest
+	(*Error)(nil),                     // 47: homeport.v1.Error
+	(*CommitResponse)(nil),            // 48: homeport.v1.CommitResponse
+	(*GetResponse)(nil),               // 49: homeport.v1.GetResponse
+	(*ListResponse)(nil),              // 50: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),      // 51: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                    // 52: homeport.v1.Tenant
+	(*StrandedWrite)(nil),             // 53: homeport.v1.StrandedWrite
+	(*GetManyResponse)(nil),           // 54: homeport.v1.GetManyResponse
+	(*SnapshotResponse)(nil),          // 55: homeport.v1.SnapshotResponse
+	(*RoutesResponse)(nil),            // 56: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),           // 57: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),       // 58: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),      // 59: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),     // 60: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),            // 61: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),            // 62: homeport.v1.DigestResponse
+	(*SummarizeStrandedResponse)(nil), // 63: homeport.v1.SummarizeStrandedResponse
+	(*ReplayedStep)(nil),              // 64: homeport.v1.ReplayedStep
+	(*ChangesResponse)(nil),           // 65: homeport.v1.ChangesResponse
+	(*ShardChanges)(nil),              // 66: homeport.v1.ShardChanges
+	(*ListLossesResponse)(nil),        // 67: homeport.v1.ListLossesResponse
+	(*Operation)(nil),                 // 68: homeport.v1.Operation
+	(*FailoverPlan)(nil),              // 69: homeport.v1.FailoverPlan
+	(*Done)(nil),                      // 70: homeport.v1.Done
+	(*ListOperationsResponse)(nil),    // 71: homeport.v1.ListOperationsResponse
+	(*InitResponse)(nil),              // 72: homeport.v1.InitResponse
+	(*DeletionProgress)(nil),          // 73: homeport.v1.DeletionProgress
+	(*ListNodesResponse)(nil),         // 74: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil),   // 75: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),         // 76: homeport.v1.ListAuditResponse
+	(*Credential)(nil),                // 77: homeport.v1.Credential
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1715,85 +1789,93 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	21, // 19: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
 	22, // 20: homeport.v1.Request.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedRequest
 	23, // 21: homeport.v1.Request.replay_step:type_name -> homeport.v1.ReplayStep
-	24, // 22: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
-	25, // 23: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
-	26, // 24: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
-	27, // 25: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
-	28, // 26: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
-	29, // 27: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
-	30, // 28: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
-	31, // 29: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	32, // 30: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
-	33, // 31: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
-	34, // 32: homeport.v1.Request.delete_tenant:type_name -> homeport.v1.DeleteTenantRequest
-	35, // 33: homeport.v1.Request.deletion_step:type_name -> homeport.v1.DeletionStep
-	36, // 34: homeport.v1.Request.deletion_query:type_name -> homeport.v1.DeletionQuery
-	37, // 35: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	38, // 36: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	39, // 37: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	40, // 38: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	41, // 39: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	42, // 40: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	43, // 41: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	44, // 42: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	5,  // 43: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	45, // 44: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	46, // 45: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	47, // 46: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	48, // 47: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	49, // 48: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	50, // 49: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	51, // 50: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	52, // 51: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
-	53, // 52: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
-	54, // 53: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	55, // 54: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	56, // 55: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	57, // 56: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	58, // 57: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	59, // 58: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	60, // 59: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	61, // 60: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
-	62, // 61: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
-	63, // 62: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	64, // 63: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	65, // 64: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	66, // 65: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	67, // 66: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	68, // 67: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
-	69, // 68: homeport.v1.Response.deletion_progress:type_name -> homeport.v1.DeletionProgress
-	70, // 69: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	71, // 70: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	72, // 71: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	73, // 72: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	5,  // 73: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
-	9,  // 74: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	10, // 75: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	34, // 76: homeport.v1.Homeport.DeleteTenant:input_type -> homeport.v1.DeleteTenantRequest
-	30, // 77: homeport.v1.Homeport.GetOperation:input_type -> homeport.v1.GetOperationRequest
-	6,  // 78: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	7,  // 79: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	13, // 80: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
-	8,  // 81: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	16, // 82: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	15, // 83: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 84: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	49, // 85: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	50, // 86: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	64, // 87: homeport.v1.Homeport.DeleteTenant:output_type -> homeport.v1.Operation
-	64, // 88: homeport.v1.Homeport.GetOperation:output_type -> homeport.v1.Operation
-	46, // 89: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	47, // 90: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	52, // 91: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
-	48, // 92: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	55, // 93: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	54, // 94: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 95: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	85, // [85:96] is the sub-list for method output_type
-	74, // [74:85] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	24, // 22: homeport.v1.Request.changes:type_name -> homeport.v1.ChangesRequest
+	25, // 23: homeport.v1.Request.shard_changes:type_name -> homeport.v1.ShardChangesRequest
+	26, // 24: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
+	27, // 25: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
+	28, // 26: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
+	29, // 27: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
+	30, // 28: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
+	31, // 29: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
+	32, // 30: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
+	33, // 31: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
+	34, // 32: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
+	35, // 33: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
+	36, // 34: homeport.v1.Request.delete_tenant:type_name -> homeport.v1.DeleteTenantRequest
+	37, // 35: homeport.v1.Request.deletion_step:type_name -> homeport.v1.DeletionStep
+	38, // 36: homeport.v1.Request.deletion_query:type_name -> homeport.v1.DeletionQuery
+	39, // 37: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	40, // 38: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	41, // 39: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	42, // 40: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	43, // 41: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	44, // 42: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	45, // 43: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	46, // 44: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	5,  // 45: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	47, // 46: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	48, // 47: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	49, // 48: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	50, // 49: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	51, // 50: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	52, // 51: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	53, // 52: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	54, // 53: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
+	55, // 54: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
+	56, // 55: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	57, // 56: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	58, // 57: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	59, // 58: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	60, // 59: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	61, // 60: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	62, // 61: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	63, // 62: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
+	64, // 63: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
+	65, // 64: homeport.v1.Response.changes:type_name -> homeport.v1.ChangesResponse
+	66, // 65: homeport.v1.Response.shard_changes:type_name -> homeport.v1.ShardChanges
+	67, // 66: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	68, // 67: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	69, // 68: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	70, // 69: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	71, // 70: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	72, // 71: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
+	73, // 72: homeport.v1.Response.deletion_progress:type_name -> homeport.v1.DeletionProgress
+	74, // 73: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	75, // 74: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	76, // 75: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	77, // 76: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	5,  // 77: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	9,  // 78: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	10, // 79: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	36, // 80: homeport.v1.Homeport.DeleteTenant:input_type -> homeport.v1.DeleteTenantRequest
+	32, // 81: homeport.v1.Homeport.GetOperation:input_type -> homeport.v1.GetOperationRequest
+	6,  // 82: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	7,  // 83: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	13, // 84: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
+	8,  // 85: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	16, // 86: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	24, // 87: homeport.v1.Homeport.Changes:input_type -> homeport.v1.ChangesRequest
+	24, // 88: homeport.v1.Homeport.ReadChanges:input_type -> homeport.v1.ChangesRequest
+	15, // 89: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 90: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	51, // 91: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	52, // 92: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	68, // 93: homeport.v1.Homeport.DeleteTenant:output_type -> homeport.v1.Operation
+	68, // 94: homeport.v1.Homeport.GetOperation:output_type -> homeport.v1.Operation
+	48, // 95: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	49, // 96: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	54, // 97: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
+	50, // 98: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	57, // 99: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	65, // 100: homeport.v1.Homeport.Changes:output_type -> homeport.v1.ChangesResponse
+	65, // 101: homeport.v1.Homeport.ReadChanges:output_type -> homeport.v1.ChangesResponse
+	56, // 102: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 103: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	91, // [91:104] is the sub-list for method output_type
+	78, // [78:91] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1802,6 +1884,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		return
 	}
 	file_proto_homeportv1_admin_proto_init()
+	file_proto_homeportv1_changes_proto_init()
 	file_proto_homeportv1_data_proto_init()
 	file_proto_homeportv1_homeport_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Commit)(nil),
@@ -1822,6 +1905,8 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_Digest)(nil),
 		(*Request_SummarizeStranded)(nil),
 		(*Request_ReplayStep)(nil),
+		(*Request_Changes)(nil),
+		(*Request_ShardChanges)(nil),
 		(*Request_ListLosses)(nil),
 		(*Request_ClearLosses)(nil),
 		(*Request_Move)(nil),
@@ -1863,6 +1948,8 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Response_Digest)(nil),
 		(*Response_SummarizeStranded)(nil),
 		(*Response_ReplayedStep)(nil),
+		(*Response_Changes)(nil),
+		(*Response_ShardChanges)(nil),
 		(*Response_ListLosses)(nil),
 		(*Response_Operation)(nil),
 		(*Response_FailoverPlan)(nil),

@@ -30,6 +30,8 @@ const (
 	Homeport_GetMany_FullMethodName      = "/homeport.v1.Homeport/GetMany"
 	Homeport_List_FullMethodName         = "/homeport.v1.Homeport/List"
 	Homeport_ReadLog_FullMethodName      = "/homeport.v1.Homeport/ReadLog"
+	Homeport_Changes_FullMethodName      = "/homeport.v1.Homeport/Changes"
+	Homeport_ReadChanges_FullMethodName  = "/homeport.v1.Homeport/ReadChanges"
 	Homeport_Routes_FullMethodName       = "/homeport.v1.Homeport/Routes"
 	Homeport_Exchange_FullMethodName     = "/homeport.v1.Homeport/Exchange"
 )
@@ -50,6 +52,10 @@ type HomeportClient interface {
 	GetMany(ctx context.Context, in *GetManyRequest, opts ...grpc.CallOption) (*GetManyResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error)
+	// Changes sends one page of the change feed after another. If it fails, call it again with the last page's `next`.
+	Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangesResponse], error)
+	// ReadChanges returns one page.
+	ReadChanges(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesResponse, error)
 	Routes(ctx context.Context, in *RoutesRequest, opts ...grpc.CallOption) (*RoutesResponse, error)
 	// Exchange carries any requests, many to a packet. Responses come in any order, matched by id.
 	// An empty batch is a ping: some batch, perhaps an empty one, comes back at once.
@@ -154,6 +160,35 @@ func (c *homeportClient) ReadLog(ctx context.Context, in *ReadLogRequest, opts .
 	return out, nil
 }
 
+func (c *homeportClient) Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangesResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Homeport_ServiceDesc.Streams[0], Homeport_Changes_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ChangesRequest, ChangesResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Homeport_ChangesClient = grpc.ServerStreamingClient[ChangesResponse]
+
+func (c *homeportClient) ReadChanges(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangesResponse)
+	err := c.cc.Invoke(ctx, Homeport_ReadChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *homeportClient) Routes(ctx context.Context, in *RoutesRequest, opts ...grpc.CallOption) (*RoutesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RoutesResponse)
@@ -166,7 +201,7 @@ func (c *homeportClient) Routes(ctx context.Context, in *RoutesRequest, opts ...
 
 func (c *homeportClient) Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Homeport_ServiceDesc.Streams[0], Homeport_Exchange_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Homeport_ServiceDesc.Streams[1], Homeport_Exchange_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -193,6 +228,10 @@ type HomeportServer interface {
 	GetMany(context.Context, *GetManyRequest) (*GetManyResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error)
+	// Changes sends one page of the change feed after another. If it fails, call it again with the last page's `next`.
+	Changes(*ChangesRequest, grpc.ServerStreamingServer[ChangesResponse]) error
+	// ReadChanges returns one page.
+	ReadChanges(context.Context, *ChangesRequest) (*ChangesResponse, error)
 	Routes(context.Context, *RoutesRequest) (*RoutesResponse, error)
 	// Exchange carries any requests, many to a packet. Responses come in any order, matched by id.
 	// An empty batch is a ping: some batch, perhaps an empty one, comes back at once.
@@ -233,6 +272,12 @@ func (UnimplementedHomeportServer) List(context.Context, *ListRequest) (*ListRes
 }
 func (UnimplementedHomeportServer) ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
+}
+func (UnimplementedHomeportServer) Changes(*ChangesRequest, grpc.ServerStreamingServer[ChangesResponse]) error {
+	return status.Error(codes.Unimplemented, "method Changes not implemented")
+}
+func (UnimplementedHomeportServer) ReadChanges(context.Context, *ChangesRequest) (*ChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
 }
 func (UnimplementedHomeportServer) Routes(context.Context, *RoutesRequest) (*RoutesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Routes not implemented")
@@ -423,6 +468,35 @@ func _Homeport_ReadLog_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Homeport_Changes_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ChangesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(HomeportServer).Changes(m, &grpc.GenericServerStream[ChangesRequest, ChangesResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Homeport_ChangesServer = grpc.ServerStreamingServer[ChangesResponse]
+
+func _Homeport_ReadChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HomeportServer).ReadChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Homeport_ReadChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HomeportServer).ReadChanges(ctx, req.(*ChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Homeport_Routes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RoutesRequest)
 	if err := dec(in); err != nil {
@@ -492,11 +566,20 @@ var Homeport_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Homeport_ReadLog_Handler,
 		},
 		{
+			MethodName: "ReadChanges",
+			Handler:    _Homeport_ReadChanges_Handler,
+		},
+		{
 			MethodName: "Routes",
 			Handler:    _Homeport_Routes_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Changes",
+			Handler:       _Homeport_Changes_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "Exchange",
 			Handler:       _Homeport_Exchange_Handler,

@@ -36,6 +36,9 @@ func (r *Request) Moment() Moment {
 	if q := r.GetSnapshot(); q != nil {
 		return ParseMoment(q.Moment)
 	}
+	if q := r.GetShardChanges(); q != nil {
+		return ParseMoment(q.Place.GetWalk().GetMoment())
+	}
 	return Moment{}
 }
 

@@ -32,6 +32,10 @@ func (r *Request) Tenant() string {
 		return body.ListStranded.GetTenant()
 	case *Request_SummarizeStranded:
 		return body.SummarizeStranded.GetTenant()
+	case *Request_Changes:
+		return body.Changes.GetTenant()
+	case *Request_ShardChanges:
+		return body.ShardChanges.GetTenant()
 	case *Request_ReplayStep:
 		return body.ReplayStep.GetOwnerOf()
 	case *Request_DeletionStep:
@@ -92,7 +96,7 @@ func (r *Request) Token() string {
 // Latest reports whether a read must follow a quorum read.
 func (r *Request) Latest() bool {
 	return r.GetGetTenant().GetLatest() || r.GetListTenants().GetLatest() || r.GetSummarizeStranded() != nil ||
-		r.GetDeletionQuery() != nil
+		r.GetDeletionQuery() != nil || r.GetShardChanges().IsProbe()
 }
 
 // Scans reports whether a request may read much of a shard, and so take minutes.
@@ -101,7 +105,7 @@ func (r *Request) Scans() bool { return r.GetDigest() != nil || r.GetSummarizeSt
 // Wait returns how long a request asks the server to wait for a token or a log entry.
 func (r *Request) Wait() time.Duration {
 	ms := cmp.Or(r.GetGet().GetWaitMs(), r.GetList().GetWaitMs(), r.GetGetMany().GetWaitMs(),
-		r.GetGetTenant().GetWaitMs(), r.GetReadLog().GetWaitMs())
+		r.GetGetTenant().GetWaitMs(), r.GetReadLog().GetWaitMs(), r.GetChanges().GetWaitMs())
 	return time.Duration(ms) * time.Millisecond
 }
 

@@ -77,6 +77,7 @@ func TestThePythonExampleKeepsItsStockThroughAFailover(t *testing.T) {
 	west.asks(fmt.Sprint("stock lemons ", delivered), "There are 1000 lemons.")
 	early := west.asks("order oysters=3 lemons=2", "leaves 997 oysters, 998 lemons.")
 	west.asks("order oysters=998 lemons=1 clams=1", "Too few oysters, clams.")
+	checkWarehouse := startWarehouse(t, c)
 	bothOrder := func() {
 		east.types(10, "order oysters=2 lemons=1")
 		west.types(10, "order lemons=3 oysters=1")
@@ -105,6 +106,7 @@ func TestThePythonExampleKeepsItsStockThroughAFailover(t *testing.T) {
 	for _, region := range []pb.Region{pb.East, pb.West} {
 		checkTheBooks(t, c, region, told)
 	}
+	checkWarehouse()
 }
 
 func awaitOpenItems(t *testing.T, c *harness.Cluster, want int) {

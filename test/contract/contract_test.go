@@ -45,6 +45,8 @@ func testContract(t *testing.T, options local.Options) {
 	run("open-routes", testOpenRoutes)
 	run("bad-input", testBadInput)
 	run("roles", testRoles)
+	run("changes", testChanges)
+	run("readers", testReaders)
 	if !options.Gateways { // They hold a write until a cut can be told from a death: see test/gateway.
 		run("cut", testCut)
 	}

@@ -60,6 +60,7 @@ func Check(h *History) *Report {
 		t.checkOperations()
 	}
 	c.checkFailures()
+	c.checkFeed()
 	c.Tenants = len(names)
 	slices.SortStableFunc(c.Violations, func(a, b Violation) int { return cmp.Compare(a.Rule, b.Rule) })
 	return c.Report

@@ -32,6 +32,8 @@ const (
 	ruleToken       Rule = "P3 a token gives read-your-writes, or says truly why not"
 	ruleUnique      Rule = "P3 tokens and ETags are unique"
 	ruleLogStable   Rule = "P3 a log's entries never change"
+	ruleFeed        Rule = "P3 whoever applies the change feed ends with the store's records"
+	ruleFeedFinal   Rule = "P3 the change feed shows nothing that a failover can strand"
 	ruleNotQueued   Rule = "P4 a refused write is never applied"
 	ruleCutServes   Rule = "P4 both regions serve through a cut"
 	ruleCutReported Rule = "P4 a cut is reported"
@@ -62,6 +64,8 @@ type Report struct {
 	WorkedOut, WorkedOutAgain int
 	// Acknowledged and Unknown count attempts at writes; Reads counts those that were served.
 	Acknowledged, Unknown, Reads int
+	// Changes counts the items that consumers of the change feed were given.
+	Changes int
 	// Survived, Stranded and Lost count writes by their fate. Lost are acknowledged ones only.
 	Survived, Stranded, Lost int
 	// Unlogged counts surviving writes that had left the logs, and were judged by other evidence.

@@ -45,6 +45,8 @@ func TestAttacks(t *testing.T) {
 		{"large gets", func(a *assault) { a.flood(4, a.tokens[hog], pause, batch(1024, get(hog, ""))) }},
 		{"reads of many keys, and lists in reverse", wideReads},
 		{"summaries of the ledger", summaries},
+		{"feeds begun again and again", feedsBegunAgain},
+		{"feeds left unread", feedsLeftUnread},
 		{"streams left unread", func(a *assault) {
 			a.floodUnread(32, a.tokens[hog], pb.Homeport_Exchange_FullMethodName, batch(64, list(hog, "")))
 		}},

@@ -21,6 +21,7 @@ type clients struct {
 	r         *run
 	market    *market.Market
 	creations []*pb.Request
+	consumers []*consumer
 	working   bool
 	// lastWrites numbers the documents that are written once the faults are over.
 	lastWrites int
@@ -32,7 +33,10 @@ func newClients(r *run, seed uint64) *clients {
 	c.market.Reconcile, c.market.Pad = true, r.damaging
 	c.market.Alike = r.seed%firstStockSeed >= firstAlikeSeed
 	c.market.Stock = r.seed%firstBulkSeed >= firstStockSeed
-	c.market.Bulk = r.seed >= firstBulkSeed
+	c.market.Bulk = r.seed%firstFeedSeed >= firstBulkSeed
+	if r.seed >= firstFeedSeed {
+		c.consumers = c.newConsumers()
+	}
 	return c
 }
 
@@ -170,6 +174,9 @@ func (c *clients) start() {
 			w.After(w.Between(0, pick(w.Rand, time.Millisecond, 4*c.r.requestGap)), next)
 		}
 		next()
+	}
+	for _, k := range c.consumers {
+		k.consume()
 	}
 }
 

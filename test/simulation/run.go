@@ -45,6 +45,9 @@ const firstStockSeed = 2 * firstAlikeSeed
 // The seeds from firstBulkSeed on repeat all of that, with the market's Bulk traffic, and a bulk replay after each part.
 const firstBulkSeed = 2 * firstStockSeed
 
+// The seeds from firstFeedSeed on repeat all of that, with consumers of the change feed.
+const firstFeedSeed = 2 * firstBulkSeed
+
 // kindOf returns a seed of the same kind that is below firstAlikeSeed.
 func kindOf(seed uint64) uint64 { return seed % firstAlikeSeed }
 
@@ -175,7 +178,7 @@ func (r *run) through(ordeals ...func()) (result Result) {
 	parts := []func(){r.form}
 	for _, ordeal := range ordeals {
 		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.reconcile)
-		parts = append(parts, r.checkReplicas, r.checkTables, r.checkCredentials, r.observe, judge)
+		parts = append(parts, r.checkReplicas, r.checkTables, r.checkCredentials, r.drainFeed, r.observe, judge)
 		parts = append(parts, r.forgetUpsets)
 	}
 	for _, part := range parts {

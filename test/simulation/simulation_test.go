@@ -89,6 +89,16 @@ func TestSeedsInBulk(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithConsumers(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/20, 1) {
+		for _, kind := range []uint64{0, firstDamagingSeed, firstStorySeed, firstBulkSeed + firstStockSeed + firstAlikeSeed} {
+			list = append(list, firstFeedSeed+kind+*from+i)
+		}
+	}
+	runAll(t, list)
+}
+
 func TestSeedsWithCopies(t *testing.T) {
 	var list []uint64
 	for i := range *seeds {

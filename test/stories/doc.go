@@ -10,6 +10,7 @@
 //	takeovers    forced ones, the witness, and rivals
 //	ledger       stranded writes and their replays
 //	deletions    deleting a tenant, purging it, and using its name again
+//	feed         the change feed
 //	olddisks     power losses, old and empty disks, forks, and the operator's words
 //	copies       machines that are replaced while they still run
 //	damage       disks that give back wrong bytes, or none

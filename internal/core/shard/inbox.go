@@ -59,6 +59,7 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 			w.ledger.fileReceived(c, filed, a.Position(b.Origin, offset), ownership.Term(b.StrandedBy), e)
 		} else {
 			w.effects.enact(c, b.Origin, offset, e)
+			c.noteHandovers(e)
 			w.handovers.raiseArrivals(c, e)
 			c.kindOf(e.Kind).answer(c, w.ledger, filed, e)
 		}

@@ -30,6 +30,7 @@ func (o *outboxWriter) append(c *change, e *shardpb.Entry) (offset uint64) {
 		e.Incarnation, e.Term, e.TokenKey = c.shardState.Incarnation, c.shardState.Term, c.state.TokenKey
 	}
 	c.nameSettings(e)
+	c.orderAfterInbox(e)
 	var raw []byte
 	if c.leading {
 		raw = codec.Encode(e)

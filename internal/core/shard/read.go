@@ -40,6 +40,8 @@ func (r *reading) serve(request *pb.Request) *pb.Response {
 		return r.getTenant(body.GetTenant)
 	case *pb.Request_ReadLog:
 		return r.readLog(body.ReadLog)
+	case *pb.Request_ShardChanges:
+		return r.readChanges(body.ShardChanges, request.Scope)
 	case *pb.Request_ListTenants:
 		return r.listTenants(body.ListTenants)
 	case *pb.Request_ListStranded:

@@ -45,10 +45,13 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 	ap.purgeLogs(c)
 	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.ForkOpen() {
 		// Only a deposed region is left to be re-seeded. For any other, writes are refused once the disk fills.
+		again := state.DeliveredBeforeAbandoning != nil && c.afterFirstRelease
 		state.DeliveredBeforeAbandoning = proto.Uint64(knownDelivered(state))
 		ap.undos.raiseUndoFloor(c, a.Outbox.End)
 		ap.undos.dropUndos(c)
-		ap.logs.trim(c, c.here, a.Outbox.End)
+		if !again { // Later entries stay for the replay window, or the change feed would be nothing but resets.
+			ap.logs.trim(c, c.here, a.Outbox.End)
+		}
 	}
 
 	if t.OutboxLost {

@@ -71,13 +71,16 @@ func withFrames(config *tls.Config) *tls.Config {
 // body is its input, so that it takes the same path as every other request.
 func (s *Server) service() *grpc.ServiceDesc {
 	service := pb.Homeport_ServiceDesc
-	service.Streams = []grpc.StreamDesc{{StreamName: "Exchange", ServerStreams: true, ClientStreams: true, Handler: s.exchangeOverGRPC}}
+	service.Streams = []grpc.StreamDesc{
+		{StreamName: "Exchange", ServerStreams: true, ClientStreams: true, Handler: s.exchangeOverGRPC},
+		{StreamName: "Changes", ServerStreams: true, Handler: s.changesOverGRPC},
+	}
 	service.Methods = nil
 	methods := pb.File_proto_homeportv1_homeport_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {
 		method := methods.Get(i)
 		for _, field := range requestKinds() {
-			if field.Message() == method.Input() {
+			if field.Message() == method.Input() && !method.IsStreamingServer() {
 				service.Methods = append(service.Methods, grpc.MethodDesc{MethodName: string(method.Name()), Handler: s.unary(field)})
 			}
 		}
@@ -169,28 +172,43 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 			return nil, statusOf(errGone)
 		}
 		defer call.served()
-		from := call.from
-		var body codec.Frame
-		if err := receive(&body); err != nil {
+		var received codec.Frame
+		if err := receive(&received); err != nil {
 			return nil, err
 		}
-		size, turn := len(body), from.raw.newTurn()
-		if !from.raw.begin(turn) {
-			return nil, statusOf(errGone)
-		}
-		defer turn.End()
-		call.consumed(size)
-		caller, refusal := s.caller(ctx)
-		if refusal != nil {
-			return nil, statusOf(refusal)
-		}
-		encoded := protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body)
-		body = nil // gRPC may keep the pointer for as long as the call waits
-		admit := func() (pass, *pb.Error) { return s.admitEncoded(caller, encoded) }
-		l := lone{caller: caller, from: from.raw, turn: turn, bytes: size, admit: admit, consumed: func() { encoded = nil }, unfrozenPeriod: call.unfrozenPeriod}
-		s.call(ctx, l, func(response *pb.Response) { answer, err = s.unaryAnswer(ctx, response) })
+		body := received
+		received = nil // gRPC may keep the pointer for as long as the call waits
+		s.callOverGRPC(ctx, field, body, true, func(response *pb.Response) { answer, err = s.unaryAnswer(ctx, response) })
 		return answer, err
 	}
+}
+
+// callOverGRPC serves the request that has this body. If the call has received that, it is charged for it until its turn.
+func (s *Server) callOverGRPC(
+	ctx context.Context, field protoreflect.FieldDescriptor, body []byte, received bool, deliver func(*pb.Response),
+) {
+	call := callOf(ctx)
+	from := call.from.raw
+	size, turn := len(body), from.newTurn()
+	if !from.begin(turn) {
+		deliver(errGone.Response())
+		return
+	}
+	defer turn.End()
+	if received {
+		call.consumed(size)
+	}
+	caller, refusal := s.caller(ctx)
+	if refusal != nil {
+		deliver(refusal.Response())
+		return
+	}
+	encoded := protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body)
+	admit := func() (pass, *pb.Error) { return s.admitEncoded(caller, encoded) }
+	s.call(ctx, lone{
+		caller: caller, from: from, turn: turn, bytes: size, admit: admit, consumed: func() { encoded = nil },
+		unfrozenPeriod: call.unfrozenPeriod,
+	}, deliver)
 }
 
 func (s *Server) unaryAnswer(ctx context.Context, response *pb.Response) (any, error) {

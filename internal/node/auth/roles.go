@@ -11,6 +11,8 @@ const (
 	Admin = "admin"
 	// Application may use every tenant's data, and see the state of replication.
 	Application = "application"
+	// Reader may read everything, and change nothing.
+	Reader = "reader"
 	// Tenant may use the data of one tenant.
 	Tenant = "tenant"
 )
@@ -21,6 +23,10 @@ func Authorize(credential *pb.Credential, request *pb.Request) *pb.Error {
 	switch role := credential.Role; {
 	case role == Admin, role == Application && forApplications(request):
 		return nil
+	case role == Reader && forReaders(request):
+		return nil
+	case role == Reader:
+		return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this token is a reader's, and may change nothing")
 	case role != Tenant:
 		return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this needs an admin's token")
 	case forTenant(credential.Tenant, request):
@@ -42,17 +48,26 @@ func forApplications(request *pb.Request) bool {
 	switch request.Body.(type) {
 	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant,
 		*pb.Request_GetMany, *pb.Request_ListTenants, *pb.Request_ReadLog, *pb.Request_ListStranded, *pb.Request_Resolve,
-		*pb.Request_SummarizeStranded, *pb.Request_Snapshot,
+		*pb.Request_SummarizeStranded, *pb.Request_Snapshot, *pb.Request_Changes,
 		*pb.Request_ListTakeovers, *pb.Request_ListLosses, *pb.Request_Status, *pb.Request_Routes, *pb.Request_WhoAmI:
 		return true
 	}
 	return false
 }
 
+func forReaders(request *pb.Request) bool {
+	switch request.Body.(type) {
+	case *pb.Request_Digest, *pb.Request_GetOperation, *pb.Request_ListOperations, *pb.Request_ListNodes,
+		*pb.Request_ListCredentials, *pb.Request_ListAudit:
+		return true
+	}
+	return forApplications(request) && !request.Writes()
+}
+
 func forTenant(tenant string, request *pb.Request) bool {
 	switch request.Body.(type) {
 	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_GetMany, *pb.Request_GetTenant,
-		*pb.Request_ListStranded, *pb.Request_SummarizeStranded, *pb.Request_Snapshot:
+		*pb.Request_ListStranded, *pb.Request_SummarizeStranded, *pb.Request_Snapshot, *pb.Request_Changes:
 		return tenant != "" && request.Tenant() == tenant
 	case *pb.Request_Resolve:
 		owner, ok := shard.TenantOfStranded(request.GetResolve().GetId())

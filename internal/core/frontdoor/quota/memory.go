@@ -127,6 +127,9 @@ func DecodedWeight(response *pb.Response) int {
 	for _, entry := range response.GetReadLog().GetItems() {
 		messages += len(entry.Ops) + len(entry.Tenants)
 	}
+	for _, change := range response.GetChanges().GetItems() {
+		messages += len(change.Ops)
+	}
 	for _, item := range response.GetListStranded().GetItems() {
 		messages += len(item.Ops) + len(item.Asked)
 	}
@@ -140,11 +143,13 @@ func Weight(request *pb.Request, encoded int) int {
 		len(request.GetVouch().GetHistories()) + len(request.GetGetMany().GetKeys()) +
 		len(request.GetCommit().GetResolves())
 	weight := requestBytes + 3*encoded + ListWeight(len(request.GetCommit().GetOps()), texts)
-	if request.Token() != "" || request.GetReadLog() != nil {
+	if request.Token() != "" || request.GetReadLog() != nil || request.GetChanges() != nil {
 		weight += waitingBytes
 	}
 	switch {
 	case request.GetList() != nil, request.GetGetMany() != nil, request.GetSnapshot() != nil:
+		weight += listBytes
+	case request.GetShardChanges() != nil:
 		weight += listBytes
 	case request.MayAskEveryShard():
 		weight += surveyBytes

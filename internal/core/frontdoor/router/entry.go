@@ -103,6 +103,10 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 		r.gatherer.putCredential(actor, request, reply)
 	case *pb.Request_ReadLog:
 		r.jobs.askShard(actor, body.ReadLog.Shard, request, reply)
+	case *pb.Request_Changes:
+		r.feed.changes(actor, request, reply)
+	case *pb.Request_ShardChanges:
+		r.feed.askHere(actor, request, reply)
 	case *pb.Request_Routes:
 		reply(r.routes())
 	case *pb.Request_Status:
@@ -197,7 +201,8 @@ func (r *Router) serveRemoteRead(from machine.Sender, q *routerpb.Question, answ
 
 func (r *Router) showRemote(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
 	request := q.GetRequest()
-	ofNodes := request.GetGetTenant() != nil || request.GetReadLog() != nil || request.GetDeletionQuery() != nil
+	ofNodes := request.GetGetTenant() != nil || request.GetReadLog() != nil || request.GetDeletionQuery() != nil ||
+		request.GetShardChanges().GetPlace() != nil
 	if request == nil || !request.MayAskFar() && !ofNodes {
 		answer(&routerpb.Answer{Response: pb.Errorf(pb.Code_CODE_INVALID, "that request does not cross the link").Response()})
 		return

@@ -99,6 +99,9 @@ func (r *reader) readHere(j *job, s *shard.Shard) {
 		r.consider(j, s, refusal.Response(), shard.Unfit) // a refusal must cost less than an answer
 		return
 	}
+	if j.GetRequest().GetShardChanges().IsProbe() {
+		s.PublishDelivery()
+	}
 	r.queueRead(j, s)
 }
 

@@ -98,6 +98,7 @@ type Router struct {
 
 	// The parts that speak of the whole region.
 	gatherer gatherer
+	feed     feed
 	surveys  surveys
 	reporter statusReporter
 	advice   advice
@@ -166,6 +167,11 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r.remote.line.SendLargeAnswersBy(machine.TopicRemotePage)
 
 	r.gatherer = gatherer{lease: r.Lease, local: &r.local, fence: &r.fence, jobs: &r.jobs, surveys: &r.surveys}
+	r.feed = feed{
+		m: m, region: r.region,
+		local: &r.local, jobs: &r.jobs, remoteView: &r.remoteView,
+		nextNudge: map[uint32]machine.Instant{}, spareBytes: passedBytes,
+	}
 	r.surveys = surveys{
 		m: m, region: r.region, directory: r.Directory, lease: r.Lease, mirror: r.Mirror, traffic: r.Traffic, mismatches: r.Mismatches,
 		fence: &r.fence, local: &r.local, peers: &r.peers,

@@ -3112,6 +3112,8 @@ type Entry struct {
 	Resolutions []*Resolution `protobuf:"bytes,10,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	// Of a write: as in its commit. See resolves.go.
 	Resolves []string `protobuf:"bytes,23,rep,name=resolves,proto3" json:"resolves,omitempty"`
+	// Unless zero, this entry and all later ones come after that offset of the other log. See feed_order.go.
+	Follows uint64 `protobuf:"varint,335,opt,name=follows,proto3" json:"follows,omitempty"`
 	// Set where an entry begins a span.
 	Incarnation uint64 `protobuf:"fixed64,11,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Term        uint64 `protobuf:"varint,12,opt,name=term,proto3" json:"term,omitempty"`
@@ -3317,6 +3319,13 @@ func (x *Entry) GetResolves() []string {
 		return x.Resolves
 	}
 	return nil
+}
+
+func (x *Entry) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
 }
 
 func (x *Entry) GetIncarnation() uint64 {
@@ -5616,6 +5625,8 @@ type State struct {
 	PeerOrders []*OrderRecord `protobuf:"bytes,277,rep,name=peer_orders,json=peerOrders,proto3" json:"peer_orders,omitempty"`
 	// For the spans of its outbox. It is drawn with the shard's first command, and lasts as long as its disks.
 	TokenKey []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
+	// The inbox has brought a handover since the outbox's last entry. See feed_order.go.
+	HandedOver bool `protobuf:"varint,335,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
 	// Why it is halted.
 	Alarm string `protobuf:"bytes,5,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The possible losses of both regions, oldest first.
@@ -5824,6 +5835,13 @@ func (x *State) GetTokenKey() []byte {
 		return x.TokenKey
 	}
 	return nil
+}
+
+func (x *State) GetHandedOver() bool {
+	if x != nil {
+		return x.HandedOver
+	}
+	return false
 }
 
 func (x *State) GetAlarm() string {
@@ -7556,7 +7574,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xf3\x0e\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\x8e\x0f\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -7575,7 +7593,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\thandovers\x18\t \x03(\v2\x18.homeport.shard.HandoverR\thandovers\x12<\n" +
 	"\vresolutions\x18\n" +
 	" \x03(\v2\x1a.homeport.shard.ResolutionR\vresolutions\x12\x1a\n" +
-	"\bresolves\x18\x17 \x03(\tR\bresolves\x12 \n" +
+	"\bresolves\x18\x17 \x03(\tR\bresolves\x12\x19\n" +
+	"\afollows\x18\xcf\x02 \x01(\x04R\afollows\x12 \n" +
 	"\vincarnation\x18\v \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\f \x01(\x04R\x04term\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12\x16\n" +
@@ -7803,7 +7822,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xa3\x17\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xc5\x17\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -7819,7 +7838,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06orders\x18\x04 \x03(\v2\x1b.homeport.shard.OrderRecordR\x06orders\x12=\n" +
 	"\vpeer_orders\x18\x95\x02 \x03(\v2\x1b.homeport.shard.OrderRecordR\n" +
 	"peerOrders\x12\x1b\n" +
-	"\ttoken_key\x18F \x01(\fR\btokenKey\x12\x14\n" +
+	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
+	"\vhanded_over\x18\xcf\x02 \x01(\bR\n" +
+	"handedOver\x12\x14\n" +
 	"\x05alarm\x18\x05 \x01(\tR\x05alarm\x122\n" +
 	"\x06losses\x18< \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12(\n" +

@@ -1143,6 +1143,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Restored = m.Restored
 	r.RenewsDictionary = m.RenewsDictionary
 	r.Undo = m.Undo.CloneVT()
+	r.Follows = m.Follows
 	r.Incarnation = m.Incarnation
 	r.Term = m.Term
 	r.Reason = m.Reason
@@ -1965,6 +1966,7 @@ func (m *State) CloneVT() *State {
 	r.StrandedStates = m.StrandedStates
 	r.Watching = m.Watching
 	r.OpenAtTakeover = m.OpenAtTakeover
+	r.HandedOver = m.HandedOver
 	r.Alarm = m.Alarm
 	r.AgeMs = m.AgeMs
 	r.ForkedAtAgeMs = m.ForkedAtAgeMs
@@ -5685,6 +5687,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xea
 		}
 	}
+	if m.Follows != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Follows))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.KeysUnguarded != nil {
 		size, err := m.KeysUnguarded.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8008,6 +8017,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1b
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.HandedOver {
+		i--
+		if m.HandedOver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.OpenAtTakeover {
 		i--
@@ -11056,6 +11077,9 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.KeysUnguarded.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Follows != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Follows))
+	}
 	if len(m.Deferred) > 0 {
 		for _, e := range m.Deferred {
 			l = e.SizeVT()
@@ -12033,6 +12057,9 @@ func (m *State) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.OpenAtTakeover {
+		n += 3
+	}
+	if m.HandedOver {
 		n += 3
 	}
 	if m.GenerationClosed {
@@ -19830,6 +19857,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 335:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follows", wireType)
+			}
+			m.Follows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Follows |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 413:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deferred", wireType)
@@ -26186,6 +26232,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpenAtTakeover = bool(v != 0)
+		case 335:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandedOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HandedOver = bool(v != 0)
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GenerationClosed", wireType)
@@ -36058,6 +36124,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 335:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follows", wireType)
+			}
+			m.Follows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Follows |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 413:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deferred", wireType)
@@ -42401,6 +42486,26 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OpenAtTakeover = bool(v != 0)
+		case 335:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandedOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HandedOver = bool(v != 0)
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GenerationClosed", wireType)

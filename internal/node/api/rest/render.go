@@ -29,6 +29,7 @@ var (
 		"StrandedWrite.current_digest", "StrandedWrite.emptied", "StrandedWrite.made", "StrandedOp.null_documents",
 		"StrandedWrite.outcome_unknown", "StrandedWrite.incomplete", "StrandedWrite.may_be_in_force", "StrandedOp.if_match", "StrandedOp.if_absent",
 		"Operation.purged", "LogEntry.erased",
+		"Change.epoch", "Change.seq", "Change.token", "Change.ops",
 		"Record.value", "Record.etag", "Record.absent",
 		"StrandedWrite.resolves", "StrandedSummary.unjudged", "StrandedSummary.superseded",
 		"Operation.conflicting", "Operation.tenant",
@@ -83,6 +84,9 @@ func appendMessage(b []byte, message protoreflect.Message) []byte {
 	}
 	if r, is := message.Interface().(*pb.Record); is && len(r.Value) > 0 {
 		return appendRecord(b, r)
+	}
+	if c, is := message.Interface().(*pb.Change); is {
+		return appendChange(b, c)
 	}
 	return appendMembers(b, message)
 }

@@ -94,7 +94,7 @@ func changeNode(change, summary string, takes any) *route {
 }
 
 type credentialToPut struct {
-	Role   string  `json:"role" enum:"admin,application,tenant"`
+	Role   string  `json:"role" enum:"admin,application,reader,tenant"`
 	Tenant string  `json:"tenant,omitempty" nullable:"true" doc:"The one tenant that the role tenant may use."`
 	Secret *string `json:"secret,omitempty" nullable:"true" pattern:"^[!-~]{20,256}$" doc:"The bearer token. Leave it out to get a random one."`
 }
@@ -102,7 +102,7 @@ type credentialToPut struct {
 func (credentialToPut) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 	s.OneOf = []*huma.Schema{
 		{Properties: map[string]*huma.Schema{"role": enumSchema(auth.Tenant), "tenant": nameSchema("acme")}, Required: []string{"tenant"}},
-		{Properties: map[string]*huma.Schema{"role": enumSchema(auth.Admin, auth.Application), "tenant": {Enum: []any{nil, ""}}}},
+		{Properties: map[string]*huma.Schema{"role": enumSchema(auth.Admin, auth.Application, auth.Reader), "tenant": {Enum: []any{nil, ""}}}},
 	}
 	return s
 }

@@ -37,7 +37,7 @@ func logRoutes() []*route {
 		method: "GET", path: "/v1/logs/{name}", id: "readLog", summary: "Read a log, waiting for an entry if asked to.",
 		parameters: []*parameter{logParameter, offsetParameter, markParameter, waitParameter, limitParameter, logCursorParameter},
 		gives:      ok(withNext(message(&pb.ReadLogResponse{}))), request: readLog, answer: answerLog,
-	}}
+	}, changesRoute()}
 }
 
 func listLogs(in *input) *pb.Request {

@@ -67,6 +67,10 @@ func Request(request *pb.Request) *pb.Error {
 	case *pb.Request_SummarizeStranded:
 		r := body.SummarizeStranded
 		return cmp.Or(validName("tenant", cmp.Or(r.Tenant, "any")), validPage(r.Cursor, r.Limit))
+	case *pb.Request_Changes:
+		return validChanges(body.Changes)
+	case *pb.Request_ShardChanges:
+		return Invalid("only nodes ask one shard for its changes; send changes")
 	case *pb.Request_ReplayStep:
 		return Invalid("only nodes send the steps of a replay; begin one with replay_stranded")
 	case *pb.Request_DeletionStep, *pb.Request_DeletionQuery:
@@ -204,7 +208,8 @@ func validCredential(c *pb.Credential) *pb.Error {
 		return Invalid("the credential is missing")
 	}
 	return cmp.Or(validCredentialName(c.Name),
-		That(c.Role == auth.Admin || c.Role == auth.Application || c.Role == auth.Tenant, "the role must be admin, application or tenant"),
+		That(c.Role == auth.Admin || c.Role == auth.Application || c.Role == auth.Reader || c.Role == auth.Tenant,
+			"the role must be admin, application, reader or tenant"),
 		That((c.Role == auth.Tenant) == (c.Tenant != ""), `the role "tenant" needs a tenant, and no other role takes one`),
 		validName("tenant", cmp.Or(c.Tenant, "none")),
 		That(len(c.SecretHash) == sha256.Size, "secret_hash must be the SHA-256 of the token"),

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func changesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "changes",
+		Short: "Print the change feed",
+		Long: `Without a cursor, every tenant starts with a reset and its records. A write appears only once no failover
+can strand it, so the feed waits through a cut. The cursor to go on from is printed last, on standard error.`,
+		Example: "  homeport changes --tenant acme --follow\n  homeport changes --partition 0/4 --cursor CURSOR --json",
+		Args:    cobra.NoArgs,
+	}
+	q, flags := &pb.ChangesRequest{Limit: limits.PageItems}, command.Flags()
+	// Off, so that the command ends. Give it to watch writes as they are made. Gain not measured; no journal entry.
+	follow := flags.BoolP("follow", "f", false, "go on printing changes as they come")
+	flags.StringVar(&q.Cursor, "cursor", "", "go on from here")
+	flags.StringVar(&q.Tenant, "tenant", "", "only this tenant")
+	partition := flags.String("partition", "0/1", "only part `I/N` of the tenants, with I from 0 to N-1")
+	return remote(command, func(s *session, _ []string) (err error) {
+		q.Partition, q.Partitions, err = pb.ParsePartition(*partition)
+		if err != nil {
+			return err
+		}
+		pages := s.changesSoFar(q)
+		if *follow {
+			pages = s.client.Follow(s.ctx, q)
+		}
+		cursor, err := s.printChanges(pages)
+		if cursor != "" {
+			command.PrintErrln("Go on with --cursor", cursor)
+		}
+		if *follow && s.ctx.Err() != nil {
+			return nil
+		}
+		return err
+	})
+}
+
+// changesSoFar yields pages until one has caught up, or is empty because the feed is waiting.
+func (s *session) changesSoFar(q *pb.ChangesRequest) iter.Seq2[*pb.ChangesResponse, error] {
+	return func(yield func(*pb.ChangesResponse, error) bool) {
+		for {
+			page, err := s.client.Changes(s.ctx, q)
+			switch {
+			case !yield(page, err) || err != nil || page.CaughtUp:
+				return
+			case len(page.Items) > 0:
+				q.WaitMs = 0
+			case q.WaitMs == 0:
+				q.WaitMs = uint32(limits.FeedWait.Milliseconds())
+			default:
+				s.note("Later changes have yet to cross the link; --follow waits for them.")
+				return
+			}
+			q.Cursor = page.Next
+		}
+	}
+}
+
+// printChanges returns the cursor of the last page that it printed whole.
+func (s *session) printChanges(pages iter.Seq2[*pb.ChangesResponse, error]) (cursor string, _ error) {
+	for page, err := range pages {
+		if err != nil {
+			return cursor, err
+		}
+		for _, c := range page.Items {
+			s.result(c, "%-7s %s", c.Kind, describeChange(c))
+		}
+		if err := s.flush(); err != nil {
+			return cursor, err
+		}
+		cursor = page.Next
+	}
+	return cursor, nil
+}
+
+func describeChange(c *pb.Change) string {
+	switch c.Kind {
+	case pb.ChangeWrite:
+		return fmt.Sprintf("%s epoch %d seq %d: %s", c.Tenant, c.Epoch, c.Seq, describeOps(c.Ops))
+	case pb.ChangeReset:
+		return fmt.Sprintf("%s seq %d", c.Tenant, c.Seq)
+	case pb.ChangeRecords:
+		return fmt.Sprintf("%s: %s", c.Tenant, describeOps(c.Ops))
+	default:
+		return c.Tenant
+	}
+}

@@ -1,0 +1,75 @@
+#!/usr/bin/env python3
+"""A warehouse follows the shop's orders through the change feed, and keeps a copy of them in SQLite.
+
+Run it beside order.py. It prints an order only once no failover can undo it, so it is silent during a cut, and a
+stranded order appears when it is replayed. Stop it and start it again at any time: a page and its cursor are saved in
+one transaction, so the copy misses nothing and applies nothing twice. The cursor is good in both regions.
+"""
+
+import argparse
+import json
+import os
+import sqlite3
+import urllib.parse
+
+from order import Homeport
+
+SCHEMA = """
+    CREATE TABLE IF NOT EXISTS records (tenant TEXT, key TEXT, value TEXT, PRIMARY KEY (tenant, key));
+    CREATE TABLE IF NOT EXISTS cursors (feed TEXT PRIMARY KEY, cursor TEXT);
+"""
+
+
+def apply(db, item):
+    tenant = item["tenant"]
+    if item["kind"] in ("reset", "deleted"):
+        db.execute("DELETE FROM records WHERE tenant = ?", [tenant])
+    for op in item.get("ops", []):
+        if "put" in op:
+            db.execute("REPLACE INTO records VALUES (?, ?, ?)", [tenant, op["put"], json.dumps(op["value"])])
+        else:
+            db.execute("DELETE FROM records WHERE tenant = ? AND key = ?", [tenant, op["delete"]])
+
+
+def announce(item):
+    if item["kind"] in ("reset", "deleted"):
+        print(item["tenant"], item["kind"], flush=True)
+    for op in item.get("ops", []):
+        if op.get("put", "").startswith("order:"):
+            print(item["tenant"], op["put"], json.dumps(op["value"]), flush=True)
+
+
+def follow(homeport, db, tenant, once):
+    [cursor] = db.execute("SELECT cursor FROM cursors WHERE feed = ?", [tenant]).fetchone() or [""]
+    while True:
+        query = {"cursor": cursor, "tenant": tenant, "wait": "0s" if once else "3s", "limit": 1000}
+        page = homeport.send("GET", "/v1/changes?" + urllib.parse.urlencode(query))
+        cursor = page["next"]
+        with db:
+            for item in page["items"]:
+                apply(db, item)
+            db.execute("REPLACE INTO cursors VALUES (?, ?)", [tenant, cursor])
+        for item in page["items"]:
+            announce(item)
+        if once and page["caught_up"]:
+            return
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--cluster", default=os.environ.get("HOMEPORT_CLUSTER", ".homeport/cluster.json"))
+    parser.add_argument("--region", choices=["east", "west"], default="east", help="the one to ask first")
+    parser.add_argument("--tenant", default="harbour-cafe", help="or '' for all")
+    parser.add_argument("--database", default="warehouse.db")
+    parser.add_argument("--once", action="store_true", help="catch up, print the whole copy as one line, and stop")
+    args = parser.parse_args()
+
+    db = sqlite3.connect(args.database)
+    db.executescript(SCHEMA)
+    follow(Homeport(args.cluster, args.region), db, args.tenant, args.once)
+    rows = db.execute("SELECT tenant, key, value FROM records")
+    print(json.dumps({f"{tenant}/{key}": json.loads(value) for tenant, key, value in rows}))
+
+
+if __name__ == "__main__":
+    main()

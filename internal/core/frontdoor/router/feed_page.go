@@ -1,0 +1,207 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	// feedPageBytes leaves room for the cursor.
+	feedPageBytes = limits.PageBytes - limits.FeedCursorBytes
+	// feedAsks is how many shards are asked at once. Each is given that share of the page.
+	feedAsks = 8
+	// feedWalks bounds the shards whose tenants are being reset, since each puts names in the cursor.
+	feedWalks = 4
+	// feedPatience is how long even a caller who does not wait is held for a write that is on its way, or for a shard
+	// that refuses. An empty page would tell it that there is nothing more. No page that has an item is held longer.
+	feedPatience = 500 * time.Millisecond
+	// longestFeedPause is that of a long poll which has found nothing for a second.
+	longestFeedPause = 250 * time.Millisecond
+)
+
+type feedRoom struct{ items, bytes int }
+
+// feedPage fills one page of the change feed. In each round it asks every shard of the cursor, and asks again those
+// that have more, until the page is full. A long poll makes further rounds until one brings an item.
+//
+// A shard is asked only for what there is room for, so no answer is ever dropped.
+type feedPage struct {
+	*feed
+	actor string
+	scope *pb.TenantScope
+	q     *pb.ChangesRequest
+	reply func(*pb.Response)
+	began machine.Instant
+
+	cursor      *feedCursor
+	items       []*pb.Change
+	room        feedRoom // less what the shards that are being asked may take
+	bytes       int      // of the items
+	unconfirmed bool
+
+	feedRound
+}
+
+type feedRound struct {
+	roundBegan machine.Instant
+	queue      []feedTurn
+	asking     int
+	// alone says that the shard which is being asked was given all the room.
+	alone bool
+	// full says that the next item of the queue's first shard needs a page of its own.
+	full bool
+	// expecting says that some shard will soon have more.
+	expecting bool
+	refusal   *pb.Response
+}
+
+// feedTurn is a place that is to be asked about.
+type feedTurn struct {
+	place int
+	// alone asks for all the room: it is the page's first, or its share was too small.
+	alone bool
+}
+
+func (p *feedPage) beginRound() {
+	p.feedRound = feedRound{roundBegan: p.m.Now(), queue: make([]feedTurn, len(p.cursor.places))}
+	for i := range p.queue {
+		p.queue[i] = feedTurn{place: (p.cursor.turn + i) % len(p.queue), alone: i == 0}
+	}
+	p.askNext()
+}
+
+func (p *feedPage) elapsed() time.Duration { return p.m.Now().Sub(p.began) }
+
+func (p *feedPage) wait() time.Duration { return time.Duration(p.q.WaitMs) * time.Millisecond }
+
+// mustEnd reports whether no further shard is to be asked.
+func (p *feedPage) mustEnd() bool {
+	refused := p.refusal != nil && !p.refusal.GetError().Code.Passing()
+	due := len(p.items) > 0 && (p.spareBytes < 0 || p.m.Now().Sub(p.roundBegan) >= feedPatience)
+	return p.full || refused || due || p.elapsed() >= p.wait()+feedPatience
+}
+
+// proceed asks as many shards as it may, or ends the round.
+func (p *feedPage) proceed() {
+	for p.mayAskNext() {
+		p.askNext()
+	}
+	if p.asking == 0 {
+		p.endRound()
+	}
+}
+
+func (p *feedPage) mayAskNext() bool {
+	switch {
+	case len(p.queue) == 0 || p.mustEnd() || p.room.items <= 0 || p.room.bytes <= 0:
+		return false
+	case p.asking == 0:
+		return true
+	default:
+		return p.asking < feedAsks && !p.alone && !p.needsAllRoom(p.queue[0])
+	}
+}
+
+func (p *feedPage) needsAllRoom(turn feedTurn) bool {
+	place := p.cursor.places[turn.place]
+	return turn.alone || place.Walk != nil || place.AwaitsWalk() || place.Undone
+}
+
+func (p *feedPage) mayWalk() bool {
+	walks := 0
+	for _, place := range p.cursor.places {
+		if place.Walk != nil {
+			walks++
+		}
+	}
+	return walks < feedWalks
+}
+
+func (p *feedPage) askNext() {
+	turn, share := p.queue[0], p.room
+	p.queue = p.queue[1:]
+	p.alone = p.needsAllRoom(turn)
+	if !p.alone {
+		share.items = min(share.items, max(limits.Page(p.q.Limit)/feedAsks, 1))
+		share.bytes = min(share.bytes, feedPageBytes/feedAsks)
+	}
+	p.room = feedRoom{p.room.items - share.items, p.room.bytes - share.bytes}
+	p.asking++
+	q := &pb.ShardChangesRequest{
+		Shard: uint32(p.cursor.first + turn.place), Place: p.cursor.places[turn.place],
+		Tenant: p.q.Tenant, Partition: p.q.Partition, Partitions: p.q.Partitions,
+		Items: uint32(share.items), Bytes: uint32(share.bytes),
+		First: p.alone && len(p.items) == 0, MayWalk: p.alone && p.mayWalk(),
+		Impatient: p.wait() < feedGap && len(p.items) == 0,
+	}
+	// A refusal may come at once, and must not end the round under its caller.
+	answered := func(response *pb.Response) { p.m.Post(func() { p.take(q, response) }) }
+	if q.Place.AwaitsWalk() && !q.MayWalk {
+		answered(&pb.Response{Body: &pb.Response_ShardChanges{ShardChanges: &pb.ShardChanges{
+			Place: q.Place, Stop: pb.FeedStop_FEED_STOP_BEHIND,
+		}}})
+		return
+	}
+	p.ask(p.actor, &pb.Request{Scope: p.scope, Body: &pb.Request_ShardChanges{ShardChanges: q}}, answered)
+}
+
+func (p *feedPage) take(q *pb.ShardChangesRequest, response *pb.Response) {
+	defer p.proceed()
+	place, part := int(q.Shard)-p.cursor.first, response.GetShardChanges()
+	p.asking--
+	p.room.items += int(q.Items) - len(part.GetItems())
+	p.room.bytes += int(q.Bytes) - int(part.GetBytes())
+	if part == nil {
+		p.refusal = response
+		return
+	}
+	p.items = append(p.items, part.Items...)
+	p.bytes += int(part.Bytes)
+	p.spareBytes -= int(part.Bytes)
+	p.cursor.places[place] = part.Place
+	p.unconfirmed = p.unconfirmed || response.Unconfirmed
+	switch {
+	case part.Stop == pb.FeedStop_FEED_STOP_FULL && !q.First && (p.alone || len(part.Items) == 0):
+		p.queue = slices.Insert(p.queue, 0, feedTurn{place: place, alone: true})
+		p.full = p.alone
+	case part.Stop >= pb.FeedStop_FEED_STOP_MORE:
+		p.queue = append(p.queue, feedTurn{place: place})
+	case part.Stop != pb.FeedStop_FEED_STOP_CAUGHT_UP:
+		p.expecting = true
+	}
+}
+
+func (p *feedPage) endRound() {
+	patience := p.wait()
+	if p.refusal != nil {
+		patience = feedPatience // The other region may do better.
+	} else if p.expecting {
+		patience = max(patience, feedPatience)
+	}
+	switch left := patience - p.elapsed(); {
+	case len(p.items) > 0:
+		p.respond()
+	case left > 0 && !p.mustEnd():
+		p.m.After(min(max(p.elapsed()/4, feedGap), longestFeedPause, left), p.beginRound)
+	case p.refusal != nil:
+		p.reply(p.refusal)
+	default:
+		p.respond()
+	}
+}
+
+func (p *feedPage) respond() {
+	p.spareBytes += p.bytes
+	if len(p.queue) > 0 {
+		p.cursor.turn = p.queue[0].place
+	}
+	p.cursor.drained = len(p.queue) == 0 && len(p.items) > 0
+	page := &pb.ChangesResponse{
+		Items: p.items, Next: p.cursor.spell(p.q), CaughtUp: len(p.queue) == 0 && !p.expecting && p.refusal == nil,
+	}
+	p.reply(&pb.Response{Unconfirmed: p.unconfirmed, Body: &pb.Response_Changes{Changes: page}})
+}

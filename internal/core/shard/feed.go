@@ -1,0 +1,178 @@
+package shard
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// This is a shard's part of the change feed. A consumer's place is an entry of each log, which any replica in either
+// region can go on from. The consumer has every tenant as those two prefixes leave it, but for the tenants that a walk
+// has yet to reach. Four rules keep that true:
+//
+//  1. The logs are followed in an order that keeps each tenant's (feed_logs.go, feed_order.go).
+//  2. Nothing is shown before it is safe from a failover: both regions have it, or it is a survivor's.
+//  3. Where the logs do not lead on, a walk gives every tenant a reset, as of the place (feed_walk.go).
+//  4. A place counts only while its entries are in force. Two logs that share an entry share all before it, and a
+//     takeover strands all that follows its fork offset. So those two entries stand for all that the consumer has had.
+
+var bothLogs = [...]pb.Region{pb.East, pb.West}
+
+// feeding is one read of the feed.
+type feeding struct {
+	*reading
+	q     *pb.ShardChangesRequest
+	scope *pb.TenantScope
+	place *pb.FeedPlace
+	part  pb.ShardChanges
+	// work is what may yet be read and passed over.
+	work page
+	// heldUp says that a log waits for the walk to finish a tenant.
+	heldUp bool
+}
+
+const (
+	feedWorkItems = 8192
+	feedWorkBytes = 8 << 20
+)
+
+func (r *reading) readChanges(q *pb.ShardChangesRequest, scope *pb.TenantScope) *pb.Response {
+	f := &feeding{reading: r, q: q, scope: scope, place: q.Place.CloneVT(), work: page{feedWorkItems, feedWorkBytes}}
+	if e := r.regaining(r.view.Region.Other()); e != nil {
+		return e.Response()
+	}
+	switch fate := f.fateOfPlace(); {
+	case fate == ownership.NotYet:
+		f.stop(pb.FeedStop_FEED_STOP_BEHIND)
+	case fate != ownership.Served && q.IsProbe():
+		return pb.Errorf(pb.Code_CODE_LOST, "that place in the feed is no longer in force").Response()
+	case fate != ownership.Served:
+		f.place = pb.UndonePlace()
+		f.advance()
+	case !q.IsProbe():
+		f.advance()
+	}
+	if q.Impatient && len(f.part.Items) == 0 && f.part.Stop == pb.FeedStop_FEED_STOP_CAUGHT_UP {
+		r.preferLeader()
+	}
+	f.part.Place = f.place
+	return &pb.Response{Body: &pb.Response_ShardChanges{ShardChanges: &f.part}}
+}
+
+func (f *feeding) advance() {
+	if f.q.First && f.toss()&1 == 0 { // A large tenant's records need an empty page.
+		f.walk()
+	}
+	if !f.place.AwaitsWalk() {
+		f.followLogs()
+	}
+	f.beginWalkIfDue()
+	f.walk()
+	if p := f.place; p.At != nil && p.ReliesOn.Of(pb.East) <= p.At.East && p.ReliesOn.Of(pb.West) <= p.At.West {
+		p.ReliesOn = nil
+	}
+	f.place.Check = f.checkOfPlace()
+}
+
+// toss returns bits that change with any progress. They choose what comes first in a page: the walk or the logs, and
+// which log. With a fixed order, a backlog in one would keep a consumer from the next until that was trimmed.
+func (f *feeding) toss() uint64 {
+	return xxh3.HashStringSeed(f.place.Walk.GetKey(), f.place.At.Of(pb.East)+f.place.At.Of(pb.West))
+}
+
+// reach returns the last entry of a log that the place rests on.
+func (f *feeding) reach(origin pb.Region) uint64 {
+	return max(f.place.At.Of(origin), f.place.ReliesOn.Of(origin))
+}
+
+// relyOn makes the place depend on an entry that is ahead of it.
+func (f *feeding) relyOn(origin pb.Region, offset uint64) {
+	if f.place.ReliesOn == nil {
+		f.place.ReliesOn = &pb.LogOffsets{}
+	}
+	f.place.ReliesOn.Raise(origin, offset)
+}
+
+// checkOfPlace folds two incarnations, which are random. It is zero at the start of the logs.
+func (f *feeding) checkOfPlace() uint32 {
+	const mixer = 0x9e3779b97f4a7c15
+	var sum uint64
+	for _, origin := range bothLogs {
+		sum = (sum + f.position(origin, f.reach(origin)).Incarnation) * mixer
+	}
+	return uint32(sum >> 32)
+}
+
+// fateOfPlace judges what lies beyond a log's end only for a probe, which follows a quorum read.
+func (f *feeding) fateOfPlace() ownership.Fate {
+	fate := ownership.Served
+	for _, origin := range bothLogs {
+		log, offset := f.view.Log(origin), f.reach(origin)
+		switch by, _ := log.StrandedBy(offset); {
+		case offset <= log.End && by != 0:
+			return ownership.Stranded
+		case offset <= log.End:
+		case f.q.IsProbe() && (origin == f.view.Region || f.view.ForkOpen()):
+			return ownership.Lost
+		default:
+			fate = ownership.NotYet
+		}
+	}
+	if fate == ownership.Served && f.place.Check != f.checkOfPlace() {
+		return ownership.Lost
+	}
+	return fate
+}
+
+// safeThrough returns the offset up to which no failover can strand a log's entries.
+func (v *view) safeThrough(origin pb.Region) uint64 {
+	if origin != v.Region || v.ForkOpen() {
+		return v.Log(origin).End
+	}
+	return min(v.delivered, v.Outbox.End)
+}
+
+// PublishDelivery has a leader tell its replicas now what it knows the other region to have.
+func (s *Shard) PublishDelivery() {
+	if d := s.delivery; d != nil {
+		s.RecordDelivery(ownership.Term(d.Term), d.Offset, func(bool) {})
+	}
+}
+
+// wants reports whether the consumer follows a tenant.
+func (f *feeding) wants(tenant string) bool {
+	q := f.q
+	return tenant != uncreated && (q.Tenant == "" || q.Tenant == tenant) &&
+		pb.PartitionOf(tenant, q.Partitions) == q.Partition
+}
+
+// stop notes a reason to give no more. It returns false, for a caller that reports whether to go on.
+func (f *feeding) stop(why pb.FeedStop) bool {
+	f.part.Stop = max(f.part.Stop, why)
+	return false
+}
+
+func (f *feeding) itemsLeft() int { return int(f.q.Items) - len(f.part.Items) }
+
+// opensPage reports whether the next item may have any size.
+func (f *feeding) opensPage() bool { return f.q.First && len(f.part.Items) == 0 }
+
+func (f *feeding) hasRoom(items, bytes int) bool {
+	return items <= f.itemsLeft() && (int(f.part.Bytes)+bytes <= int(f.q.Bytes) || f.opensPage())
+}
+
+// give adds all of these items, or none if they do not fit.
+func (f *feeding) give(items ...*pb.Change) bool {
+	bytes := 0
+	for _, c := range items {
+		bytes += c.SizeVT() + limits.DecodedItemBytes*(1+len(c.Ops))
+	}
+	if !f.hasRoom(len(items), bytes) {
+		return f.stop(pb.FeedStop_FEED_STOP_FULL)
+	}
+	f.part.Items = append(f.part.Items, items...)
+	f.part.Bytes += uint32(bytes)
+	return true
+}

@@ -1,0 +1,177 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// One read of a log is for at least so many entries, since not all become items, and for at most so many bytes.
+const (
+	feedReadEntries = 32
+	feedReadBytes   = 512 << 10
+)
+
+// followLogs takes the two logs in turn, for as long as one has waited for the other and that has moved on.
+func (f *feeding) followLogs() {
+	if f.skipQuietLogs() {
+		return
+	}
+	origin := bothLogs[f.toss()>>1&1]
+	waited := f.followLog(origin)
+	for !f.place.AwaitsWalk() {
+		origin = origin.Other()
+		before, otherWaited := f.place.At.Of(origin), waited
+		waited = f.followLog(origin)
+		if !otherWaited || f.place.At.Of(origin) == before {
+			return
+		}
+	}
+}
+
+// skipQuietLogs spares the consumer of one tenant the reading of its neighbours' entries, if it has had all its own.
+func (f *feeding) skipQuietLogs() bool {
+	if f.q.Tenant == "" || f.outrun(pb.East) || f.outrun(pb.West) {
+		return false
+	}
+	t := f.storedRow(f.q.Tenant)
+	if !t.live() || t.lastOffset > f.place.At.Of(t.lastOrigin) {
+		return false
+	}
+	for _, origin := range bothLogs {
+		f.place.At.Raise(origin, lastInForce(f.view.Log(origin), f.view.safeThrough(origin)))
+	}
+	return true
+}
+
+// inForceAfter returns the next run of entries that are not stranded. It begins past the log's end if there is none.
+func inForceAfter(log *ownership.Log, offset uint64) (first, last uint64) {
+	for offset < log.End {
+		by, through := log.StrandedBy(offset + 1)
+		if by == 0 {
+			return offset + 1, through
+		}
+		offset = through
+	}
+	return log.End + 1, log.End
+}
+
+// lastInForce returns the last entry up to an offset that is not stranded, or zero.
+func lastInForce(log *ownership.Log, offset uint64) uint64 {
+	for offset > 0 {
+		stranding := log.StrandingOf(log.SpanAt(offset).Incarnation, offset)
+		if stranding == nil {
+			break
+		}
+		offset = max(stranding.First, log.SpanAt(offset).First) - 1
+	}
+	return offset
+}
+
+func (f *feeding) nextIn(origin pb.Region) (first, last uint64) {
+	return inForceAfter(f.view.Log(origin), f.place.At.Of(origin))
+}
+
+func (f *feeding) outrun(origin pb.Region) bool {
+	first, _ := f.nextIn(origin)
+	return first <= f.view.Log(origin).Trimmed
+}
+
+// followLog goes as far as it can, and reports whether it then waits for the other log.
+func (f *feeding) followLog(origin pb.Region) (waits bool) {
+	for f.err == nil {
+		first, last := f.nextIn(origin)
+		last = min(last, f.view.safeThrough(origin))
+		switch {
+		case first > f.view.Log(origin).End:
+			return false
+		case first > last:
+			return f.stop(pb.FeedStop_FEED_STOP_CROSSING)
+		case f.work.full() || f.itemsLeft() == 0:
+			return f.stop(pb.FeedStop_FEED_STOP_MORE)
+		}
+		entries := f.entries(origin, first, last, max(f.itemsLeft(), feedReadEntries), feedReadBytes)
+		if len(entries) == 0 { // They were trimmed, or a re-seed went without them.
+			f.fallBehind()
+			return false
+		}
+		for i, raw := range entries {
+			e, offset := &shardpb.Entry{}, first+uint64(i)
+			f.check(e.UnmarshalVTUnsafe(raw))
+			if f.awaits(origin.Other(), e.Follows) {
+				f.stop(pb.FeedStop_FEED_STOP_CROSSING)
+				return true
+			}
+			if !f.pass(origin, offset, e) {
+				return false
+			}
+			f.place.At.Raise(origin, offset)
+			f.work.take(len(raw))
+		}
+	}
+	return false
+}
+
+// awaits reports whether a log has an entry in force up to an offset that has yet to be passed.
+func (f *feeding) awaits(origin pb.Region, offset uint64) bool {
+	if offset <= f.place.At.Of(origin) {
+		return false
+	}
+	first, _ := f.nextIn(origin)
+	return first <= min(offset, f.view.Log(origin).End)
+}
+
+// pass gives an entry's item, if it has one, and reports whether the place may move past it.
+func (f *feeding) pass(origin pb.Region, offset uint64, e *shardpb.Entry) bool {
+	item := changeOf(e)
+	switch {
+	case item == nil || !f.wants(item.Tenant):
+		return true
+	case f.awaitsReset(item.Tenant):
+		return f.passBeforeReset(item)
+	case item.Kind != pb.ChangeWrite:
+		return f.give(item)
+	case f.wasDeleted(e):
+		return f.passDeleted(e.Tenant)
+	}
+	bytes := 0
+	for _, op := range e.Ops {
+		bytes += compression.Size(op.Value)
+	}
+	if !f.hasRoom(1, bytes) {
+		return f.stop(pb.FeedStop_FEED_STOP_FULL)
+	}
+	for _, op := range e.Ops {
+		if len(op.Value) > 0 {
+			op.Value = f.document(e.Tenant, op.Value)
+		}
+	}
+	item.Token = f.tokenOf(f.view.Position(origin, offset), e.Tenant)
+	return f.give(item)
+}
+
+// changeOf returns nil for an entry that changes no record. A write's documents are still compressed.
+func changeOf(e *shardpb.Entry) *pb.Change {
+	switch e.Kind {
+	case shardpb.Kind_KIND_WRITE:
+		return &pb.Change{Kind: pb.ChangeWrite, Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops}
+	case shardpb.Kind_KIND_CREATION:
+		return &pb.Change{Kind: pb.ChangeReset, Tenant: e.Handovers[0].Tenant}
+	case shardpb.Kind_KIND_DELETION:
+		return &pb.Change{Kind: pb.ChangeDeleted, Tenant: e.Tenant}
+	default:
+		return nil
+	}
+}
+
+// passDeleted leaves out a write whose tenant has since been deleted. If a takeover undid the deletion, the consumer
+// would lack that write. So it waits until none can, and gets a reset if one does all the same.
+func (f *feeding) passDeleted(tenant string) bool {
+	d := f.deletionOf(tenant)
+	if d == nil || d.Offset > f.view.safeThrough(d.Origin) {
+		return f.stop(pb.FeedStop_FEED_STOP_CROSSING)
+	}
+	f.relyOn(d.Origin, d.Offset)
+	return true
+}

@@ -1,0 +1,77 @@
+package mutants
+
+func feedStory(name string) catcher { return catcher{"test/stories/feed", name} }
+
+var (
+	feedThroughMoves  = feedStory("TestWritesComeInOrderThroughMovesInEitherRegion")
+	feedThroughACut   = feedStory("TestTheFeedWaitsThroughACutAndNeverShowsWhatIsStranded")
+	feedThroughRivals = feedStory("TestAResetFollowsWhatARivalTakeoverUndid")
+	feedThroughALoss  = feedStory("TestAResetFollowsWhatOldDisksLost")
+	feedOfABusyTenant = feedStory("TestTheRecordsOfABusyTenantAreAllAfterOneWriteInWhicheverRegionTheyAreAsked")
+)
+
+// feedMutants are in the change feed.
+var feedMutants = []mutant{
+	{
+		"feed: show a write that has not crossed the link",
+		[]edit{{"shard/feed.go", "return min(v.delivered, v.Outbox.End)", "return v.Outbox.End"}},
+		feedThroughACut,
+	},
+	{
+		"feed: show records that have not crossed the link",
+		[]edit{{"shard/feed_walk.go", "min(f.place.At.Of(origin), f.view.safeThrough(origin))", "f.place.At.Of(origin)"}},
+		feedThroughACut,
+	},
+	{
+		"feed: show stranded entries",
+		[]edit{{"shard/feed_logs.go", "if by == 0 {", "if by == 0 || true {"}},
+		feedThroughACut,
+	},
+	{
+		"feed: give a new owner's writes before the old one's",
+		[]edit{{"shard/inbox.go", "c.noteHandovers(e)", ""}},
+		feedThroughMoves,
+	},
+	{
+		"feed: go on from an entry that has been stranded",
+		[]edit{{"shard/feed.go", "offset <= log.End && by != 0:", "offset <= log.End && by != 0 && false:"}},
+		feedThroughRivals,
+	},
+	{
+		"feed: leave a consumer with a tenant that was undone",
+		[]edit{{"shard/feed_walk.go", "ledgerIsDue := p.Undone", "ledgerIsDue := false"}},
+		feedThroughRivals,
+	},
+	{
+		"feed: go on from an offset that was used again",
+		[]edit{{"shard/feed.go", "f.place.Check != f.checkOfPlace()", "false"}},
+		feedThroughALoss,
+	},
+	{
+		"feed: wait for ever for an entry that was lost",
+		[]edit{{"shard/feed.go", "case f.q.IsProbe() && (", "case false && ("}},
+		feedThroughALoss,
+	},
+	{
+		"feed: pass the writes that follow a snapshot before that is given",
+		[]edit{{"shard/feed_walk.go", `case w.Moment != "" && item.Seq > w.Seq:`, "case false:"}},
+		feedOfABusyTenant,
+	},
+	{
+		"feed: read each page of a tenant as it is now",
+		[]edit{{"shard/feed_walk.go", "Moment: w.Moment, ", ""}},
+		feedOfABusyTenant,
+	},
+	{
+		"feed: pass over what was trimmed",
+		[]edit{{"shard/feed_logs.go", "f.fallBehind()", "f.place.At.Raise(origin, f.view.Log(origin).Trimmed)"}},
+		feedStory("TestASlowConsumerGetsAReset"),
+	},
+	{
+		"feed: give only the first operation of a write",
+		[]edit{{"shard/feed_logs.go", "Ops: e.Ops}", "Ops: e.Ops[:min(len(e.Ops), 1)]}"}},
+		catcher{"test/simulation", "TestSeedsWithConsumers"},
+	},
+}
+
+func init() { mutants = append(mutants, feedMutants...) }
