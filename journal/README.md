@@ -428,6 +428,7 @@ what that cost, which test shows it and who found it.
 - [310. New writes depended on a lost dictionary](bugs/310-new-writes-depended-on-a-lost-dictionary.md)
 - [312. A lost dictionary hid the whole ledger](bugs/312-a-lost-dictionary-hid-the-ledger.md)
 - [313. A witness on an old disk hides a successor](bugs/313-a-witness-on-an-old-disk-hid-a-successor.md)
+- [320. `recover` asked its question from an incomplete status](bugs/320-recover-asked-from-an-incomplete-status.md)
 
 ## Old words and new
 

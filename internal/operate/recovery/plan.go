@@ -4,6 +4,7 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -42,6 +43,9 @@ type Step struct {
 	// Loses says what could be lost even if all that is true, or is empty.
 	Loses string
 }
+
+// key tells apart steps that do the same on different assumptions.
+func (s Step) key() string { return fmt.Sprint(s.Does, s.Assumes) }
 
 // Plan is the way from what the statuses show to a cluster whose tenants are all writable.
 type Plan struct {

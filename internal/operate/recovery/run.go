@@ -41,6 +41,8 @@ type Run struct {
 	// wanted is since when each step of the present plan has been called for, and tries how often each was given.
 	wanted map[string]time.Duration
 	tries  map[string]int
+	// assumed is when a plan last rested on each assumption.
+	assumed map[Assumption]time.Duration
 	// last is the step that was given last, at lastGiven.
 	last      Step
 	lastGiven time.Duration
@@ -49,7 +51,7 @@ type Run struct {
 // Begin starts a recovery. ask shows the operator a plan, and returns an error unless they agree. It is called at most
 // once, before the first step.
 func Begin(options Options, ask func(Plan) error) *Run {
-	return &Run{options: options, ask: ask, tries: map[string]int{}}
+	return &Run{options: options, ask: ask, tries: map[string]int{}, assumed: map[Assumption]time.Duration{}}
 }
 
 // Next returns the step to give now, if any, or says that the recovery is done: nothing waits for a word, and every
@@ -72,6 +74,8 @@ func (r *Run) Next(statuses Statuses, elapsed time.Duration) (step *Step, done b
 	switch {
 	case step == nil:
 		return nil, false, nil
+	case r.agreed == nil && !r.mayAsk(statuses, plan, *step, elapsed):
+		return nil, false, nil
 	case r.agreed == nil:
 		r.agreed, r.histories = &plan, statuses.histories()
 		return nil, false, r.ask(plan) // The answer may take minutes, so the statuses must be read again.
@@ -81,7 +85,7 @@ func (r *Run) Next(statuses Statuses, elapsed time.Duration) (step *Step, done b
 		r.tries[step.Does]++
 		r.last, r.lastGiven = *step, elapsed
 		return step, false, nil
-	case elapsed-max(r.wanted[step.Does], r.lastGiven) >= takesEffect:
+	case elapsed-max(r.wanted[step.key()], r.lastGiven) >= takesEffect:
 		return nil, false, r.unshown(*step)
 	default:
 		return nil, false, nil
@@ -107,13 +111,27 @@ func (r *Run) noteHistories(statuses Statuses) (changed bool) {
 func (r *Run) noteWanted(plan Plan, elapsed time.Duration) {
 	wanted := map[string]time.Duration{}
 	for _, step := range plan.Steps {
-		since, was := r.wanted[step.Does]
+		since, was := r.wanted[step.key()]
 		if !was {
 			since = elapsed
 		}
-		wanted[step.Does] = since
+		wanted[step.key()] = since
 	}
 	r.wanted = wanted
+	for _, assumption := range plan.Assumes() {
+		r.assumed[assumption] = elapsed
+	}
+}
+
+// mayAsk reports whether a plan is fit to be the only question. On busy machines a status may come late, or lack the
+// waits that only a leader knows of. A plan from such a status would leave out words that are then needed.
+func (r *Run) mayAsk(statuses Statuses, plan Plan, step Step, elapsed time.Duration) bool {
+	for assumption, last := range r.assumed {
+		if elapsed-last < steady && !slices.Contains(plan.Assumes(), assumption) {
+			return false
+		}
+	}
+	return statuses.complete() || elapsed-r.wanted[step.key()] >= takesEffect
 }
 
 // due returns the first of the steps that were tried least, so that one which does not help holds no other up.
@@ -126,7 +144,7 @@ func (r *Run) due(plan Plan, elapsed time.Duration) *Step {
 		return nil
 	}
 	step := slices.MinFunc(plan.Steps, func(a, b Step) int { return r.tries[a.Does] - r.tries[b.Does] })
-	if r.tries[step.Does] >= mostTries || elapsed-r.wanted[step.Does] < steady {
+	if r.tries[step.Does] >= mostTries || elapsed-r.wanted[step.key()] < steady {
 		return nil
 	}
 	return &step

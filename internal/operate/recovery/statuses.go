@@ -30,6 +30,13 @@ func (s Statuses) alone(region pb.Region) bool {
 	return s[region] != nil && s[region.Other()] == nil && !s[region].GetLink().GetUp()
 }
 
+// complete reports whether each region that runs has answered, and either serves or says why it does not.
+func (s Statuses) complete() bool {
+	return !slices.ContainsFunc(regions, func(region pb.Region) bool {
+		return !s.alone(region.Other()) && s[region].GetState() != "serving" && len(s[region].GetWaits()) == 0
+	})
+}
+
 // deposed reports whether the other region answers, and is the survivor. Of two rivals the higher term wins, or East.
 func (s Statuses) deposed(region pb.Region) bool {
 	own, other := s[region], s[region.Other()]
