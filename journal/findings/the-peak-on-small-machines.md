@@ -36,3 +36,8 @@ At twice the peak the generators were late in every run, so that column shows li
 | Rounds of 1.5 ms; of 5 ms | 22.0; 21.9 | 2.7%; 2.5% |
 
 **The wrong guess** was that fitting in memory again would be enough, and that what halves the wait on 32 idle cores would help on two busy ones.
+
+## The next question
+
+What takes a node's other core: packets, their bytes, wake-ups or the disk? And how much of it is for reads, and how much for writes? On one machine none of those costs much.
+One cell a region answers that, if it has the busiest cell's traffic and as many clients as the whole cluster has.
