@@ -154,6 +154,17 @@ func TestSlowRoundsAreNotAnOverload(t *testing.T) {
 	}
 }
 
+func TestSlowRoundsDoNotCapTheBusiestTenant(t *testing.T) {
+	n := newNode()
+	others, busiest := n.offer("t", 5000, capacity/4, 1), n.offer("busiest", 1, capacity/8, 1)
+	n.settle(others, busiest)
+	n.roundTrip = 2 * windowTime
+	n.settle(others, busiest)
+	if busiest.shed > 0 || busiest.p99() > 2*others.p99() {
+		t.Errorf("%d of its writes were shed, and its p99 was %v beside %v", busiest.shed, busiest.p99(), others.p99())
+	}
+}
+
 // A takeover lets the writes of several seconds arrive within one. The busiest tenant has a tenth of them.
 func TestTheBurstAfterATakeoverIsNotShed(t *testing.T) {
 	n := newNode()

@@ -60,6 +60,8 @@ func (l *TurnQueue) window() Cost {
 		// The other region has already accepted this work, so to hold it back only adds lag. Where rounds of Raft are slow for other
 		// reasons, such as a flood of refusals, the throughput says little of what the node could apply, and would stay low for that.
 		return max(c.window, c.appliedIn(windowTime))
+	case l == &c.writes.excess.TurnQueue:
+		return max(c.window, c.writes.assuredWindow())
 	case !l.yields:
 		return c.window
 	case c.clientsWrite():

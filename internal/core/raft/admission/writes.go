@@ -10,12 +10,12 @@ import (
 const (
 	// allowance is what a tenant may have under way, for each credential, without waiting for spare capacity.
 	allowance = 48
-	// Beyond it, small writes go at assuredPace or better, until assuredWindow of them are under way.
+	// Beyond it, small writes go at assuredPace or better, until their assuredWindow is full.
 	// The others' latency cannot be the only judge: they are also slowed by the tenant's reads, and by
 	// its retries, and then holding back its writes helps nobody and would never end. The pace bounds
 	// what a flood can take of a fast machine, and the window what it can take of a slow one.
-	assuredPace   = 16_000
-	assuredWindow = 256
+	assuredPace        = 16_000
+	leastAssuredWindow = 256
 	// Bulk commits are assured this share of the time that the node has for applying. Latency alone cannot tell
 	// an import that hurts from one that merely runs while something else does, and would starve both.
 	assuredBulkShare = 1.0 / 8
@@ -239,10 +239,14 @@ func (w *writes) excessQueue(t *tenant) *pacedQueue {
 	return w.excess
 }
 
+// assuredWindow follows the time that a write takes, as the window does (round_time.go). That covers two such times, so
+// a quarter of it lets busy tenants have half of what the node does. A fixed one would cap their rate when rounds are slow.
+func (w *writes) assuredWindow() Cost { return max(leastAssuredWindow, w.window/4) }
+
 // excessPace is the turn queue's own pace, or what is assured if that is more.
 func (w *writes) excessPace(t *tenant) float64 {
 	switch turns := w.excessQueue(t); {
-	case w.control.strained || !t.bulk && turns.flying >= assuredWindow:
+	case w.control.strained || !t.bulk && turns.flying >= w.assuredWindow():
 		return turns.pace
 	case t.bulk:
 		return max(turns.pace, min(assuredBulkShare*w.control.speed, restingPace))
