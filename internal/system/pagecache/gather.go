@@ -12,9 +12,11 @@ import (
 // a page for each, and later reclaim it. journal/decisions/reads-from-the-disk.md has the figures.
 
 const (
-	// calmReads is how many reads in a row must find their bytes in the cache before reads no longer count as missing
-	// it.
-	calmReads = 256
+	// Reads count as missing the cache while more than one in readsPerMiss does. To look for a batch's misses beforehand
+	// adds a third to each read, which is wasted unless a batch has several.
+	readsPerMiss = 16
+	// That is judged by a score, which each miss raises by readsPerMiss and each hit lowers by one.
+	missingScore, highestScore = 4 * readsPerMiss, 20 * readsPerMiss
 	// If no more than fewReads wait for the disk, there is nothing to share. They go through the cache, which so fills
 	// again if the files fit in it.
 	fewReads = 2
@@ -22,21 +24,22 @@ const (
 
 // gatherer implements vfs.Gatherer.
 type gatherer struct {
-	untilCalm atomic.Int32
-	waiting   atomic.Int32 // reads
-	queue     queue
+	score   atomic.Int32
+	waiting atomic.Int32 // reads
+	queue   queue
 }
 
 func (fs *fileSystem) Gatherer() vfs.Gatherer { return &fs.gatherer }
 
-func (g *gatherer) Missing() bool { return g.untilCalm.Load() > 0 }
+func (g *gatherer) Missing() bool { return g.score.Load() >= missingScore }
 
 // note writes nothing while all reads hit, since every thread would write the same memory.
 func (g *gatherer) note(hit bool) {
-	if !hit {
-		g.untilCalm.Store(calmReads)
-	} else if g.Missing() {
-		g.untilCalm.Add(-1)
+	switch score := g.score.Load(); {
+	case !hit && score < highestScore:
+		g.score.Add(readsPerMiss)
+	case hit && score > 0:
+		g.score.Add(-1)
 	}
 }
 

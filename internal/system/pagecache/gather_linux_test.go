@@ -53,7 +53,7 @@ func TestGatheredReadsGetTheirOwnBytesOrPassTheEnd(t *testing.T) {
 	}
 }
 
-func TestAMissBringsItsWholeFileIntoTheCacheOnlyIfMemoryIsFree(t *testing.T) {
+func TestMissesBringTheirWholeFileIntoTheCacheOnlyIfMemoryIsFree(t *testing.T) {
 	const size = 3 * warmStrideBytes
 	for _, ample := range []bool{false, true} {
 		fs, path := New(osfs.FS{}, func() bool { return ample }), filepath.Join(t.TempDir(), "file")
@@ -70,7 +70,15 @@ func TestAMissBringsItsWholeFileIntoTheCacheOnlyIfMemoryIsFree(t *testing.T) {
 		if !f.knownUncached(0, 1) || !f.knownUncached(size-1, 1) {
 			t.Skip("this kernel or file system does not show what it has cached")
 		}
-		fs.Gatherer().ReadCached(&vfs.Read{File: f, Data: make([]byte, 1)})
+		for misses := range missesToWarm {
+			if !f.warmedAt.IsZero() || misses == 1 && fs.Gatherer().Missing() {
+				t.Fatalf("%d misses were taken for many", misses)
+			}
+			fs.Gatherer().ReadCached(&vfs.Read{File: f, Data: make([]byte, 1)})
+		}
+		if !fs.Gatherer().Missing() {
+			t.Error("every read missed, and reads do not count as missing")
+		}
 		f.fs.warmer.busy.Lock()
 		if cached := !f.knownUncached(size-1, 1); cached != ample {
 			t.Errorf("with memory free (%v), the file's end is cached: %v", ample, cached)

@@ -45,6 +45,7 @@ type file struct {
 	fd       uintptr
 	direct   directFile
 	warmedAt time.Time
+	misses   atomic.Int64 // since then
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {

@@ -7,10 +7,13 @@ import (
 	"tidewell.dev/homeport/internal/system/osfs"
 )
 
-// Reads that go around the kernel's cache never fill it. So while memory is free, a file in which a read has missed is
-// read whole in the background, one at a time. That costs about as much CPU as a hundred misses do.
+// Reads that go around the kernel's cache never fill it. So while memory is free, a file in which reads keep missing is
+// read whole in the background, one at a time.
 
 const (
+	// missesToWarm cost about as much CPU as warming does. Some hosts drop every page that is idle for a while, and there
+	// nearly every file has a miss now and then.
+	missesToWarm = 100
 	// The warmer reads at most a stride in each pause, and rests longer if the disk is slower than that.
 	warmStrideBytes = 256 << 10
 	warmPause       = 2 * time.Millisecond
@@ -30,6 +33,10 @@ type warmer struct {
 
 // noteMiss does not block.
 func (w *warmer) noteMiss(f *file) {
+	misses := f.misses.Add(1)
+	if misses < missesToWarm {
+		return
+	}
 	free := w.busy.TryLock()
 	if !free {
 		return
@@ -41,6 +48,7 @@ func (w *warmer) noteMiss(f *file) {
 		w.idleUntil = now.Add(shortMemoryPause)
 	default:
 		f.warmedAt = now
+		f.misses.Store(0)
 		go w.warm(f.File.(osfs.File).Name())
 		return
 	}
