@@ -7,11 +7,18 @@ import (
 	"time"
 )
 
-// A replica is passed over for reads while it takes half as long again as another, and this much more,
+// slack says when a replica is passed over for reads: while it takes half as long again as another, and this much more,
 // or owes twice as many answers, and this many more.
-const (
-	slackTime  = 300 * time.Microsecond
-	slackCalls = 64
+type slack struct {
+	time  time.Duration
+	calls int32
+}
+
+var (
+	// littleSlack chooses between the followers.
+	littleSlack = slack{2 * time.Millisecond, 64}
+	// The leader has all the writes of its cell to see to. It seems quick only for as long as it gets few reads.
+	muchSlack = slack{10 * time.Millisecond, batchRequests}
 )
 
 // speed is how long a node has lately taken to answer a plain read, or a write. Updates may race; it is only a guide.
@@ -26,44 +33,38 @@ func (s *speed) observe(took time.Duration) {
 // fade runs once a tick, so that a node that is passed over is in time tried again.
 func (s *speed) fade() { s.mean.Add(-s.mean.Load() / 64) }
 
-func (n *node) keepsUpWith(replicas []*node, shard uint32) bool {
-	for _, other := range replicas {
-		if other.serves(shard) &&
-			(n.owed.Load() > 2*other.owed.Load()+slackCalls || n.speed.get() > other.speed.get()*3/2+slackTime) {
-			return false
-		}
-	}
-	return true
+func (n *node) keepsUpWith(others []*node, shard uint32, s slack) bool {
+	return !slices.ContainsFunc(others, func(other *node) bool {
+		lags := n.owed.Load() > 2*other.owed.Load()+s.calls || n.speed.get() > other.speed.get()*3/2+s.time
+		return lags && other.serves(shard)
+	})
 }
 
-// reader returns the replica for a read. The leader has all the writes of its cell to see to, so it is
-// asked only when it is much quicker than both the others.
+// reader returns the replica for a read. That is the follower whose batch is about to leave, since to choose again for
+// each read would fill several batches at once. A new batch goes to any follower that keeps up, or else to the leader.
 func reader(replicas []*node, shard uint32, avoid *node) *node {
 	if len(replicas) == 0 {
 		return nil
 	}
-	if n := quickest(replicas[1:], replicas, shard, avoid); n != nil {
-		return n
+	leader, followers := replicas[0], replicas[1:]
+	usable := func(n *node) bool { return n != avoid && n.serves(shard) && n.keepsUpWith(replicas, shard, muchSlack) }
+	for _, n := range followers {
+		if n.boarding.Load() && usable(n) {
+			return n
+		}
 	}
-	if n := quickest(replicas[:1], replicas, shard, avoid); n != nil {
-		return n
-	}
-	// One may be the slower while the other owes more. A replica that is behind owes nothing, and is no better for that.
-	return lessBusy(slices.DeleteFunc(slices.Clone(replicas), func(n *node) bool { return !n.serves(shard) }), avoid, answering)
-}
-
-// quickest returns a candidate that keeps up with all the replicas: the one whose batch is about to leave, or any.
-func quickest(candidates, replicas []*node, shard uint32, avoid *node) (chosen *node) {
-	first := rand.IntN(max(1, len(candidates)))
-	for i := range candidates {
-		n := candidates[(first+i)%len(candidates)]
-		boarding := n.boarding.Load()
-		if (chosen == nil || boarding) && n != avoid && n.serves(shard) && n.keepsUpWith(replicas, shard) {
-			chosen = n
-			if boarding {
-				break
+	first := rand.IntN(max(1, len(followers)))
+	for _, s := range [...]slack{littleSlack, muchSlack} {
+		for i := range followers {
+			n := followers[(first+i)%len(followers)]
+			if usable(n) && n.keepsUpWith(followers, shard, s) {
+				return n
 			}
 		}
 	}
-	return chosen
+	if usable(leader) {
+		return leader
+	}
+	// One may be the slower while the other owes more. A replica that is behind owes nothing, and is no better for that.
+	return lessBusy(slices.DeleteFunc(slices.Clone(replicas), func(n *node) bool { return !n.serves(shard) }), avoid, answering)
 }
