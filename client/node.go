@@ -26,7 +26,7 @@ type node struct {
 	owed       atomic.Int32 // calls that are queued or sent
 	speed      speed
 	writeSpeed speed
-	askedGap   atomic.Int64             // between batches of reads
+	askedGaps  struct{ reads, writes atomic.Int64 }
 	behind     atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
 	boarding   atomic.Bool              // a batch is waiting to leave
 	reads      timetable                // also for the other replicas of its shards, if it has the lowest address of them
@@ -99,7 +99,8 @@ func (n *node) release(k *call) {
 // heard delivers a batch of responses. Those to calls that were taken back are dropped.
 func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 	n.quiet.Store(0)
-	n.askedGap.Store(int64(time.Duration(batch.ReadGapUs) * time.Microsecond))
+	n.askedGaps.reads.Store(int64(time.Duration(batch.ReadGapUs) * time.Microsecond))
+	n.askedGaps.writes.Store(int64(time.Duration(batch.WriteGapUs) * time.Microsecond))
 	n.noteBehind(batch.Behind)
 	calls := make([]*call, len(responses))
 	n.mu.Lock()

@@ -63,12 +63,14 @@ func (n *node) schedule(k *call) {
 
 // writeGap is in proportion to the time that writes take. Where that is short, packets are cheap.
 func (n *node) writeGap() time.Duration {
-	return min(max(shortestWriteGap, n.writeSpeed.get()/5), usualGap)
+	own := min(max(shortestWriteGap, n.writeSpeed.get()/5), usualGap)
+	return max(own, time.Duration(n.askedGaps.writes.Load()))
 }
 
-// readGap is the client's own choice, unless the node has so many clients that it asks for more.
+// readGap is the client's own choice, unless the node is so busy that it asks for more.
 func (n *node) readGap() time.Duration {
-	return max(min(max(usualGap, 2*n.speed.get()), widestGap), time.Duration(n.askedGap.Load()))
+	own := min(max(usualGap, 2*n.speed.get()), widestGap)
+	return max(own, time.Duration(n.askedGaps.reads.Load()))
 }
 
 // alone reports whether the call is the only one under way to its replicas. Nothing would join it.

@@ -7,30 +7,47 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/system/usage"
 )
 
 const (
-	// A stream is busy if it brings busyBatches of reads in one activeStreamsPeriod.
+	// A stream is busy if it brings busyBatches in one activeStreamsPeriod.
 	activeStreamsPeriod = 250 * time.Millisecond
 	busyBatches         = 8
-	// unitGap is asked for when there are as many busy streams as processors.
-	unitGap    = 1400 * time.Microsecond
-	longestGap = 8 * time.Millisecond
+	// An idle machine asks for these gaps when it has as many busy streams as processors. A write's wait matters more.
+	unitReadGap  = 1400 * time.Microsecond
+	unitWriteGap = 700 * time.Microsecond
+	longestGap   = 12 * time.Millisecond
+	// A machine counts as having at least leastIdle of its processors' time to spare.
+	leastIdle = 0.25
 )
 
-// activeStreams chooses the gap that the node asks each client to leave between its batches of reads.
+// activeStreams chooses the gap that the node asks each client to leave between its batches of one kind.
 //
 // A client knows only its own rate. Forty-eight that each send a modest 500 batches a second bring a node
 // twelve times the packets of four that carry the same reads. A wider gap costs waiting in proportion to the gap,
 // and saves packets in proportion to streams/gap. The sum is least when the gap grows as the root of the streams.
 //
+// What a packet adds to everybody's wait also grows as the square of 1/idle, where idle is the share of the machine's
+// processors that is left. So the best gap grows as 1/idle. That is the whole machine's, since a packet can cost its
+// kernel and its host more than it costs the process. See journal/decisions/gaps-follow-the-machine.md.
+//
 // It counts streams and not batches, so a caller that ignores the gap does not widen it for the others.
 type activeStreams struct {
+	unit       time.Duration
 	processors int
-	gap        atomic.Int64
+	// busy returns the share of the processors that has been taken since its last call.
+	busy func() float64
+	gap  atomic.Int64
 
 	mu    sync.Mutex
 	tally periodCount // of busy streams
+	load  float64     // a moving average of busy
+}
+
+func newActiveStreams(unit time.Duration, processors int) *activeStreams {
+	gauge := &usage.Gauge{Processors: processors}
+	return &activeStreams{unit: unit, processors: processors, busy: gauge.Busy}
 }
 
 // periodCount counts something afresh in each activeStreamsPeriod.
@@ -52,16 +69,20 @@ func (c *periodCount) add(now machine.Instant) (before int, began bool) {
 	return before, began
 }
 
-// noteBatch counts a batch of reads against its stream's count.
+// noteBatch counts a batch against its stream's count.
 func (c *activeStreams) noteBatch(stream *periodCount, now machine.Instant) {
 	if stream.add(now); stream.count != busyBatches {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if busy, began := c.tally.add(now); began {
-		c.gap.Store(int64(min(float64(unitGap)*math.Sqrt(float64(busy)/float64(c.processors)), float64(longestGap))))
+	streams, began := c.tally.add(now)
+	if !began {
+		return
 	}
+	c.load = (c.load + c.busy()) / 2
+	gap := float64(c.unit) * math.Sqrt(float64(streams)/float64(c.processors)) / max(1-c.load, leastIdle)
+	c.gap.Store(int64(min(gap, float64(longestGap))))
 }
 
-func (c *activeStreams) readGap() time.Duration { return time.Duration(c.gap.Load()) }
+func (c *activeStreams) asked() time.Duration { return time.Duration(c.gap.Load()) }

@@ -47,8 +47,8 @@ type exchange struct {
 	room  chan struct{} // some answers have left
 
 	// These belong to the goroutine that receives.
-	readBatches periodCount
-	slowUntil   machine.Instant // until when it leaves all reads to other goroutines
+	readBatches, writeBatches periodCount
+	slowUntil                 machine.Instant // until when it leaves all reads to other goroutines
 
 	// sending is held while a message is taken from the queue and sent.
 	sending sync.Mutex
@@ -63,12 +63,14 @@ type exchange struct {
 	open         int // requests whose answers have not been sent
 	working      int // batches whose first reads have yet to be made
 	lastSent     machine.Instant
-	attended     bool // the goroutine that receives is about to send what is queued
-	roundEnding  bool // the backend is about to call endRound
-	pinged       bool // a ping waits for its turn
-	ponged       bool // a ping awaits its answer
-	closing      bool // end once nothing is open
-	ended        bool
+	// nextBatchBy is when a busy client's next batch of reads should have come. Late answers wait to ride with that.
+	nextBatchBy machine.Instant
+	attended    bool // the goroutine that receives is about to send what is queued
+	roundEnding bool // the backend is about to call endRound
+	pinged      bool // a ping waits for its turn
+	ponged      bool // a ping awaits its answer
+	closing     bool // end once nothing is open
+	ended       bool
 }
 
 // exchange serves a stream until it ends. Its caller must then end the wire, which unblocks the calls on that.

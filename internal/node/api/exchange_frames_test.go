@@ -207,20 +207,25 @@ func TestTheGapGrowsWithBusyStreamsAndNotWithBatches(t *testing.T) {
 	for _, test := range []struct {
 		streams, batches int
 		gap              time.Duration
+		load             float64
 	}{
-		{streams: 2, batches: 10_000, gap: unitGap},
-		{streams: 32, batches: busyBatches, gap: 4 * unitGap},
+		{streams: 2, batches: 10_000, gap: unitReadGap},
+		{streams: 32, batches: busyBatches, gap: 4 * unitReadGap},
+		{streams: 2, batches: busyBatches, load: 0.5, gap: 2 * unitReadGap},
+		{streams: 2, batches: busyBatches, load: 1, gap: 4 * unitReadGap},
 		{streams: 1000, batches: busyBatches, gap: longestGap},
 		{streams: 1000, batches: busyBatches - 1},
 	} {
-		c, streams := &activeStreams{processors: 2}, make([]periodCount, test.streams)
+		c, streams := newActiveStreams(unitReadGap, 2), make([]periodCount, test.streams)
+		c.load = test.load
+		c.busy = func() float64 { return test.load }
 		for period := range 2 {
 			for i := range test.streams * test.batches {
 				c.noteBatch(&streams[i%test.streams], machine.Instant(period)*machine.Instant(activeStreamsPeriod))
 			}
 		}
-		if c.readGap() != test.gap {
-			t.Errorf("%d streams of %d batches are asked for %v, and not %v", test.streams, test.batches, c.readGap(), test.gap)
+		if c.asked() != test.gap {
+			t.Errorf("%d streams of %d batches are asked for %v, and not %v", test.streams, test.batches, c.asked(), test.gap)
 		}
 	}
 }

@@ -46,21 +46,27 @@ const (
 	behindField    = 3
 	clockField     = 4
 	regionField    = 5
+	writeGapField  = 6
 )
 
-func (p *parcel) advise(readGap time.Duration, behind []uint32) *parcel {
-	p.encoded = protowire.AppendVarint(protowire.AppendTag(p.encoded, readGapField, protowire.VarintType), uint64(readGap.Microseconds()))
+func (p *parcel) advise(readGap, writeGap time.Duration, behind []uint32) *parcel {
+	p.addNumber(readGapField, uint64(readGap.Microseconds()))
+	p.addNumber(writeGapField, uint64(writeGap.Microseconds()))
 	p.encoded = protowire.AppendFixed64(protowire.AppendTag(p.encoded, clockField, protowire.Fixed64Type), uint64(clock.Now()))
 	for _, shard := range behind {
-		p.encoded = protowire.AppendVarint(protowire.AppendTag(p.encoded, behindField, protowire.VarintType), uint64(shard))
+		p.addNumber(behindField, uint64(shard))
 	}
 	return p
 }
 
 func (p *parcel) from(region pb.Region) *parcel {
-	p.encoded = protowire.AppendTag(p.encoded, regionField, protowire.VarintType)
-	p.encoded = protowire.AppendVarint(p.encoded, uint64(region))
+	p.addNumber(regionField, uint64(region))
 	return p
+}
+
+func (p *parcel) addNumber(field protowire.Number, number uint64) {
+	p.encoded = protowire.AppendTag(p.encoded, field, protowire.VarintType)
+	p.encoded = protowire.AppendVarint(p.encoded, number)
 }
 
 // grow makes room for so many more bytes.

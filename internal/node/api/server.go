@@ -97,13 +97,13 @@ type Config struct {
 
 // Server serves one node's clients.
 type Server struct {
-	config        Config
-	keyring       *auth.Keyring
-	meter         *meter
-	thaw          thaw
-	activeStreams activeStreams
-	started       time.Time
-	tokenless     atomic.Int64 // open gRPC calls that needed no token
+	config           Config
+	keyring          *auth.Keyring
+	meter            *meter
+	thaw             thaw
+	readers, writers *activeStreams
+	started          time.Time
+	tokenless        atomic.Int64 // open gRPC calls that needed no token
 
 	// Operators have memory of their own, so that no flood of data stops them.
 	memory, operatorMemory *quota.Memory
@@ -155,7 +155,8 @@ func New(config Config) *Server {
 	s.connections = newConnections(s.gate, usage, poolBytes, clientCounts(poolBytes))
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
-	s.activeStreams.processors = processors
+	s.readers = newActiveStreams(unitReadGap, processors)
+	s.writers = newActiveStreams(unitWriteGap, processors)
 	s.thaw.start(s.draining)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
 	s.front = lean.New(s.http, "/v1/tenants/")
