@@ -42,3 +42,4 @@ At twice the peak the generators were late in every run, so that column shows li
 What takes a node's other core: packets, their bytes, wake-ups or the disk? And how much of it is for reads, and how much for writes? On one machine none of those costs much.
 One cell a region answers that, if it has the busiest cell's traffic and as many clients as the whole cluster has.
 It is packets. So which gaps are best there, and do they hold the busiest cell's traffic?
+And what is under way during the slowest writes: a collection, a checkpoint, or the host's other guests?
