@@ -31,10 +31,7 @@ func TestConcurrentCallsShareBatchesAndGetTheirOwnAnswers(t *testing.T) {
 	}
 	wait.Wait()
 	batches := 0
-	for i, a := range east {
-		if len(seen(a)) == 0 {
-			t.Errorf("replica %d served no reads", i)
-		}
+	for _, a := range east {
 		a.mu.Lock()
 		batches += a.batches
 		a.mu.Unlock()

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +51,36 @@ func TestAReplicaThatIsBehindIsNotChosenBecauseTheOthersAreBusy(t *testing.T) {
 	if r.choose(&call{tenant: "acme"}, answering) == nil {
 		t.Fatal("a read went nowhere, since all replicas are behind")
 	}
+}
+
+func TestReadsShareABatchAndGoToTheLeaderOnlyIfBothFollowersAreFarBehind(t *testing.T) {
+	r := newRegion(&cluster{}, pb.East, nil)
+	leader, a, b := newNode(r, "leader"), newNode(r, "a"), newNode(r, "b")
+	expect := func(when string, want ...string) {
+		t.Helper()
+		chosen := map[string]bool{}
+		for range 200 {
+			chosen[reader([]*node{leader, a, b}, 0, nil).address] = true
+		}
+		if got := slices.Sorted(maps.Keys(chosen)); !slices.Equal(got, want) {
+			t.Errorf("%s, reads went to %v, and not %v", when, got, want)
+		}
+	}
+	expect("at rest", "a", "b")
+	a.owed.Store(200)
+	expect("while one owes more", "b")
+	a.boarding.Store(true)
+	expect("while its batch is about to leave", "a")
+	a.boarding.Store(false)
+	b.owed.Store(200)
+	expect("while both owe more than the leader", "a", "b")
+	b.speed.mean.Store(int64(5 * time.Millisecond))
+	expect("while one is slower", "a")
+	a.boarding.Store(true)
+	a.owed.Store(2 * batchRequests)
+	expect("while the other owes far more", "b")
+	b.speed.mean.Store(int64(time.Second))
+	expect("while both are far behind", "leader")
 }
 
 func TestAWriteThatMayHaveBeenAppliedIsNotRetriedUntilItsKeyHasExpired(t *testing.T) {
