@@ -50,6 +50,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	}
 	r := new(ResponseBatch)
 	r.ReadGapUs = m.ReadGapUs
+	r.WriteGapUs = m.WriteGapUs
 	r.Clock = m.Clock
 	r.Region = m.Region
 	if rhs := m.Responses; rhs != nil {
@@ -862,6 +863,11 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriteGapUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteGapUs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Region != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Region))
@@ -3031,6 +3037,9 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	if m.Region != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Region))
 	}
+	if m.WriteGapUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteGapUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4382,6 +4391,25 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Region |= Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteGapUs", wireType)
+			}
+			m.WriteGapUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteGapUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8004,6 +8032,25 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Region |= Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteGapUs", wireType)
+			}
+			m.WriteGapUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteGapUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
