@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewell.dev/homeport/internal/release"
+	"tidewell.dev/homeport/internal/alarm"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -32,10 +32,10 @@ var findings = []finding{
 			return waitsFor(r, pb.WaitNotFounded) && (other == nil || waitsFor(other, pb.WaitNotFounded))
 		}},
 	{"needs-a-human", "%[1]s waits for you. Mend what its alarms name, or run `homeport recover`.",
-		func(r, _ *status) bool { return len(r.GetWaits()) > 0 && !hasAlarm(r, release.MismatchAlarm) }},
+		func(r, _ *status) bool { return len(r.GetWaits()) > 0 && !alarm.ReleaseMismatch.In(r.GetAlarms()) }},
 	{"region-died", "%s has taken over from %s, which has not come back.", survives},
 	{"release-mismatch", "%[1]s has met a process whose release it cannot work with. Do not fail over.",
-		func(r, _ *status) bool { return hasAlarm(r, release.MismatchAlarm) }},
+		func(r, _ *status) bool { return alarm.ReleaseMismatch.In(r.GetAlarms()) }},
 	{"disk-lost", "%s does not answer here, but %s still hears it. Do not fail over; check the addresses in the cluster's file.",
 		func(r, other *status) bool { return r == nil && other.GetLink().GetUp() }},
 	{"region-died", "%[1]s does not answer.",
@@ -47,7 +47,7 @@ var findings = []finding{
 	{"region-back", "%[1]s is rejoining; it needs only time.",
 		func(r, _ *status) bool { return r.State == "rejoining" }},
 	{"disk-filling", "%[1]s has a full disk, and refuses some writes.",
-		func(r, _ *status) bool { return hasAlarm(r, "the disk of ") }},
+		func(r, _ *status) bool { return alarm.DiskFull.In(r.GetAlarms()) }},
 	{"tenants-in-transit", "%s lost %s in the middle of a move, and some tenants may have no writer.",
 		func(r, _ *status) bool { return r.TenantsInTransit > 0 }},
 	{"link-cut", "%s cannot reach %s. If both serve, do not fail over.",
@@ -55,7 +55,7 @@ var findings = []finding{
 	{"region-back", "%s and %s are finishing a rejoin; they need only time.",
 		func(r, _ *status) bool { return r.Deposed.Valid() }},
 	{"damaged-data", "%[1]s has damaged data that it has not been able to repair.",
-		func(r, _ *status) bool { return hasAlarm(r, "damage ") }},
+		func(r, _ *status) bool { return alarm.DamageUnrepaired.In(r.GetAlarms()) }},
 	{"disk-lost", "%[1]s has shards with no leader.",
 		func(r, _ *status) bool { return r.ShardsSilent > 0 }},
 	{"disk-lost", "%[1]s has shards that cannot commit writes. Start any node that is down, and stop no other.",
@@ -79,9 +79,9 @@ var risks = []finding{
 	{"disk-lost", "But %[1]s has replicas that are behind; stop none of its nodes.",
 		func(r, _ *status) bool { return r.CopiesBehind > 0 }},
 	{"settings-differ", "But not all nodes have the settings that are in force in %[1]s.",
-		func(r, _ *status) bool { return hasAlarm(r, "the settings of ") }},
+		func(r, _ *status) bool { return alarm.SettingsDiffer.In(r.GetAlarms()) }},
 	{"witness-gone", "But the witness, though it answers, does not serve %[1]s.",
-		func(r, _ *status) bool { return hasAlarm(r, "the witness answers, ") }},
+		func(r, _ *status) bool { return alarm.WitnessRefuses.In(r.GetAlarms()) }},
 	{"witness-gone", "But %[1]s cannot reach the witness.",
 		func(r, _ *status) bool { return r.Witness == "down" }},
 }
@@ -97,10 +97,6 @@ func halted(r *status) bool {
 // survives reports whether a region has taken over from one that answers nobody.
 func survives(r, other *status) bool {
 	return other == nil && r.GetDeposed().Valid() && r.Deposed != r.Region && !r.GetLink().GetUp()
-}
-
-func hasAlarm(r *status, beginning string) bool {
-	return slices.ContainsFunc(r.GetAlarms(), func(alarm string) bool { return strings.HasPrefix(alarm, beginning) })
 }
 
 // first returns the first of these that applies to either region, if any does.

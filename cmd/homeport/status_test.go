@@ -20,7 +20,7 @@ func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
 		{"a cut caught a move", "tenants-in-transit", false, func(east, west *status) {
 			east.Link.Up, west.Link.Up, west.TenantsInTransit = false, false, 1
 		}},
-		{"a disk is full", "disk-filling", false, func(_, west *status) { west.Alarms = []string{"the disk of west-0 is nearly full"} }},
+		{"a disk is full", "disk-filling", false, func(_, west *status) { west.Alarms = []string{"disk_full: the disk of west-0 is nearly full"} }},
 		{"shards wait for an absent node", "disk-lost", false, func(east, west *status) {
 			takenOver(east, west)
 			east.ShardsSilent, east.NodesSilent = 12, []string{"east-2"}

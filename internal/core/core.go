@@ -9,6 +9,7 @@ import (
 	"iter"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/frontdoor/router"
 	"tidewell.dev/homeport/internal/core/raft/admission"
@@ -101,10 +102,12 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	mismatches := func() (alarms []string) {
 		if c.Mismatches != nil {
-			alarms = c.Mismatches()
+			for _, mismatch := range c.Mismatches() {
+				alarms = append(alarms, alarm.ReleaseMismatch.Sayf("%s", mismatch))
+			}
 		}
 		if refusal := l.SettingsRefused(); refusal != "" {
-			alarms = append(alarms, refusal)
+			alarms = append(alarms, alarm.SettingsDiffer.Sayf("%s", refusal))
 		}
 		return alarms
 	}

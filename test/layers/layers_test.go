@@ -35,7 +35,7 @@ var rows = [][]string{
 	{"core/frontdoor/quota"},
 	{"core/generation", "edit"},
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/usage"},
-	{"core/storage/engine", "proto", "rawjson", "release", "system/userfile", "system/logqueue"},
+	{"alarm", "core/storage/engine", "proto", "rawjson", "release", "system/userfile", "system/logqueue"},
 	{"core/storage/durable", "system/osfs", "system/aio"},
 	{"vfs"},
 }

@@ -14,11 +14,11 @@ var (
 	listedBug = regexp.MustCompile(`\]\(journal/bugs/0?(\d+)-`)
 )
 
-func bugsIn(text string, pattern *regexp.Regexp) (bugs []string) {
+func capturedIn(text string, pattern *regexp.Regexp) (captured []string) {
 	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
-		bugs = append(bugs, match[1])
+		captured = append(captured, match[1])
 	}
-	return bugs
+	return captured
 }
 
 func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
@@ -26,7 +26,7 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	for _, top := range []string{"client", "cmd", "internal", "test"} {
 		err := fs.WalkDir(os.DirFS(root), top, func(name string, _ fs.DirEntry, err error) error {
 			if strings.HasSuffix(name, "_test.go") {
-				marked = append(marked, bugsIn(read(t, name), markedBug)...)
+				marked = append(marked, capturedIn(read(t, name), markedBug)...)
 			}
 			return err
 		})
@@ -36,7 +36,7 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	}
 	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	listed := bugsIn(section, listedBug)
+	listed := capturedIn(section, listedBug)
 	slices.Sort(marked)
 	slices.Sort(listed)
 	if marked, listed = slices.Compact(marked), slices.Compact(listed); !slices.Equal(marked, listed) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -243,8 +244,16 @@ func (c *Cluster) Eventually(what string, done func() bool) {
 }
 
 func (c *Cluster) Status(region pb.Region) *pb.StatusResponse {
-	return c.Must(region, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: true}}}).GetStatus()
+	status := c.Must(region, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: true}}}).GetStatus()
+	for _, alarm := range status.Alarms {
+		if !codedAlarm.MatchString(alarm) {
+			c.Fatalf("an alarm has no code: %s", alarm)
+		}
+	}
+	return status
 }
+
+var codedAlarm = regexp.MustCompile(`^[a-z_]+: `)
 
 func (c *Cluster) AtRest(region pb.Region) bool {
 	s := c.Status(region)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
@@ -104,7 +105,7 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 		status.ShardsStalled++
 	}
 	if report.Alarm != "" {
-		status.Alarms = append(status.Alarms, fmt.Sprintf("shard %d has halted: %s", report.Shard, report.Alarm))
+		status.Alarms = append(status.Alarms, alarm.ShardHalted.Sayf("shard %d has halted: %s", report.Shard, report.Alarm))
 	}
 	if list {
 		status.Shards = append(status.Shards, report)
@@ -138,54 +139,54 @@ func (r *statusReporter) mostlyLost(status *pb.StatusResponse) bool {
 
 func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusResponse, shards map[string]int, awaitsOther bool) (alarms []string) {
 	here, other := r.region.Name(), r.region.Other().Name()
-	raise := func(when bool, format string, args ...any) {
+	raise := func(code alarm.Code, when bool, format string, args ...any) {
 		if when {
-			alarms = append(alarms, fmt.Sprintf(format, args...))
+			alarms = append(alarms, code.Sayf(format, args...))
 		}
 	}
 	listsWaits := len(status.Waits) > 0
-	raise(awaitsOther && !listsWaits, "%s restarted, and waits for %s to confirm it", here, other)
-	raise(standing.Disowned && !standing.Vouched, "%[2]s or the witness knows another directory of %[1]s than this one, so this one gets no lease; "+
+	raise(alarm.AwaitingConfirmation, awaitsOther && !listsWaits, "%s restarted, and waits for %s to confirm it", here, other)
+	raise(alarm.RivalMachines, standing.Disowned && !standing.Vouched, "%[2]s or the witness knows another directory of %[1]s than this one, so this one gets no lease; "+
 		"do not vouch for %[1]s unless that directory's machines are stopped for good. If both have held a lease, keep the disks of both", here, other)
-	raise(standing.AfterBlackout && status.LossesOpen > 0, "%s and %s restarted together; if either had moved to other machines since these disks were written, "+
+	raise(alarm.RivalMachines, standing.AfterBlackout && status.LossesOpen > 0, "%s and %s restarted together; if either had moved to other machines since these disks were written, "+
 		"and those still run, they may be writing the same tenants. Stop them, and keep their disks", here, other)
-	raise(standing.HasMoved && !standing.LinkUp, "%[1]s once ran on other machines, and now renews its own lease; if those and %[2]s have been started on old or empty disks, "+
+	raise(alarm.RivalMachines, standing.HasMoved && !standing.LinkUp, "%[1]s once ran on other machines, and now renews its own lease; if those and %[2]s have been started on old or empty disks, "+
 		"they may be writing the same tenants. Start no such disks while %[1]s runs here", here, other)
-	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
-	raise(standing.Deposed == r.region.Other() && !standing.Elected && !standing.LinkUp,
+	raise(alarm.TakenOver, standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
+	raise(alarm.WordUnverified, standing.Deposed == r.region.Other() && !standing.Elected && !standing.LinkUp,
 		"%s took over on an operator's word, without the witness's vote; if %s has in fact kept running, "+
 			"both regions may write the same tenants until they meet. If %[2]s has taken over too, even on a true word, only one of the two takeovers will stand: "+
 			"the loser's writes then go to the ledger, and its answers to repeats and conditions are undone", here, other)
-	raise(standing.Skip.WasAbsent && !standing.LinkUp,
+	raise(alarm.EpochsUnproved, standing.Skip.WasAbsent && !standing.LinkUp,
 		"%s had been down before it took over; if its disks are older than the last epoch bump, or it missed an earlier takeover by either region "+
 			"and some order had a wrong date, %[1]s may write under lower epochs than were used before, until it meets %[2]s", here, other)
-	raise(standing.Recovery != nil && (standing.Skip.WasAbsent && !standing.LinkUp || status.LossesOpen > 0), "%s", standing.RecoveryAlarm(r.region))
-	raise(standing.Vouched && !standing.RemoteDirectoryUp,
+	raise(alarm.EpochsUnproved, standing.Recovery != nil && (standing.Skip.WasAbsent && !standing.LinkUp || status.LossesOpen > 0), "%s", standing.RecoveryAlarm(r.region))
+	raise(alarm.WordUnverified, standing.Vouched && !standing.RemoteDirectoryUp,
 		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
-	raise(standing.Overlapped, "%[1]s still held a lease after %[2]s had taken over, so both may have acknowledged writes to the same tenants; "+
+	raise(alarm.WritersOverlapped, standing.Overlapped, "%[1]s still held a lease after %[2]s had taken over, so both may have acknowledged writes to the same tenants; "+
 		"its clocks had stopped during a pause, or a `--confirm-down` or `vouch` was false. Its writes of that time are in the ledger; see `homeport stranded`", here, other)
-	raise(standing.WordHeldUp, "%s is taking over on an operator's word, and its directory's disks have yet to record that; do not vouch for %s", here, other)
-	raise(standing.WitnessUnsettled, "the settings of %s and %s have yet to agree on whether there is a witness, so a cut would stop both; "+
+	raise(alarm.TakeoverUnrecorded, standing.WordHeldUp, "%s is taking over on an operator's word, and its directory's disks have yet to record that; do not vouch for %s", here, other)
+	raise(alarm.SettingsDiffer, standing.WitnessUnsettled, "the settings of %s and %s have yet to agree on whether there is a witness, so a cut would stop both; "+
 		"give every node of both the same", here, other)
-	raise(!standing.LinkUp, "%s cannot be reached", other)
-	raise(!standing.LinkUp && standing.Deposed != r.region.Other() && !listsWaits,
+	raise(alarm.LinkDown, !standing.LinkUp, "%s cannot be reached", other)
+	raise(alarm.LinkDown, !standing.LinkUp && standing.Deposed != r.region.Other() && !listsWaits,
 		"if %s is down, and %s does not take over by itself, run `homeport recover`", other, here)
-	raise(status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+
+	raise(alarm.TenantsInTransit, status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+
 		"Mend the link, or see `homeport failover --from %[2]s --dry-run`", status.TenantsInTransit, other, namesInTransit(status))
 	_, led := r.directory.Leader() // only the directory's leader talks to the witness
-	raise(standing.Witness == "down" && led && !standing.WitnessAnswers, "the witness cannot be reached, so there is no automatic failover")
-	raise(standing.Witness == "down" && led && standing.WitnessAnswers, "the witness answers, but gives %s no lease or vote, so there is no automatic failover; "+
+	raise(alarm.WitnessDown, standing.Witness == "down" && led && !standing.WitnessAnswers, "the witness cannot be reached, so there is no automatic failover")
+	raise(alarm.WitnessRefuses, standing.Witness == "down" && led && standing.WitnessAnswers, "the witness answers, but gives %s no lease or vote, so there is no automatic failover; "+
 		"it needs a majority of %[1]s's directory, and both regions to have registered it since it started. See the other alarms, here and in %s", here, other)
-	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
-	raise(status.ShardsStalled > 0, "%d of %d shards cannot commit writes, for want of a second replica that keeps up", status.ShardsStalled, status.ShardCount)
-	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
-	raise(status.StrandedOpen > 0 && status.StrandedComplete, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
-	raise(status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
-	raise(status.CreationsOpen > 0, "%d stranded creations of tenants await a decision; see `homeport stranded`", status.CreationsOpen)
-	raise(standing.WasDeposed && !standing.Overlapped && status.StrandedOpen+status.CreationsOpen > 0,
+	raise(alarm.NoLeader, status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
+	raise(alarm.NoSecondReplica, status.ShardsStalled > 0, "%d of %d shards cannot commit writes, for want of a second replica that keeps up", status.ShardsStalled, status.ShardCount)
+	raise(alarm.Reseeding, shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
+	raise(alarm.StrandedWrites, status.StrandedOpen > 0 && status.StrandedComplete, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
+	raise(alarm.StrandedWrites, status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
+	raise(alarm.StrandedWrites, status.CreationsOpen > 0, "%d stranded creations of tenants await a decision; see `homeport stranded`", status.CreationsOpen)
+	raise(alarm.WritersOverlapped, standing.WasDeposed && !standing.Overlapped && status.StrandedOpen+status.CreationsOpen > 0,
 		"if %s was paused before a takeover and its clocks had stopped, it may have acknowledged stranded writes while %s already wrote the same tenants; "+
 			"a restart leaves no trace of that", here, other)
-	raise(status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows. A takeover that was lost with them "+
+	raise(alarm.PossibleLoss, status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows. A takeover that was lost with them "+
 		"puts writes that were provisionally called stranded back in force, and a provisional revocation of a credential may be undone. "+
 		"If shards went on from old disks with no current copy in either region, their epochs may have fallen or been used again; see `homeport losses`", status.LossesOpen)
 	return alarms

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
@@ -143,24 +144,24 @@ func (v *surveys) report() *routerpb.Answer {
 		a.Alarms = append(a.Alarms, v.mismatches()...)
 	}
 	if v.directory.AwaitsCredentials() && standing.RemoteDirectoryUp {
-		a.Alarms = append(a.Alarms, fmt.Sprintf("%s refuses every token but the bootstrap one until it has recorded what %s revoked. "+
+		a.Alarms = append(a.Alarms, alarm.CredentialsUnrecorded.Sayf("%s refuses every token but the bootstrap one until it has recorded what %s revoked. "+
 			"If that lasts, mend its directory's disks", v.region.Name(), v.region.Other().Name()))
 	}
 	if v.directory.ReseatHeld() && !v.lease.Standing().RemoteDirectoryUp {
-		a.Alarms = append(a.Alarms, fmt.Sprintf("%[1]s drains or replaces no further machine of its directory until %[2]s has heard of the last, "+
+		a.Alarms = append(a.Alarms, alarm.DirectoryHeld.Sayf("%[1]s drains or replaces no further machine of its directory until %[2]s has heard of the last, "+
 			"since that would cost it its lease. Mend the link, or start %[2]s", v.region.Name(), v.region.Other().Name()))
 	}
 	for _, node := range v.host.BrokenLinks() {
 		self := v.m.Self().Name // both ends use the same words, so that the link is listed once
-		a.Alarms = append(a.Alarms, fmt.Sprintf("%s and %s cannot reach each other, so their shards would stop if the node that leads them did. "+
+		a.Alarms = append(a.Alarms, alarm.NodesApart.Sayf("%s and %s cannot reach each other, so their shards would stop if the node that leads them did. "+
 			"Mend the network between the two before you stop any other node", min(self, node), max(self, node)))
 	}
 	for _, dir := range v.host.Unindexed() {
-		a.Alarms = append(a.Alarms, fmt.Sprintf("%s has kept the files of a replica with a damaged index in %s. They may have the only copy of writes that the ledger lacks. "+
+		a.Alarms = append(a.Alarms, alarm.FilesKept.Sayf("%s has kept the files of a replica with a damaged index in %s. They may have the only copy of writes that the ledger lacks. "+
 			"Move that folder to a safe place, which ends this alarm; see docs/runbooks/damaged-data.md", v.m.Self().Name, dir))
 	}
 	if v.host.Pressure().DiskFull {
-		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes other than deletes are refused", v.m.Self().Name))
+		a.Alarms = append(a.Alarms, alarm.DiskFull.Sayf("the disk of %s is nearly full, and writes other than deletes are refused", v.m.Self().Name))
 	}
 	return a
 }
@@ -175,23 +176,23 @@ func (v *surveys) damageAlarms(c replica.ReplicaReport) (alarms []string) {
 		group, describe = fmt.Sprint("shard ", c.ID), v.local.shards[c.ID].Load().Describe
 	}
 	if c.Held {
-		alarms = append(alarms, fmt.Sprintf("damage on %s keeps its replica of %s from applying writes", v.m.Self().Name, group))
+		alarms = append(alarms, alarm.DamageUnrepaired.Sayf("damage on %s keeps its replica of %s from applying writes", v.m.Self().Name, group))
 	}
 	for _, node := range c.Awaited {
-		alarms = append(alarms, fmt.Sprintf("%s waits for %s, which may have what its other replicas have lost; start that node, on an empty disk if need be", group, node))
+		alarms = append(alarms, alarm.ReplicaAwaited.Sayf("%s waits for %s, which may have what its other replicas have lost; start that node, on an empty disk if need be", group, node))
 	}
 	if c.Stuck != nil {
-		alarms = append(alarms, fmt.Sprintf("%s may have the only copy of writes to %s, and its disk keeps it from handing them to the ledger. "+
+		alarms = append(alarms, alarm.OnlyCopy.Sayf("%s may have the only copy of writes to %s, and its disk keeps it from handing them to the ledger. "+
 			"Do not empty it; see its log", v.m.Self().Name, group))
 	} else if c.Unfiled {
-		alarms = append(alarms, fmt.Sprintf("%s may have the only copy of writes to %s. They go to the ledger once both regions serve the shard; "+
+		alarms = append(alarms, alarm.OnlyCopy.Sayf("%s may have the only copy of writes to %s. They go to the ledger once both regions serve the shard; "+
 			"do not empty its disk until then", v.m.Self().Name, group))
 	}
 	for _, d := range c.Lost[:min(len(c.Lost), mostNamedLosses)] {
-		alarms = append(alarms, fmt.Sprintf("damage to %s cannot be repaired from any replica within reach", describe(d)))
+		alarms = append(alarms, alarm.DamageUnrepaired.Sayf("damage to %s cannot be repaired from any replica within reach", describe(d)))
 	}
 	if more := len(c.Lost) - mostNamedLosses; more > 0 {
-		alarms = append(alarms, fmt.Sprintf("damage to %d more values of %s cannot be repaired either", more, group))
+		alarms = append(alarms, alarm.DamageUnrepaired.Sayf("damage to %d more values of %s cannot be repaired either", more, group))
 	}
 	return alarms
 }
@@ -278,9 +279,9 @@ func (s *survey) add(a *routerpb.Answer) {
 	s.replicasBehind += a.GetReplicasBehind()
 	s.rescuing = append(s.rescuing, a.GetRescuing()...)
 	s.leaseTerm = max(s.leaseTerm, a.GetLeaseTerm())
-	for _, alarm := range a.GetAlarms() {
-		if !slices.Contains(s.alarms, alarm) {
-			s.alarms = append(s.alarms, alarm)
+	for _, raised := range a.GetAlarms() {
+		if !slices.Contains(s.alarms, raised) {
+			s.alarms = append(s.alarms, raised)
 		}
 	}
 }

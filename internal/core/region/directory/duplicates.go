@@ -1,9 +1,9 @@
 package directory
 
 import (
-	"fmt"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -50,7 +50,7 @@ func (s *Service) IsDuplicate() bool { return s.bothRun(s.agent.original) }
 // DuplicateAlarms names the nodes that this one knows to run twice. Call it on the loop.
 func (s *Service) DuplicateAlarms() (alarms []string) {
 	raise := func(name, original, duplicate string) {
-		alarms = append(alarms, fmt.Sprintf("two nodes are named %s. The region hears the one at %s, "+
+		alarms = append(alarms, alarm.DuplicateNode.Sayf("two nodes are named %s. The region hears the one at %s, "+
 			"and ignores the one at %s; stop that one", name, original, duplicate))
 	}
 	if s.IsDuplicate() {

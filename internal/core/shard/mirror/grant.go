@@ -1,10 +1,10 @@
 package mirror
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -128,7 +128,7 @@ func (s *stream) grantAlarms() []string {
 	if s.m.Now().Sub(s.grantedAt) < grantAlarmAfter {
 		return nil
 	}
-	return []string{fmt.Sprintf("some shards that %s leads have stopped, since the directory does not grant them their lease. "+
+	return []string{alarm.NoGrant.Sayf("some shards that %s leads have stopped, since the directory does not grant them their lease. "+
 		"Start the directory's nodes, or mend the network to them. If another machine has taken this one's place, stop this one",
 		s.m.Self().Name)}
 }

@@ -1,11 +1,11 @@
 package mirror
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -138,15 +138,15 @@ func (mr *Mirror) Alarms() (alarms []string) {
 		alarms = append(alarms, s.grantAlarms()...)
 		alarms = append(alarms, s.emptyAlarms()...)
 		if s.setAsideFailedAt != 0 && s.needsSeed() {
-			alarms = append(alarms, fmt.Sprintf("shard %d waits for its re-seed, since %s cannot set aside the writes that only this region has; "+
+			alarms = append(alarms, alarm.ReseedBlocked.Sayf("shard %d waits for its re-seed, since %s cannot set aside the writes that only this region has; "+
 				"make room on its disk, and see its log", s.shard.ID, mr.m.Self().Name))
 		}
 		if s.shard.RefusesKeys() {
-			alarms = append(alarms, fmt.Sprintf("some repeats of writes from before the takeover are refused, since %s may have used their idempotency keys again; "+
+			alarms = append(alarms, alarm.KeysInDoubt.Sayf("some repeats of writes from before the takeover are refused, since %s may have used their idempotency keys again; "+
 				"start it again, or have the applications read the records and use new keys. Within about an hour those keys expire, and a repeat is then a new write", mr.region.Other().Name()))
 		}
 		if s.leftOut() && !s.flowing() {
-			alarms = append(alarms, fmt.Sprintf("shard %d takes no writes until it hears whether its peer shard has taken it over; "+
+			alarms = append(alarms, alarm.PeerShardSilent.Sayf("shard %d takes no writes until it hears whether its peer shard has taken it over; "+
 				"start the missing nodes of %s, or run `homeport recover`", s.shard.ID, mr.region.Other().Name()))
 		}
 		if mr.m.Now().Sub(s.movedAt) >= stallAlarmAfter {
@@ -154,7 +154,7 @@ func (mr *Mirror) Alarms() (alarms []string) {
 		}
 	}
 	for _, remote := range slices.Sorted(maps.Keys(stalled)) {
-		alarms = append(alarms, fmt.Sprintf("shards %v are stalled though the link is up; check the network between %s and %s, with large packets too",
+		alarms = append(alarms, alarm.LinkStalled.Sayf("shards %v are stalled though the link is up; check the network between %s and %s, with large packets too",
 			stalled[remote], mr.m.Self().Name, remote))
 	}
 	return alarms

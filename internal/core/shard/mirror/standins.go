@@ -1,10 +1,10 @@
 package mirror
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -153,7 +153,7 @@ func (s *stream) standInAlarms() (alarms []string) {
 		since = ""
 	}
 	for _, record := range s.unrestored {
-		alarms = append(alarms, fmt.Sprintf("damage to %s %scannot be repaired from any replica within reach", record, since))
+		alarms = append(alarms, alarm.DamageUnrepaired.Sayf("damage to %s %scannot be repaired from any replica within reach", record, since))
 	}
 	return alarms
 }

@@ -1,9 +1,9 @@
 package mirror
 
 import (
-	"fmt"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/region/failover"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -154,7 +154,7 @@ func (s *stream) emptyAlarms() []string {
 	if !s.emptyAndAlone(s.mirror.lease.Standing()) {
 		return nil
 	}
-	return []string{fmt.Sprintf("some shards have empty disks, and wait for their peer shards in %[1]s. "+
+	return []string{alarm.ShardsEmpty.Sayf("some shards have empty disks, and wait for their peer shards in %[1]s. "+
 		"No word ends that. Mend the link, or start %[1]s's nodes, on empty disks if their own are gone for good; "+
 		"in that case run `homeport restore` afterwards", s.mirror.region.Other().Name())}
 }

@@ -65,13 +65,13 @@ function verdict(cluster, concerns) {
   const [tone, sentence, meaning, way] = judge(cluster, concerns);
   const ways = { ownership: ['ownership', 'Failover and failback'], losses: ['ownership', 'See when'], ledger: ['ledger', 'Open the ledger'] };
   // Some alarms would only repeat the sentence, or the ledger's tally in the masthead.
-  const rest = concerns.filter(([text]) => title(text) !== sentence && !text.includes('homeport stranded'));
+  const rest = concerns.filter(([text]) => title(text.replace(/^\w+: /, '')) !== sentence && !text.includes('homeport stranded'));
   return [
     h('header.heading.verdict', { class: tone },
       h('div', h('h1', sentence), h('p', meaning)),
       way && h('a.button', { href: `#/${ways[way][0]}` }, ways[way][1])),
     rest.length > 0 && h('ul.concerns', { 'aria-label': 'Needs attention' },
-      rest.map(([text, region]) => h('li', h('span.aside', region ? [regionName(region), ' says'] : 'Both say'), h('span', prose(text))))),
+      rest.map(([text, region]) => h('li', h('span.aside', region ? [regionName(region), ' says'] : 'Both say'), h('span', prose(text.replace(/^(\w+): (.*)/, '$2 (`$1`)')))))),
   ];
 }
 
