@@ -68,6 +68,21 @@ var feedMutants = []mutant{
 		feedStory("TestASlowConsumerGetsAReset"),
 	},
 	{
+		"feed: show the writes of a deleted tenant",
+		[]edit{{"shard/feed_logs.go", "case f.wasDeleted(e):", "case false:"}},
+		feedStory("TestADeletedTenantsWritesAreLeftOutAndItsNameBeginsAgain"),
+	},
+	{
+		"feed: forget that writes were left out for a deletion",
+		[]edit{{"shard/feed_logs.go", "f.relyOn(d.Origin, d.Offset)", ""}},
+		feedStory("TestTheWritesThatWereLeftOutForADeletionCountAsUndoneWithIt"),
+	},
+	{
+		"feed: tell a slow consumer of no tenant that was purged",
+		[]edit{{"shard/feed_walk.go", ", schema.Deletions}", "}"}},
+		feedStory("TestAConsumerThatTheLogsHaveOutrunHearsOfEachDeletionSinceItsCursor"),
+	},
+	{
 		"feed: give only the first operation of a write",
 		[]edit{{"shard/feed_logs.go", "Ops: e.Ops}", "Ops: e.Ops[:min(len(e.Ops), 1)]}"}},
 		catcher{"test/simulation", "TestSeedsWithConsumers"},
