@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -45,21 +47,27 @@ can strand it, so the feed waits through a cut. The cursor to go on from is prin
 	})
 }
 
-// changesSoFar yields pages until one has caught up, or is empty because the feed is waiting.
+// changesSoFar yields pages until there is no backlog, and then for as long as the last writes take to cross the link.
 func (s *session) changesSoFar(q *pb.ChangesRequest) iter.Seq2[*pb.ChangesResponse, error] {
+	const crossing = time.Second
 	return func(yield func(*pb.ChangesResponse, error) bool) {
+		lastItem, lastBacklog := time.Now(), time.Now()
 		for {
 			page, err := s.client.Changes(s.ctx, q)
 			switch {
 			case !yield(page, err) || err != nil || page.CaughtUp:
 				return
-			case len(page.Items) > 0:
-				q.WaitMs = 0
-			case q.WaitMs == 0:
-				q.WaitMs = uint32(limits.FeedWait.Milliseconds())
-			default:
-				s.note("Later changes have yet to cross the link; --follow waits for them.")
+			case !page.Behind && time.Since(lastBacklog) > crossing:
+				s.note("Later writes have yet to cross the link; --follow waits for them.")
 				return
+			case len(page.Items) > 0:
+				lastItem = time.Now()
+			case time.Since(lastItem) > limits.FeedWait:
+				yield(nil, errors.New("the feed has yet to show some tenants, as in a cut; --follow waits for them"))
+				return
+			}
+			if page.Behind {
+				lastBacklog = time.Now()
 			}
 			q.Cursor = page.Next
 		}

@@ -176,7 +176,9 @@ type ChangesResponse struct {
 	// Never empty. Store it together with what the items did, even if there were none.
 	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// The replicas that answered have nothing further, not even a write that has yet to cross the link.
-	CaughtUp      bool `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp bool `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// There is a backlog, a reset is unfinished, or a shard did not answer. A consumer that keeps up under load has neither flag.
+	Behind        bool `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *ChangesResponse) GetNext() string {
 func (x *ChangesResponse) GetCaughtUp() bool {
 	if x != nil {
 		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *ChangesResponse) GetBehind() bool {
+	if x != nil {
+		return x.Behind
 	}
 	return false
 }
@@ -776,11 +785,12 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"partitions\x18\x04 \x01(\rR\n" +
 	"partitions\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"m\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\"\x85\x01\n" +
 	"\x0fChangesResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.ChangeR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1b\n" +
-	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\"\x95\x01\n" +
+	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
+	"\x06behind\x18\x04 \x01(\bR\x06behind\"\x95\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +

@@ -51,7 +51,8 @@ func startWarehouse(t *testing.T, c *harness.Cluster) (check func()) {
 			}
 			announced[line] = true
 		}
-		checkCopy(t, c, lines[len(lines)-1])
+		checkCopy(t, c, []byte(lines[len(lines)-1]))
+		checkCopy(t, c, copyByTheCommand(t, c))
 	}
 }
 
@@ -66,9 +67,29 @@ func awaitEveryReplica(t *testing.T, c *harness.Cluster) {
 	}
 }
 
-func checkCopy(t *testing.T, c *harness.Cluster, printed string) {
+// copyByTheCommand applies what `homeport changes` prints, and returns that as the example does.
+func copyByTheCommand(t *testing.T, c *harness.Cluster) []byte {
+	records := map[string]json.RawMessage{}
+	for line := range bytes.Lines(homeport(t, c, "changes", "--tenant", "cafe", "--json")) {
+		var item struct {
+			Ops []struct {
+				Put   string
+				Value json.RawMessage
+			}
+		}
+		c.Must(json.Unmarshal(line, &item))
+		for _, op := range item.Ops {
+			records["cafe/"+op.Put] = op.Value
+		}
+	}
+	copied, err := json.Marshal(records)
+	c.Must(err)
+	return copied
+}
+
+func checkCopy(t *testing.T, c *harness.Cluster, printed []byte) {
 	var copied map[string]any
-	c.Must(json.Unmarshal([]byte(printed), &copied))
+	c.Must(json.Unmarshal(printed, &copied))
 	stored := map[string]any{}
 	for record, err := range c.Client().Records(t.Context(), "cafe", "") {
 		c.Must(err)

@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -28,6 +29,7 @@ type feed struct {
 	jobs       *dispatcher
 	remoteView *remoteView
 
+	rounds    feedRounds
 	nextNudge map[uint32]machine.Instant // by shard
 	// spareBytes is what is left of the memory for pages that are being filled. Without any, they leave as they are.
 	spareBytes int
@@ -42,12 +44,12 @@ func (f *feed) changes(actor string, request *pb.Request, reply func(*pb.Respons
 	}
 	p := &feedPage{
 		feed: f, actor: actor, scope: request.Scope, q: q, reply: reply, cursor: cursor, began: f.m.Now(),
-		room: feedRoom{limits.Page(q.Limit), feedPageBytes},
+		account: quota.AccountFor(actor, request), room: feedRoom{limits.Page(q.Limit), feedPageBytes},
 	}
 	if cursor.drained {
-		f.m.After(feedGap, p.beginRound)
+		f.m.After(feedGap, p.awaitRound)
 	} else {
-		p.beginRound()
+		p.awaitRound()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -31,11 +32,12 @@ type feedRoom struct{ items, bytes int }
 // A shard is asked only for what there is room for, so no answer is ever dropped.
 type feedPage struct {
 	*feed
-	actor string
-	scope *pb.TenantScope
-	q     *pb.ChangesRequest
-	reply func(*pb.Response)
-	began machine.Instant
+	actor   string
+	account quota.Account
+	scope   *pb.TenantScope
+	q       *pb.ChangesRequest
+	reply   func(*pb.Response)
+	began   machine.Instant
 
 	cursor      *feedCursor
 	items       []*pb.Change
@@ -64,6 +66,13 @@ type feedTurn struct {
 	place int
 	// alone asks for all the room: it is the page's first, or its share was too small.
 	alone bool
+}
+
+func (p *feedPage) awaitRound() {
+	p.rounds.enter(p.account, p.beginRound, func() {
+		p.reply(pb.Errorf(pb.Code_CODE_OVERLOADED,
+			"this token reads more of the change feed than this node can give it; wait a second and ask less").Response())
+	})
 }
 
 func (p *feedPage) beginRound() {
@@ -108,8 +117,10 @@ func (p *feedPage) mayAskNext() bool {
 
 func (p *feedPage) needsAllRoom(turn feedTurn) bool {
 	place := p.cursor.places[turn.place]
-	return turn.alone || place.Walk != nil || place.AwaitsWalk() || place.Undone
+	return turn.alone || resets(place) || place.Undone
 }
+
+func resets(place *pb.FeedPlace) bool { return place.Walk != nil || place.AwaitsWalk() }
 
 func (p *feedPage) mayWalk() bool {
 	walks := 0
@@ -176,6 +187,7 @@ func (p *feedPage) take(q *pb.ShardChangesRequest, response *pb.Response) {
 }
 
 func (p *feedPage) endRound() {
+	p.rounds.leave(p.account)
 	patience := p.wait()
 	if p.refusal != nil {
 		patience = feedPatience // The other region may do better.
@@ -186,7 +198,7 @@ func (p *feedPage) endRound() {
 	case len(p.items) > 0:
 		p.respond()
 	case left > 0 && !p.mustEnd():
-		p.m.After(min(max(p.elapsed()/4, feedGap), longestFeedPause, left), p.beginRound)
+		p.m.After(min(max(p.elapsed()/4, feedGap), longestFeedPause, left), p.awaitRound)
 	case p.refusal != nil:
 		p.reply(p.refusal)
 	default:
@@ -200,8 +212,8 @@ func (p *feedPage) respond() {
 		p.cursor.turn = p.queue[0].place
 	}
 	p.cursor.drained = len(p.queue) == 0 && len(p.items) > 0
-	page := &pb.ChangesResponse{
-		Items: p.items, Next: p.cursor.spell(p.q), CaughtUp: len(p.queue) == 0 && !p.expecting && p.refusal == nil,
-	}
+	behind := len(p.queue) > 0 || p.refusal != nil || slices.ContainsFunc(p.cursor.places, resets)
+	page := &pb.ChangesResponse{Items: p.items, Next: p.cursor.spell(p.q), Behind: behind}
+	page.CaughtUp = !behind && !p.expecting
 	p.reply(&pb.Response{Unconfirmed: p.unconfirmed, Body: &pb.Response_Changes{Changes: page}})
 }

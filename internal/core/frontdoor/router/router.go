@@ -170,6 +170,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r.feed = feed{
 		m: m, region: r.region,
 		local: &r.local, jobs: &r.jobs, remoteView: &r.remoteView,
+		rounds:    feedRounds{m: m, lines: map[quota.Account]*roundLine{}},
 		nextNudge: map[uint32]machine.Instant{}, spareBytes: passedBytes,
 	}
 	r.surveys = surveys{
