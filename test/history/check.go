@@ -18,6 +18,9 @@ type checker struct {
 	operations []*operation
 	// lossReported says that some takeover has a loss window.
 	lossReported bool
+	// reused has the names that deletions.go judges, and lives their tenants, by creation.
+	reused map[string]bool
+	lives  map[uint64]*life
 }
 
 // Check judges a history that ends with the observations of Observe. It does not change it.
@@ -34,6 +37,8 @@ func Check(h *History) *Report {
 	if !c.gatherFinalStates() {
 		return c.Report
 	}
+	c.gatherLives()
+	c.checkDeletions()
 	c.checkConvergence()
 	c.checkLogs()
 	c.checkTakeovers()
@@ -43,6 +48,7 @@ func Check(h *History) *Report {
 	c.sortByTenant()
 	// Tenants that the cluster had before the recording are compared between the regions, no more.
 	maps.DeleteFunc(c.tenants, func(_ string, t *tenant) bool { return len(t.calls) == 0 || t.calls[0].Final })
+	maps.DeleteFunc(c.tenants, func(name string, _ *tenant) bool { return c.reused[name] })
 	names := slices.Sorted(maps.Keys(c.tenants))
 	for _, name := range names {
 		c.tenants[name].buildOrder()
@@ -108,7 +114,7 @@ func (c *checker) sortByTenant() {
 		} else if resolve := call.Request.GetResolve(); resolve != nil {
 			if t := tenantOfItem[resolve.Id]; t != nil {
 				t.resolves[resolve.Id] = append(t.resolves[resolve.Id], call)
-			} else if call.OK() && !c.disksLostSince(call.Start) {
+			} else if call.OK() && !c.disksLostSince(call.Start) && !c.reused[call.Response.GetResolved().GetTenant()] {
 				c.violate(ruleLedger, "an item that was resolved has left the ledger", call)
 			}
 		}

@@ -29,10 +29,13 @@ func (c *checker) checkLog(name logName, entries []*pb.LogEntry) {
 		if entry.Kind != "write" {
 			continue
 		}
+		if entry.Erased && !c.reused[entry.Tenant] {
+			c.violate(ruleLogStable, "a write is erased, and its tenant was not deleted", entry)
+		}
 		if writerOf(entry.Epoch) != name.origin {
 			c.violate(ruleOneWriter, fmt.Sprintf("%v holds a write under the other region's epoch", name), entry)
 		}
-		if entry.Stranded {
+		if entry.Stranded || entry.Erased && c.reused[entry.Tenant] {
 			continue
 		}
 		if before := latest[entry.Tenant]; before != nil && entry.Seq <= before.Seq {
@@ -74,5 +77,5 @@ func (c *checker) checkLogRead(call *Call) {
 
 func sameEntry(early, late *pb.LogEntry) bool {
 	return early.Kind == late.Kind && early.Tenant == late.Tenant && early.Epoch == late.Epoch && early.Seq == late.Seq &&
-		contentOf(early.Ops) == contentOf(late.Ops) && (late.Stranded || !early.Stranded)
+		(early.Erased || late.Erased || contentOf(early.Ops) == contentOf(late.Ops)) && (late.Stranded || !early.Stranded)
 }

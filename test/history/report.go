@@ -34,6 +34,8 @@ const (
 	ruleLogStable   Rule = "P3 a log's entries never change"
 	ruleFeed        Rule = "P3 whoever applies the change feed ends with the store's records"
 	ruleFeedFinal   Rule = "P3 the change feed shows nothing that a failover can strand"
+	ruleDeleted     Rule = "P3 nothing shows a tenant whose deletion is done"
+	ruleNameReused  Rule = "P3 the tenants of one name share nothing"
 	ruleNotQueued   Rule = "P4 a refused write is never applied"
 	ruleCutServes   Rule = "P4 both regions serve through a cut"
 	ruleCutReported Rule = "P4 a cut is reported"
@@ -70,6 +72,8 @@ type Report struct {
 	Survived, Stranded, Lost int
 	// Unlogged counts surviving writes that had left the logs, and were judged by other evidence.
 	Unlogged int
+	// Deleted counts the tenants whose deletions were done.
+	Deleted int
 	// Excused counts breaches of P2 that an operator's false word accounts for.
 	Excused   int
 	Takeovers int

@@ -99,6 +99,16 @@ func TestSeedsWithConsumers(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithDeletions(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/20, 1) {
+		for _, kind := range []uint64{0, firstDamagingSeed, firstStorySeed, firstCopiesSeed, firstAlikeSeed} {
+			list = append(list, deletingSeeds+kind+*from+i)
+		}
+	}
+	runAll(t, list)
+}
+
 func TestSeedsWithCopies(t *testing.T) {
 	var list []uint64
 	for i := range *seeds {
@@ -262,6 +272,7 @@ func (s *totals) add(result Result) {
 		s.Acknowledged += r.Acknowledged
 		s.Stranded += r.Stranded
 		s.Lost += r.Lost
+		s.Deleted += r.Deleted
 		s.WorkedOut += r.WorkedOut
 		s.WorkedOutAgain += r.WorkedOutAgain
 	}
@@ -270,7 +281,7 @@ func (s *totals) add(result Result) {
 func (s *totals) String() string {
 	return fmt.Sprintf("%d runs, %d failed, %d with several leaders in a region: %d faults, %d takeovers, "+
 		"%d steps of recovery, %d calls; %d writes acknowledged, %d stranded, %d lost with a region's disks; "+
-		"%d with stock, and %d records of stock replayed without force",
+		"%d with stock, and %d records of stock replayed without force; %d tenants deleted",
 		s.runs, s.failed, s.mixed, s.Faults, s.Takeovers, s.steps, s.Calls, s.Acknowledged, s.Stranded, s.Lost,
-		s.WorkedOut, s.WorkedOutAgain)
+		s.WorkedOut, s.WorkedOutAgain, s.Deleted)
 }

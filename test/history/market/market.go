@@ -33,6 +33,8 @@ type Market struct {
 	Stock bool
 	// Bulk adds reads of many keys and of ranges, bulk replays, and commits that resolve stranded writes.
 	Bulk bool
+	// Leavers adds names whose tenants are deleted and created again. Their requests must reach a node with their scope.
+	Leavers bool
 
 	rand    *rand.Rand
 	prefix  string
@@ -44,6 +46,7 @@ type Market struct {
 	past    []*pb.CommitRequest // a sample of acknowledged writes
 	tokens  []ticket            // a sample of the tokens of writes and reads
 	shards  uint32
+	leavers map[string]*leaver
 }
 
 type tenant struct {
@@ -90,6 +93,10 @@ func (m *Market) admit(name string) {
 
 // Learn tells the market how one of its requests ended.
 func (m *Market) Learn(call *history.Call) {
+	if name := call.Request.Tenant(); isLeaver(name) {
+		m.learnOfALeaver(call, m.leaver(name))
+		return
+	}
 	here, t := m.sides[call.Region], m.byName[call.Tenant()]
 	if commit := call.Request.GetCommit(); commit != nil {
 		m.learnCommit(call, commit, t)
@@ -157,6 +164,9 @@ func (m *Market) resolveOne(items []*pb.StrandedWrite) {
 		return
 	}
 	item := pick(m.rand, items)
+	if isLeaver(item.Tenant) {
+		return
+	}
 	if m.Bulk {
 		m.reconcileInBulk(item)
 	}

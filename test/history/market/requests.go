@@ -17,6 +17,9 @@ func (m *Market) Next(region pb.Region) *pb.Request {
 		here.queued = here.queued[1:]
 		return request
 	}
+	if m.Leavers && m.chance(0.5) {
+		return m.nextOfALeaver()
+	}
 	switch n := m.rand.IntN(1000); {
 	case n < 480:
 		return m.write(region)

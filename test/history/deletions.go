@@ -1,0 +1,215 @@
+package history
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A name that is deleted and used again has no one order, and its deleted tenants leave none of the evidence that the
+// other rules rest on. So such names have rules of their own. Each write to one must be scoped, as by a tenant's own
+// token, must put a record that no other write of its tenant puts, and must have that tenant's Tag in its document.
+
+// Tag returns a text that says which tenant a document was written to, given the tenant's creation.
+func Tag(creation uint64) string { return fmt.Sprintf("tenant~%016x", creation) }
+
+var tagPattern = regexp.MustCompile(`tenant~([0-9a-f]{16})`)
+
+// tenantsShown returns the creations of the tenants whose documents an answer has, wherever in it they are.
+func tenantsShown(response *pb.Response) (creations []uint64) {
+	encoded, _ := response.MarshalVT() // It was decoded from the same.
+	for _, match := range tagPattern.FindAllSubmatch(encoded, -1) {
+		creation, _ := strconv.ParseUint(string(match[1]), 16, 64) // The pattern has matched.
+		if !slices.Contains(creations, creation) {
+			creations = append(creations, creation)
+		}
+	}
+	return creations
+}
+
+// longestOrder is how long after its caller gave up an order may still be carried out.
+const longestOrder = 20 * time.Second
+
+// life is one of the tenants that have had such a name.
+type life struct {
+	name     string
+	creation uint64
+	// writes are those that were acknowledged, by start.
+	writes []*Call
+	// ordered is the first answer that showed an operation to delete it, and done the first that showed that done.
+	ordered, done *Call
+}
+
+// gatherLives finds the names that are judged here alone.
+func (c *checker) gatherLives() {
+	c.reused, c.lives = map[string]bool{}, map[uint64]*life{}
+	lifeOf := func(name string, creation uint64) *life {
+		c.reused[name] = true
+		if c.lives[creation] == nil {
+			c.lives[creation] = &life{name: name, creation: creation}
+		}
+		return c.lives[creation]
+	}
+	for _, call := range c.calls {
+		if order := call.Request.GetDeleteTenant(); order != nil {
+			c.reused[order.Tenant] = true
+		}
+		if scope := call.Request.GetScope(); scope != nil && call.Tenant() != "" {
+			lifeOf(call.Tenant(), scope.Creation).noteScoped(call)
+		}
+		if o := call.Response.GetOperation(); o.GetKind() == "delete" {
+			lifeOf(o.Tenant, o.Creation).noteOperation(call)
+		}
+	}
+}
+
+func (l *life) noteScoped(call *Call) {
+	if call.Response.GetCommit() != nil {
+		l.writes = append(l.writes, call)
+	}
+}
+
+func (l *life) noteOperation(call *Call) {
+	if l.ordered == nil {
+		l.ordered = call
+	}
+	if l.done == nil && call.Response.GetOperation().State == "done" {
+		l.done = call
+	}
+}
+
+func (c *checker) checkDeletions() {
+	if len(c.reused) == 0 {
+		return
+	}
+	writers := map[string]*life{} // by token
+	for _, call := range c.calls {
+		l := c.lives[call.Request.GetScope().GetCreation()]
+		if l != nil && call.Response.GetCommit() != nil {
+			writers[call.Response.GetCommit().Token] = l
+		}
+	}
+	for _, call := range c.calls {
+		c.checkShown(call, writers[call.Request.Token()])
+		if l := c.lives[call.Request.GetScope().GetCreation()]; l != nil && call.Request.GetCommit() != nil {
+			c.checkScopedWrite(call, l)
+		}
+	}
+	for _, l := range c.lives {
+		if l.done != nil {
+			c.Deleted++
+		}
+	}
+	c.checkSpared()
+}
+
+// isGoneFor reports whether a call must not find a tenant. A region that is back on old disks may show it until it has
+// met the other, and if both are, the deletion may be lost.
+func (c *checker) isGoneFor(l *life, call *Call) bool {
+	if l == nil || l.done == nil || call.Start <= l.done.End {
+		return false
+	}
+	inEast, inWest := c.disksLostIn(pb.East, l.ordered.Start), c.disksLostIn(pb.West, l.ordered.Start)
+	return !inEast && !inWest || call.Final && inEast != inWest
+}
+
+// checkShown is given the tenant whose token the call has, or nil.
+func (c *checker) checkShown(call *Call, ofToken *life) {
+	shown := tenantsShown(call.Response)
+	for _, creation := range shown {
+		switch l, scope := c.lives[creation], call.Request.GetScope(); {
+		case c.isGoneFor(l, call):
+			c.violate(ruleDeleted, "a deleted tenant's document is shown", l.done, call)
+		case scope != nil && scope.Creation != creation:
+			c.violate(ruleNameReused, "a tenant's own token is shown another tenant's document", call)
+		case ofToken != nil && ofToken != l:
+			c.violate(ruleNameReused, "a write's token is served by another tenant", call)
+		}
+	}
+	if len(shown) > 1 && call.Request.ReadsRecords() {
+		c.violate(ruleNameReused, "a tenant has another's records", call)
+	}
+}
+
+func (c *checker) checkScopedWrite(call *Call, l *life) {
+	if call.Code() == pb.Code_CODE_IDEMPOTENCY_MISMATCH {
+		c.violate(ruleNameReused, "a write met another tenant's idempotency key", call)
+	}
+	saved := call.Response.GetCommit()
+	if saved == nil {
+		return
+	}
+	if c.isGoneFor(l, call) {
+		c.violate(ruleDeleted, "a write to a deleted tenant is acknowledged", l.done, call)
+	}
+	for _, earlier := range c.lives {
+		noLower := func(w *Call) bool { return w.Response.GetCommit().Epoch >= saved.Epoch }
+		if earlier != l && earlier.name == l.name && c.isGoneFor(earlier, call) && slices.ContainsFunc(earlier.writes, noLower) {
+			c.violate(ruleNameReused, "a tenant's epoch is no higher than that of one which was deleted before", call)
+			return
+		}
+	}
+}
+
+// checkSpared demands every acknowledged write of a tenant that nobody may have deleted, in force or in the ledger.
+func (c *checker) checkSpared() {
+	kept := map[string]bool{}
+	for _, record := range c.final[0].records {
+		kept[string(record.Value)] = true
+	}
+	for _, item := range c.final[0].ledger {
+		for _, op := range item.Ops {
+			kept[string(op.Value)] = true
+		}
+	}
+	unanswered := c.unansweredDeletions()
+	for _, call := range c.calls {
+		l := c.lives[call.Request.GetScope().GetCreation()]
+		if l == nil || l.ordered != nil || call.Response.GetCommit() == nil || c.disksLostSince(l.firstSent(call)) {
+			continue
+		}
+		mayBeDeleted := unanswered[l.name] != 0 && c.firstCreated(l) < unanswered[l.name]+longestOrder
+		if !kept[string(call.Request.GetCommit().Ops[0].Value)] && !mayBeDeleted {
+			c.violate(ruleSaved, "a write is gone, and its tenant was not deleted", call)
+		}
+	}
+}
+
+// firstSent returns the start of the first acknowledged attempt at a write.
+func (l *life) firstSent(write *Call) time.Duration {
+	same := func(w *Call) bool { return w.Response.GetCommit().Token == write.Response.GetCommit().Token }
+	return l.writes[slices.IndexFunc(l.writes, same)].Start
+}
+
+// firstCreated returns a time before which a tenant cannot have existed: when its creation's key was first sent.
+func (c *checker) firstCreated(l *life) time.Duration {
+	sent := map[string]time.Duration{}
+	for _, call := range c.calls {
+		creation := call.Request.GetCreateTenant()
+		if creation.GetTenant() != l.name {
+			continue
+		}
+		if _, seen := sent[creation.IdempotencyKey]; !seen {
+			sent[creation.IdempotencyKey] = call.Start
+		}
+		if made := call.Response.GetCreateTenant(); made.GetCreated() && made.Tenant.Creation == l.creation {
+			return sent[creation.IdempotencyKey]
+		}
+	}
+	return 0
+}
+
+// unansweredDeletions returns, by name, the end of the last order that may have begun an operation which nobody saw.
+func (c *checker) unansweredDeletions() map[string]time.Duration {
+	ends := map[string]time.Duration{}
+	for _, call := range c.calls {
+		if order := call.Request.GetDeleteTenant(); order != nil && !call.OK() && !call.NotApplied() {
+			ends[order.Tenant] = max(ends[order.Tenant], call.End)
+		}
+	}
+	return ends
+}
