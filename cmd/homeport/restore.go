@@ -33,6 +33,7 @@ one it has, and a missing tenant is created above the backup's.
 A tenant is restored in several commits, so stop its writers first. It is safe to repeat. To fetch a
 few records back, restore the tenant under another name with --as, and copy them.
 
+A tenant that was deleted after the backup is skipped and listed, unless --tenant names it.
 A tenant that cannot be restored is named, and the command fails, but only after restoring the others.
 For "-", the backup is read from standard input into a temporary file; that needs --yes.`,
 		Example: `  homeport restore monday.backup --dry-run
@@ -65,6 +66,15 @@ func (f *restoreFlags) run(s *session, path string) error {
 	if err != nil {
 		return err
 	}
+	planned.Skipped, err = f.toSkip(s, backup)
+	if err != nil {
+		return err
+	}
+	for _, tenant := range planned.Skipped {
+		delete(targets, tenant)
+		planned.Tenants--
+		planned.Records -= backup.Records[tenant]
+	}
 	plan, leftOut := describeRestore(backup, targets, planned), unusable(backup)
 	if f.dryRun {
 		s.result(planned, "%s\nThis was a dry run; nothing was changed.", plan)
@@ -82,12 +92,37 @@ func (f *restoreFlags) run(s *session, path string) error {
 		return fmt.Errorf("%s of %s restored; mend the cause and run it again for the rest:\n%w",
 			number(totals.Tenants), count(planned.Tenants, "tenant"), errors.Join(err, leftOut))
 	}
-	s.result(totals, "Restored %s: %s put, %s deleted.",
-		count(totals.Tenants, "tenant"), count(totals.Records, "record"), number(totals.Deleted))
+	totals.Skipped = planned.Skipped
+	s.result(totals, "Restored %s: %s put, %s deleted.%s", count(totals.Tenants, "tenant"),
+		count(totals.Records, "record"), number(totals.Deleted), describeSkipped(totals.Skipped))
 	if totals.Token != "" && !s.json {
 		s.say("To be sure that you read what was restored, give --after %s", totals.Token)
 	}
 	return leftOut
+}
+
+// toSkip names the tenants that were deleted after the backup. Checking a file needs no cluster, so a dry run only
+// warns if it cannot ask.
+func (f *restoreFlags) toSkip(s *session, backup *archive.Backup) ([]string, error) {
+	if len(f.tenants) > 0 {
+		return nil, nil
+	}
+	deleted, err := s.archive().DeletedSince(s.ctx, backup)
+	switch {
+	case err != nil && f.dryRun:
+		s.note("Warning: %v", err)
+	case err != nil:
+		return nil, fmt.Errorf("nothing was changed; try again, or name the tenants with --tenant: %w", err)
+	}
+	return deleted, nil
+}
+
+func describeSkipped(tenants []string) string {
+	if len(tenants) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\nSkipped, since deleted after the backup: %s. --tenant restores one all the same.",
+		strings.Join(tenants, ", "))
 }
 
 // unusable names the tenants that were asked for and cannot be restored.
@@ -132,6 +167,7 @@ func describeRestore(backup *archive.Backup, targets map[string]string, planned 
 		whom = strings.Join(names, ", ")
 	}
 	return fmt.Sprintf("The backup is whole, and was taken at %s.\n"+
-		"A restore leaves %s with the %s saved then, in both regions. Later changes are overwritten, and other records deleted.",
-		moment(backup.Taken.UnixMilli()), whom, count(planned.Records, "record"))
+		"A restore leaves %s with the %s saved then, in both regions. "+
+		"Later changes are overwritten, and other records deleted.%s",
+		moment(backup.Taken.UnixMilli()), whom, count(planned.Records, "record"), describeSkipped(planned.Skipped))
 }

@@ -18,7 +18,8 @@ type testKey struct{}
 
 // TestScripts runs testdata/*.txtar. Beside testscript's own commands they have:
 //
-//	cluster [two-sites] [manual] [tls]   start one; $DIR is its folder, and commands find it
+//	cluster [two-sites] [manual] [tls] [short-logs]
+//	                                     start one; $DIR is its folder, and commands find it
 //	capture NAME REGEXP                  set $NAME to the first group's match in the last output
 //	until REGEXP PROGRAM ARGS...         run it until it succeeds with such output
 func TestScripts(t *testing.T) {
@@ -37,8 +38,13 @@ func TestScripts(t *testing.T) {
 }
 
 func cluster(ts *testscript.TestScript, _ bool, args []string) {
+	var settings []string
+	if slices.Contains(args, "short-logs") {
+		settings = []string{"log-retention=1s"}
+	}
 	c := harness.Start(ts.Value(testKey{}).(testing.TB), local.Options{
 		NoWitness: slices.Contains(args, "two-sites"), ManualFailover: slices.Contains(args, "manual"), TLS: slices.Contains(args, "tls"),
+		Settings: settings,
 	})
 	ts.Setenv("DIR", c.Dir)
 	ts.Setenv("HOMEPORT_CLUSTER", c.LayoutPath())

@@ -40,6 +40,8 @@ type Totals struct {
 	Deleted int `json:"deleted,omitempty"`
 	// LeftOut names the tenants that a backup or an export could not read.
 	LeftOut []string `json:"left_out,omitempty"`
+	// Skipped names the tenants that a restore passed over, because they were deleted after the backup.
+	Skipped []string `json:"skipped,omitempty"`
 	// Token is given by the restore of one tenant. A read without it may show what the tenant held before.
 	Token string `json:"token,omitempty"`
 }
