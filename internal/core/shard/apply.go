@@ -222,6 +222,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 			return refused(e)
 		}
 		return ap.committer.commitOrCondense(c, command)
+	case *shardpb.Command_WithheldCommit:
+		return c.judgeWithheld(body.WithheldCommit)
 	case *shardpb.Command_SetQuota:
 		return ap.committer.setQuota(c, body.SetQuota)
 	case *shardpb.Command_Batch:

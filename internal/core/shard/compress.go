@@ -123,6 +123,12 @@ func (s *Shard) Takes(tenant string) bool {
 
 // ProposeCommit is Propose for a client's commit.
 func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
+	_, t := s.tenants.Load().cached(p.request.Tenant)
+	if s.state.HasDeletions && t != nil && !t.takesCommits(p.Scope) {
+		withheld := &shardpb.Command_WithheldCommit{WithheldCommit: p.request.Tenant}
+		s.Propose(&shardpb.Command{Body: withheld, Scope: p.Scope}, done)
+		return
+	}
 	lost, refusal := s.lostRecords(p.request)
 	if refusal != nil {
 		done(refused(refusal))
@@ -130,7 +136,7 @@ func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 	}
 	command := &s.commitHeader
 	*command = shardpb.Command{Lost: lost, MayRecount: s.mayRecount(p.request.Tenant, lost), Scope: p.Scope}
-	if _, t := s.tenants.Load().cached(p.request.Tenant); p.Scope == nil && t != nil && t.exists() {
+	if p.Scope == nil && t != nil && t.exists() {
 		s.proposedFor = pb.TenantScope{FirstHome: t.firstHome, Creation: t.creation}
 		command.ProposedFor = &s.proposedFor
 	}

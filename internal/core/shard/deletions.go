@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -115,6 +116,24 @@ func (c *change) beingDeleted(name string) bool {
 func errBeingDeleted(name string) *pb.Error {
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE,
 		"a tenant named %q is being deleted, which takes both regions; try again once that is done", name)
+}
+
+func (r *row) takesCommits(scope *pb.TenantScope) bool {
+	return r.live() && (scope == nil || r.identity() == madeFor(scope, r))
+}
+
+// judgeWithheld refuses a commit without seeing it. Commits are judged in the Raft log, so a client that went on writing
+// to a deleted tenant would else put its documents back in the files. If there is a tenant for it after all, the commit
+// is routed again.
+func (c *change) judgeWithheld(name string) Result {
+	t := c.current(name)
+	if e := cmp.Or(outOfScope(c.scope, name, t), Unwritable(c.shardState)); e != nil {
+		return refused(e)
+	}
+	if t.deleted || !t.exists() && c.authority(name).owner == c.here {
+		return refused(noSuchTenant(name))
+	}
+	return Result{Elsewhere: true}
 }
 
 // uncondemned returns the identity for a new tenant. Its request may have the idempotency key of one that was deleted,

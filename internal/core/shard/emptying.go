@@ -9,9 +9,10 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
-// No item leaves the ledger, but its documents must, or a record that a client has deleted would stay on the disks for ever. So a tenant's
-// owner empties its items, a day after the shard last closed one. It waits for the tenant's watch to end: by then both regions have the
-// decisions, so none can be undone, and no open item is left that refers to a closed one's documents.
+// An item leaves the ledger only with its tenant. Its documents must go sooner, or a record that a client has deleted
+// would stay on the disks for ever. So a tenant's owner empties its items, a day after the shard last closed one. It
+// waits for the tenant's watch to end: by then both regions have the decisions, so none can be undone, and no open item
+// is left that refers to a closed one's documents.
 const closedItemsKept = 24 * time.Hour
 
 // EmptyStep is like UndoStep, for as long as EmptyingDue.

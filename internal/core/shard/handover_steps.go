@@ -53,6 +53,8 @@ func (w *handoverWriter) prepareFor(c *change, command *shardpb.Command) {
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
 		w.prepare(c, body.Commit.Tenant)
+	case *shardpb.Command_WithheldCommit:
+		w.prepare(c, body.WithheldCommit)
 	case *shardpb.Command_SetQuota:
 		w.prepare(c, body.SetQuota.GetRequest().GetTenant())
 	case *shardpb.Command_Create:

@@ -108,7 +108,8 @@ type Result struct {
 	Term ownership.Term
 	// Offset, if not zero, is the entry of the outbox that the response rests on.
 	Offset uint64
-	// Elsewhere says that the other region owns the tenant, and nothing was done.
+	// Elsewhere says that nothing was done, and the request must be routed again. Mostly, the other region owns the
+	// tenant.
 	Elsewhere bool
 	// Tenants counts those that a move handed over.
 	Tenants uint64

@@ -29,7 +29,8 @@ type life struct {
 	token   string
 }
 
-func isLeaver(name string) bool { return strings.HasPrefix(name, leaverPrefix) }
+// IsLeaver reports whether a tenant may be deleted at any time.
+func IsLeaver(name string) bool { return strings.HasPrefix(name, leaverPrefix) }
 
 func (m *Market) leaver(name string) *leaver {
 	if m.leavers == nil {

@@ -93,7 +93,7 @@ func (m *Market) admit(name string) {
 
 // Learn tells the market how one of its requests ended.
 func (m *Market) Learn(call *history.Call) {
-	if name := call.Request.Tenant(); isLeaver(name) {
+	if name := call.Request.Tenant(); IsLeaver(name) {
 		m.learnOfALeaver(call, m.leaver(name))
 		return
 	}
@@ -164,7 +164,7 @@ func (m *Market) resolveOne(items []*pb.StrandedWrite) {
 		return
 	}
 	item := pick(m.rand, items)
-	if isLeaver(item.Tenant) {
+	if IsLeaver(item.Tenant) {
 		return
 	}
 	if m.Bulk {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -129,6 +130,20 @@ func TestATenantIsDeletedFromEitherRegion(t *testing.T) {
 	}
 }
 
+func TestWritesToADeletedTenantReachNoFile(t *testing.T) {
+	c := withAcme(t)
+	old := c.Must(East, CreationUnder("sign-up", "acme", East)).GetCreateTenant().Tenant
+	awaitPurge(c, deleteAcme(c, East))
+	late := secretPut("acme", "kept")
+	for _, region := range regions {
+		c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, region, late)
+	}
+	c.Must(East, CreationUnder("again", "acme", East))
+	late.Scope = &pb.TenantScope{FirstHome: old.FirstHome, Creation: old.Creation}
+	c.Expect(pb.Code_CODE_FORBIDDEN, East, late)
+	Equal(c, "whether a file has the secret", c.OnAnyDisk(secret), false)
+}
+
 func TestNothingOfADeletedTenantWorksForTheNextOfItsName(t *testing.T) {
 	c := withAcme(t)
 	c.MoveThereAndBack("acme")
@@ -168,6 +183,7 @@ func TestADeletionInACutDestroysNothingUntilTheHeal(t *testing.T) {
 	o := c.Begin(East, deletion("acme", ""))
 	c.Run(100 * time.Millisecond) // for the followers
 	c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, East, Get("acme", "a", ""))
+	c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, East, Put("acme", "a", "1", ""))
 	c.Expect(pb.Code_CODE_UNAVAILABLE, East, Creation("acme", East))
 	c.Run(20 * time.Second)
 	Equal(c, "a repeat", c.Begin(East, deletion("acme", "")).Id, o.Id)
@@ -211,4 +227,16 @@ func TestAMemberThatOnceHadTheShardIsPurgedToo(t *testing.T) {
 	c.Must(East, &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: drain}})
 	c.Eventually("it holds nothing", func() bool { return len(former.Core.Vitals().Replicas) == 0 })
 	awaitPurge(c, deleteAcme(c, East))
+}
+
+func TestADeletionIsNotDoneWhileAReplicaShowsTheTenant(t *testing.T) {
+	c := withAcme(t)
+	behind := Without(c.Nodes[West], []*Node{c.Leader(West, 0)})[1]
+	var sending machine.Topic
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) { sending = topic }
+	c.Blocked = func(_, to machine.Peer) bool { return to == behind.Peer && sending == machine.TopicRaft }
+	deleteAcme(c, East)
+	if answer := c.DoAt(behind, Get("acme", "a", "")); answer.GetError() == nil {
+		t.Fatalf("%s answers %v", behind.Name, answer)
+	}
 }

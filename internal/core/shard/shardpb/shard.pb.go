@@ -203,6 +203,7 @@ type Command struct {
 	//	*Command_EmptyStep
 	//	*Command_Condemn
 	//	*Command_PurgeStep
+	//	*Command_WithheldCommit
 	//	*Command_Rescue
 	//	*Command_PreserveLog
 	//	*Command_LostEntries
@@ -527,6 +528,15 @@ func (x *Command) GetPurgeStep() *PurgeStep {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetWithheldCommit() string {
+	if x != nil {
+		if x, ok := x.Body.(*Command_WithheldCommit); ok {
+			return x.WithheldCommit
+		}
+	}
+	return ""
 }
 
 func (x *Command) GetRescue() *Rescue {
@@ -860,6 +870,11 @@ type Command_PurgeStep struct {
 	PurgeStep *PurgeStep `protobuf:"bytes,701,opt,name=purge_step,json=purgeStep,proto3,oneof"`
 }
 
+type Command_WithheldCommit struct {
+	// The tenant of a commit that the leader expects to be refused, and so keeps out of the Raft log.
+	WithheldCommit string `protobuf:"bytes,702,opt,name=withheld_commit,json=withheldCommit,proto3,oneof"`
+}
+
 type Command_Rescue struct {
 	Rescue *Rescue `protobuf:"bytes,95,opt,name=rescue,proto3,oneof"`
 }
@@ -962,6 +977,8 @@ func (*Command_EmptyStep) isCommand_Body() {}
 func (*Command_Condemn) isCommand_Body() {}
 
 func (*Command_PurgeStep) isCommand_Body() {}
+
+func (*Command_WithheldCommit) isCommand_Body() {}
 
 func (*Command_Rescue) isCommand_Body() {}
 
@@ -7318,7 +7335,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xcc\x15\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xf8\x15\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -7353,7 +7370,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"empty_step\x18\xb4\x01 \x01(\v2\x14.homeport.shard.StepH\x00R\temptyStep\x126\n" +
 	"\acondemn\x18\xbc\x05 \x01(\v2\x19.homeport.v1.DeletionStepH\x00R\acondemn\x12;\n" +
 	"\n" +
-	"purge_step\x18\xbd\x05 \x01(\v2\x19.homeport.shard.PurgeStepH\x00R\tpurgeStep\x120\n" +
+	"purge_step\x18\xbd\x05 \x01(\v2\x19.homeport.shard.PurgeStepH\x00R\tpurgeStep\x12*\n" +
+	"\x0fwithheld_commit\x18\xbe\x05 \x01(\tH\x00R\x0ewithheldCommit\x120\n" +
 	"\x06rescue\x18_ \x01(\v2\x16.homeport.shard.RescueH\x00R\x06rescue\x129\n" +
 	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x12@\n" +
 	"\flost_entries\x18n \x01(\v2\x1b.homeport.shard.LostEntriesH\x00R\vlostEntries\x123\n" +
@@ -8319,6 +8337,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_EmptyStep)(nil),
 		(*Command_Condemn)(nil),
 		(*Command_PurgeStep)(nil),
+		(*Command_WithheldCommit)(nil),
 		(*Command_Rescue)(nil),
 		(*Command_PreserveLog)(nil),
 		(*Command_LostEntries)(nil),

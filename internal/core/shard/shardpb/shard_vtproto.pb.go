@@ -331,6 +331,15 @@ func (m *Command_PurgeStep) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_WithheldCommit) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_WithheldCommit)(nil)
+	}
+	r := new(Command_WithheldCommit)
+	r.WithheldCommit = m.WithheldCommit
+	return r
+}
+
 func (m *Command_Rescue) CloneVT() isCommand_Body {
 	if m == nil {
 		return (*Command_Rescue)(nil)
@@ -3640,6 +3649,22 @@ func (m *Command_PurgeStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xea
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_WithheldCommit) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_WithheldCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.WithheldCommit)
+	copy(dAtA[i:], m.WithheldCommit)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WithheldCommit)))
+	i--
+	dAtA[i] = 0x2b
+	i--
+	dAtA[i] = 0xf2
 	return len(dAtA) - i, nil
 }
 func (m *TimePassed) MarshalVT() (dAtA []byte, err error) {
@@ -10150,6 +10175,16 @@ func (m *Command_PurgeStep) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_WithheldCommit) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.WithheldCommit)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *TimePassed) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -14374,6 +14409,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Body = &Command_PurgeStep{PurgeStep: v}
 			}
+			iNdEx = postIndex
+		case 702:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldCommit", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Body = &Command_WithheldCommit{WithheldCommit: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -30617,6 +30684,42 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Body = &Command_PurgeStep{PurgeStep: v}
 			}
+			iNdEx = postIndex
+		case 702:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldCommit", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Body = &Command_WithheldCommit{WithheldCommit: stringValue}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
