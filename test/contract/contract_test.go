@@ -51,6 +51,7 @@ func testContract(t *testing.T, options local.Options) {
 		run("cut", testCut)
 	}
 	run("credentials", testCredentials)
+	run("deletion", testDeletion)
 	run("restart", testRestart)
 }
 

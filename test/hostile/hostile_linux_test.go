@@ -95,6 +95,7 @@ func TestAttacks(t *testing.T) {
 		}
 	})
 	t.Run("edits that ask much work", s.withstandEdits)
+	t.Run("deletions", s.withstandDeletions)
 	t.Run("nothing is left held", func(t *testing.T) {
 		for _, target := range s.targets {
 			harness.Eventually(t, target.Name+" holds no request", func() error {

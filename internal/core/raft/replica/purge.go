@@ -184,16 +184,23 @@ func (h *Host) CheckPurged(id GroupID, covers func(mark []byte) bool, done func(
 
 // keptCopies tells of a file that a repair has copied a group's writes to, if there is one. It blocks.
 func (f *folder) keptCopies(id GroupID) (obstacle string, _ error) {
-	for _, dir := range []string{unfiledFolder, preservedFolder} {
+	for _, dir := range []string{unfiledFolder, unindexedFolder, preservedFolder} {
 		names, err := f.fs.List(f.path(dir))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
 		for _, name := range slices.Sorted(slices.Values(names)) {
-			if strings.HasPrefix(name, fmt.Sprintf("%d-", id)) {
-				return fmt.Sprintf("keeps %s/%s, which may have its documents; see docs/runbooks/damaged-data.md", dir, name), nil
+			kept := filepath.Join(dir, name)
+			if strings.HasPrefix(name, fmt.Sprintf("%d-", id)) && !f.isEmptyFile(kept) {
+				return "keeps " + kept + ", which may have its documents; see docs/runbooks/damaged-data.md", nil
 			}
 		}
 	}
 	return "", nil
+}
+
+// isEmptyFile blocks. An operator empties a preserved log, since one that is missing is written again.
+func (f *folder) isEmptyFile(name string) bool {
+	info, err := f.fs.Stat(f.path(name))
+	return err == nil && !info.IsDir() && info.Size() == 0
 }
