@@ -1,0 +1,35 @@
+# Deleting a tenant
+
+## The problem
+
+A customer who leaves may demand that its data goes. Everything else in Homeport is built so that nothing goes: a takeover
+undoes entries, the ledger keeps what was undone, and an old disk hands over whatever it alone has. A deletion has to get
+past all three, and must then reach bytes that no key names any more. [api.md](../../docs/api.md#deleting-a-tenant) has the
+promises and their limits, and [architecture.md](../../docs/architecture.md#deleting-a-tenant) the steps.
+
+## The roofline
+
+Hiding a tenant is one row. Freeing its name takes two round trips between the regions, one for the tombstone and one for
+the purge. Dropping its keys is one range in each table. None of these grows with the tenant.
+Ridding the files of it costs at least a rewrite of every segment that has one of its bytes. Tenants share segments, and no
+index says where dead values lie, so that is the shard's whole store: once on each replica, in the background.
+
+## What was chosen, and what was not
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What can a takeover undo? | The tombstone, like any entry. A separate entry, which condemns the tenant's identity, is never undone, and any owner of a condemned tenant deletes it | A tombstone that is never undone: the survivor's later writes would not fit the deposed region's rows, and the shard would be re-seeded |
+| When is anything destroyed? | Once both regions have the tombstone and the ledger is complete | `done` while a region is away: a second takeover could strand a purge and a new tenant together. The price is that the operation and the name wait for a region that is down |
+| Which items of the ledger go? | Those of the condemned identity, found by a sweep in steps | One range below an epoch: it would destroy the stranded writes of another tenant of the name |
+| How do the logs lose the writes? | Readers are not shown them, and they are trimmed as usual, at the latest after 30 minutes | Trimming at once resets every consumer of the shard's feed. Rewriting runs changes entries that a stale region or a repair may be sent |
+| How do the files? | Each replica compacts all its segments, deletes its node's Raft log files, and records a mark | Waiting for the daily compaction misses the hour, and an idle node never writes over its Raft log |
+| Who says `purged`? | Every member, also one with no replica now | The shard's replicas alone: a drained node still has the writes in its Raft log |
+| How does `restore` know? | The backup's epoch is at most the deleted tenant's last | Comparing times: a wrong calendar would bring a tenant back |
+
+## Wrong guesses
+
+- That dropped keys leave no trace in the index. A page's bound is the start of a key, and outlived the key. Searching the files found it.
+- That a refused write is in no file. Commits are judged in the Raft log, so a client that went on writing put its
+  documents back after the purge. The simulator's search found it in 5 of 160 seeds. The leader now proposes only the
+  tenant's name for such a commit.
+- That a Raft log file is gone once it is retired. It is kept as a spare, and keeps its tail when it is used again.
