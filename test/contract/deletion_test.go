@@ -49,7 +49,7 @@ func testDeletion(t trial) {
 	t.do("east-0", "DELETE ~", "").refused(404, "tenant_not_found")
 	equal(t, "whether it is listed", slices.Contains(t.all("east-0", "GET /v1/tenants?", "tenant"), t.tenant), false)
 	equal(t, "the deleted", fmt.Sprint(t.all("east-0", "GET /v1/tenants?deleted=true", "tenant")), "[deletion]")
-	writesOf(t.tenant, readLog(t, "west-0", "GET /v1/logs/east."+shard+"?"))[0].has("erased", "true", "ops", "[]")
+	writesOf(t.tenant, readLog(t, "west-0", "GET /v1/logs/east."+shard))[0].has("erased", "true", "ops", "[]")
 
 	create().has("epoch", "3", "seq", "0", "records", "0")
 	write().has("epoch", "3", "seq", "1")

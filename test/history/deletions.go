@@ -148,7 +148,8 @@ func (c *checker) checkScopedWrite(call *Call, l *life) {
 	}
 	for _, earlier := range c.lives {
 		noLower := func(w *Call) bool { return w.Response.GetCommit().Epoch >= saved.Epoch }
-		if earlier != l && earlier.name == l.name && c.isGoneFor(earlier, call) && slices.ContainsFunc(earlier.writes, noLower) {
+		namesake := earlier != l && earlier.name == l.name
+		if namesake && c.isGoneFor(earlier, call) && slices.ContainsFunc(earlier.writes, noLower) {
 			c.violate(ruleNameReused, "a tenant's epoch is no higher than that of one which was deleted before", call)
 			return
 		}

@@ -26,7 +26,8 @@ func (s *siege) withstandDeletions(t *testing.T) {
 		&pb.Request{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{Deleted: true}}},
 	)
 	creation := &pb.CreateTenantRequest{Tenant: "leaver", Home: pb.East}
-	life := []*pb.Request{{Body: &pb.Request_CreateTenant{CreateTenant: creation}}, largeCommit("leaver"), deletionOf("leaver")}
+	create := &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: creation}}
+	life := []*pb.Request{create, largeCommit("leaver"), deletionOf("leaver")}
 	s.withstand(t, func(a *assault) {
 		a.flood(1, a.tokens[hog], pause, forbidden)
 		a.flood(1, a.tokens["shop"], pause, forbidden)
