@@ -10,11 +10,13 @@ import (
 // A trial returns what it found, in a line.
 var trials = map[string]func(context.Context) (string, error){
 	"peak":    hold(peak),
-	"parts":   hold(peak, peakWrites, peakReads),
 	"write":   updates.cost,
 	"get":     gets.cost,
 	"list":    lists.cost,
 	"threads": scaleThreads,
+
+	"parts":       hold(peak, peakWrites, peakReads),
+	"peak-writes": hold(peakWrites),
 
 	"feed":     followPeak,
 	"orders":   wayToOrder(orderByAdds).trial,
