@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -57,19 +58,28 @@ type applier struct {
 
 	committed   []*raftpb.Message // Raft's requests to apply entries, until all their entries are applied
 	listed      bool              // among the host's unapplied
+	lacksMemory bool              // for its next job, when it last tried
 	lastJobTook time.Duration
-	jobBytes    int // see SetJobBytes
+	restsUntil  machine.Instant // see rest.go
+	jobBytes    int             // see SetJobBytes
 }
 
 // startApplying starts a job for each group that has entries to apply, and may.
 func (h *Host) startApplying() {
 	var shared []*applyJob
 	var sharedTime time.Duration
-	waiting := h.unapplied
-	h.unapplied = nil
-	for _, g := range waiting {
+	now := h.m.Now()
+	var due []*Group
+	h.unapplied = slices.DeleteFunc(h.unapplied, func(g *Group) bool {
+		if g.applier.resting(now) {
+			return false
+		}
+		due = append(due, g)
+		return true
+	})
+	for _, g := range due {
 		g.applier.listed = false
-		switch job := g.applier.nextJob(); {
+		switch job := g.applier.nextJob(now); {
 		case job == nil:
 		case g.id == DirectoryGroup:
 			job.run()
@@ -80,7 +90,7 @@ func (h *Host) startApplying() {
 			shared = append(shared, job)
 			sharedTime += g.applier.lastJobTook
 		}
-		full := sharedTime >= followerSharedTime || sharedTime >= leaderSharedTime && g.lead != nil
+		full := sharedTime >= limits.Switch('s', time.Microsecond, followerSharedTime) || sharedTime >= limits.Switch('s', time.Microsecond, leaderSharedTime) && g.lead != nil
 		if full && h.m.Cores() > 2 {
 			h.runJobs(shared)
 			shared, sharedTime = nil, 0
@@ -101,11 +111,12 @@ func (ap *applier) applySoon() {
 
 // nextJob returns nil if the group has nothing to apply, or is held. The entries of a group that is held stay in its
 // log. Its leader's admission window then fills, so new writes wait there and are refused if they wait too long.
-func (ap *applier) nextJob() *applyJob {
+func (ap *applier) nextJob(now machine.Instant) *applyJob {
 	if len(ap.committed) == 0 || ap.busy() || ap.holder.held != nil || ap.holder.spoiled || ap.holder.stopAt != 0 && ap.applied.Index >= ap.holder.stopAt {
 		return nil
 	}
-	if ap.awaitsMemory() {
+	ap.lacksMemory = ap.awaitsMemory()
+	if ap.lacksMemory {
 		ap.applySoon()
 		return nil
 	}
@@ -121,6 +132,7 @@ func (ap *applier) nextJob() *applyJob {
 		job.offered = slices.DeleteFunc(job.offered, func(e *raftpb.Entry) bool { return e.GetIndex() > ap.holder.stopAt })
 	}
 	ap.busySince = ap.host.now
+	ap.planRest(now)
 	return job
 }
 

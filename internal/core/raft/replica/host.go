@@ -91,6 +91,7 @@ type Host struct {
 	proposing  []*Group // in the next round
 	lingering  []*Group // for a later one
 	respite    respite
+	rests      rests
 	readBacks  readBackQueue
 
 	saves      int // that are under way; see saveLargest
@@ -282,6 +283,7 @@ func (h *Host) tick() {
 
 	h.syncer.watch()
 	h.watchWorkers()
+	h.rests.review()
 	h.newlyUnfiled.run()
 	h.saveLargest()
 	h.tendDiskRecords()

@@ -98,6 +98,7 @@ func (pl *pipeline) collect() {
 		case raftpb.MsgStorageApply:
 			pl.applier.committed = append(pl.applier.committed, m)
 			pl.applier.applySoon()
+			pl.host.rests.commits++
 		default:
 			pl.send(m)
 		}
