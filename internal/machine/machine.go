@@ -34,6 +34,8 @@ type Machine interface {
 	// to one peer on one lane arrive at most once and, unless a connection breaks, in order.
 	// Sending to oneself works.
 	Send(to Peer, topic Topic, body []byte)
+	// SendCopy is Send for a body whose memory the caller uses again.
+	SendCopy(to Peer, topic Topic, body []byte)
 	// Handle names the receiver of a topic's messages. The receiver may keep body.
 	Handle(topic Topic, receive func(from Sender, body []byte))
 

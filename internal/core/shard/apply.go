@@ -58,16 +58,36 @@ type result struct {
 	Result
 }
 
-func (s *Shard) change(b storage.Batch) *change {
+func (s *Shard) change(b storage.Batch) *change { return s.changeIn(&change{}, b) }
+
+// changeIn begins a change in the memory of an earlier one.
+func (s *Shard) changeIn(c *change, b storage.Batch) *change {
 	w := &s.work
-	return &change{
+	*c = change{
 		source: source{keys: s.bank(w.state), from: b, dictionaries: w.bankDictionaries, applying: w.state}, workspace: w,
 		shard: s, batch: b, shardState: w.state.ShardState, here: s.region, leading: s.behind.Load().leading,
+		drafts: emptied(c.drafts), appended: emptied(c.appended), results: emptied(c.results),
 	}
+	return c
+}
+
+// letGo frees all that a finished change points to, but for the room in its lists.
+func (c *change) letGo() {
+	*c = change{drafts: emptied(c.drafts), appended: emptied(c.appended), results: emptied(c.results)}
+}
+
+// emptied returns a list to be used again, unless it is too long to keep.
+func emptied[T any](list []T) []T {
+	const longestKept = 64
+	if cap(list) > longestKept {
+		return nil
+	}
+	clear(list)
+	return list[:0]
 }
 
 func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
-	c := s.change(b)
+	c := s.changeIn(&s.work.batchRoom, b)
 	defer s.applier.decoder.forget()
 	for e := range entries {
 		end := c.shardState.Outbox.End
@@ -102,6 +122,7 @@ func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 
 func (s *Shard) Applied(b storage.Batch) {
 	c := s.work.finished
+	defer c.letGo()
 	s.work.finished, s.logged = nil, s.logged+c.logged
 	if s.adoptState(c.restated); c.restated {
 		s.followClock()

@@ -57,7 +57,7 @@ func (w *waiting) count(u waitingUndo, sign int) {
 func (cm *committer) overwritten(c *change, tenant string, ops []*pb.Op, lost []*shardpb.LostRecord) ([][]byte, *pb.Error) {
 	records, size := make([][]byte, len(ops)), 0
 	for i, op := range ops {
-		records[i] = cm.replaced(c, c.record(tenant, op.Key), i, lost)
+		records[i] = cm.replaced(c, c.appendRecord(c.keyRoom[:0], tenant, op.Key), i, lost)
 		if size += compression.Size(parseRecord(records[i]).compressed); size > limits.OverwrittenBytes {
 			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
 		}

@@ -159,7 +159,12 @@ func (cm *committer) answer(c *change, tenant string, r *idempotencyRecord) (ans
 	if !c.awaited {
 		return answer
 	}
-	answer.Response = &pb.Response{Body: &pb.Response_Commit{Commit: c.describeCommit(tenant, r)}}
+	parts := &struct {
+		response pb.Response
+		body     pb.Response_Commit
+	}{body: pb.Response_Commit{Commit: c.describeCommit(tenant, r)}}
+	parts.response.Body = &parts.body
+	answer.Response = &parts.response
 	if r.origin == c.here {
 		answer.Offset = r.offset
 	}

@@ -31,4 +31,6 @@ func (d *commandDecoder) decode(data []byte) (*shardpb.Command, error) {
 }
 
 // forget lets go of the last command's data.
-func (d *commandDecoder) forget() { *d = commandDecoder{} }
+func (d *commandDecoder) forget() {
+	*d = commandDecoder{commit: pb.CommitRequest{Ops: emptied(d.commit.Ops)}}
+}

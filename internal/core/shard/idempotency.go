@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -153,7 +154,8 @@ func (c *change) keepIdempotencyRecord(tenant, key string, r idempotencyRecord) 
 		c.beginPostponedGeneration()
 	}
 	h := hashKey(tenant, key)
-	c.set(c.idempotencyRecord(c.state.IdempotencyGeneration, h), r.appendTo(c.scratch()))
+	under := appendKeyHash(c.scratchKey(schema.IdempotencyRecords), c.state.IdempotencyGeneration, h)
+	c.set(under, r.appendTo(c.scratch()))
 	c.bloomFilter.add(c.state.IdempotencyGeneration, h)
 	if !c.state.GenerationUsed {
 		c.state.GenerationUsed, c.restated = true, true

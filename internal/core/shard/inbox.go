@@ -21,8 +21,9 @@ type inboxWriter struct {
 	handovers *handoverWriter
 	resolver  *resolver
 
-	// filed is each batch's in turn, which spares an allocation.
+	// These are each batch's in turn, which spares their allocations.
 	filed filing
+	entry shardpb.Entry
 }
 
 // receive applies a batch of the other region's log. The inbox's position is the key of its last
@@ -46,10 +47,12 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 	filed := &w.filed
 	defer func() { *filed = filing{} }()
 	wasOpen := a.ForkOpen()
-	e := &shardpb.Entry{} // nothing keeps it, or its list of operations
+	e := &w.entry // nothing keeps it, or its list of operations
+	letGo := func() { *e = shardpb.Entry{Ops: emptied(e.Ops)} }
+	defer letGo()
 	for i, raw := range b.Entries {
 		c.mustExtendInbox(b.First + uint64(i))
-		*e = shardpb.Entry{Ops: e.Ops[:0]}
+		letGo()
 		if fault := w.misfit(c, b, raw, e); fault != nil {
 			w.halt(c, fmt.Sprintf("entry %d of log %s: %v", a.Inbox.End+1, pb.LogName(b.Origin, c.shard.ID), fault))
 			return refusedBatch("the shard has halted")

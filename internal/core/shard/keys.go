@@ -97,7 +97,11 @@ func (k keys) dictionaryKey(id compression.ID) []byte {
 func offsetOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
 func (k keys) idempotencyRecord(generation uint32, h keyHash) []byte {
-	return append(binary.BigEndian.AppendUint32(k.start(schema.IdempotencyRecords, 4+len(h)), generation), h[:]...)
+	return appendKeyHash(k.start(schema.IdempotencyRecords, 4+len(h)), generation, h)
+}
+
+func appendKeyHash(b []byte, generation uint32, h keyHash) []byte {
+	return append(binary.BigEndian.AppendUint32(b, generation), h[:]...)
 }
 
 func (k keys) namesakes(h keyHash) []byte { return append(k.start(schema.Namesakes, len(h)), h[:]...) }

@@ -34,7 +34,8 @@ type workspace struct {
 
 	auditing bool // see owed.go
 
-	finished *change // between Apply and Applied
+	batchRoom change  // for each batch in turn
+	finished  *change // between Apply and Applied
 }
 
 // Load implements replica.StateMachine, as does Loaded.

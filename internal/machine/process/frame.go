@@ -2,6 +2,7 @@ package process
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"io"
 
@@ -13,6 +14,16 @@ import (
 type frame struct {
 	topic machine.Topic
 	body  []byte
+	// borrowed says that the body lasts only until its sender's call returns. Most frames have left by then.
+	borrowed bool
+}
+
+// kept returns the frame with a body that lasts.
+func (f frame) kept() frame {
+	if f.borrowed {
+		return frame{topic: f.topic, body: bytes.Clone(f.body)}
+	}
+	return f
 }
 
 const frameHeaderBytes = 5

@@ -62,7 +62,7 @@ func (r *route) send(f frame) {
 		r.busy, err = c.send(withoutWaiting, f)
 		metrics.count(f, err == nil)
 	case r.queued < limit:
-		r.queue, r.queued, r.busy = append(r.queue, f), r.queued+f.weight(), true
+		r.queue, r.queued, r.busy = append(r.queue, f.kept()), r.queued+f.weight(), true
 	default:
 		metrics.count(f, false)
 	}

@@ -72,14 +72,22 @@ func newTransport(c Config, l *loop, metrics *metrics) *transport {
 }
 
 func (t *transport) Send(to machine.Peer, topic machine.Topic, body []byte) {
-	switch {
+	t.send(to, frame{topic: topic, body: body})
+}
+
+func (t *transport) SendCopy(to machine.Peer, topic machine.Topic, body []byte) {
+	t.send(to, frame{topic: topic, body: body, borrowed: true})
+}
+
+func (t *transport) send(to machine.Peer, f frame) {
+	switch topic, body := f.topic, f.body; {
 	case !topic.Allowed(t.self.Site, to.Site) || len(body) > limits.MessageBytes:
 		t.config.Log.Error("dropped a message that may not be sent", "topic", topicName(topic), "to", to.Site.String(), "bytes", len(body))
 	case to == t.self.Peer:
-		t.loop.post(event{from: &t.self, topic: topic, body: body})
+		t.loop.post(event{from: &t.self, topic: topic, body: f.kept().body})
 	default:
 		r := t.route(routeKey{to, topic.Lane()})
-		r.send(frame{topic, body})
+		r.send(f)
 		// A connection over the link takes three round trips to open, which no client should wait
 		// for. So the lanes that clients wait on stay open wherever the mirror has a partner.
 		if topic == machine.TopicMirrorBeat && r.current() != nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"log/slog"
 	"time"
 
@@ -168,6 +169,10 @@ func (m *Machine) Send(to machine.Peer, topic machine.Topic, body []byte) {
 	for _, target := range w.Route(m, to) {
 		m.deliver(target, topic, body)
 	}
+}
+
+func (m *Machine) SendCopy(to machine.Peer, topic machine.Topic, body []byte) {
+	m.Send(to, topic, bytes.Clone(body))
 }
 
 func (m *Machine) deliver(target *Machine, topic machine.Topic, body []byte) {

@@ -181,11 +181,12 @@ func (d *dispatcher) askGroup(group uint32, actor string, request *pb.Request, r
 
 // clientJob is safe from any goroutine.
 func clientJob(group uint32, actor string, request *pb.Request, respond func(*pb.Response)) *job {
-	j := &job{
-		Question: &routerpb.Question{Actor: actor, Group: group, Body: &routerpb.Question_Request{Request: request}},
-		expiry:   expiryOf(request),
-		respond:  respond,
-	}
+	parts := &struct {
+		question routerpb.Question
+		body     routerpb.Question_Request
+	}{routerpb.Question{Actor: actor, Group: group}, routerpb.Question_Request{Request: request}}
+	parts.question.Body = &parts.body
+	j := &job{Question: &parts.question, expiry: expiryOf(request), respond: respond}
 	j.weigh()
 	return j
 }

@@ -153,6 +153,10 @@ func (m observed) Send(to machine.Peer, topic machine.Topic, body []byte) {
 	m.Machine.Send(to, topic, body)
 }
 
+func (m observed) SendCopy(to machine.Peer, topic machine.Topic, body []byte) {
+	m.Send(to, topic, slices.Clone(body))
+}
+
 func (m observed) Go(work, done func()) {
 	if delay, late := m.node.loopDelay, done; delay > 0 {
 		done = func() { m.After(delay, late) }

@@ -232,16 +232,29 @@ func (h *Host) Replicas() []ReplicaReport {
 	reports := make([]ReplicaReport, 0, len(h.sorted))
 	for _, g := range h.sorted {
 		if !g.eraser.erasing {
-			membership, _ := g.memberKeeper.committedMembership()
-			voters := slices.Clone(membership.GetVoters())
-			reports = append(reports, ReplicaReport{
-				ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.replicator.settled(),
-				Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned(), Awaited: g.repairer.awaited(), Lost: g.LostValues(),
-				Unfiled: len(h.unfiled[g.id]) > 0, Stuck: cmp.Or(g.eraser.failure, g.logMender.filing.failure),
-			})
+			reports = append(reports, g.describe())
 		}
 	}
 	return reports
+}
+
+// Replica describes one of them.
+func (h *Host) Replica(id GroupID) (_ ReplicaReport, exists bool) {
+	if g := h.groups[id]; g != nil && !g.eraser.erasing {
+		return g.describe(), true
+	}
+	return ReplicaReport{}, false
+}
+
+func (g *Group) describe() ReplicaReport {
+	membership, _ := g.memberKeeper.committedMembership()
+	return ReplicaReport{
+		ID: g.id, Status: g.status, Behind: g.Behind(),
+		Voters: slices.Clone(membership.GetVoters()), Settled: g.replicator.settled(),
+		Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned(),
+		Awaited: g.repairer.awaited(), Lost: g.LostValues(),
+		Unfiled: len(g.host.unfiled[g.id]) > 0, Stuck: cmp.Or(g.eraser.failure, g.logMender.filing.failure),
+	}
 }
 
 // Rescuing returns the groups whose replicas here may have writes that they have yet to hand to the leader (rescue.go).

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -119,7 +118,7 @@ func (p *peer) flush() {
 	clear(p.newsOf)
 	p.news = p.news[:0]
 	if len(p.batch) > 0 {
-		p.host.m.Send(p.address, machine.TopicRaft, bytes.Clone(p.batch))
+		p.host.m.SendCopy(p.address, machine.TopicRaft, p.batch)
 		p.batch = emptied(p.batch)
 	}
 }

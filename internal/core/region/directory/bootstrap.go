@@ -44,12 +44,7 @@ func (c *bootstrapper) isForsaken() bool {
 
 // ownReplica describes this node's replica of the directory. An empty one knows of no voters.
 func (c *bootstrapper) ownReplica() (_ replica.ReplicaReport, exists bool) {
-	for _, r := range c.host.Replicas() {
-		if r.ID == replica.DirectoryGroup {
-			return r, true
-		}
-	}
-	return replica.ReplicaReport{}, false
+	return c.host.Replica(replica.DirectoryGroup)
 }
 
 // place holds only until a controller next speaks, when the agent puts the cluster map's placement in its stead.
