@@ -13,6 +13,11 @@ const (
 	lightItems = 16
 )
 
+var (
+	unreadCommit = &pb.Request_Commit{Commit: &pb.CommitRequest{}}
+	errExpired   = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request expired before this node had read it; try again")
+)
+
 // admitEncoded is admit for a caller's protobuf.
 //
 // A batch of 8 MB can name four million tenants to move. If it were decoded first and found forbidden afterwards,
@@ -22,6 +27,9 @@ func (s *Server) admitEncoded(caller *pb.Credential, encoded []byte) (pass, *pb.
 	outline, refusal := validate.Measure(encoded)
 	if refusal != nil {
 		return s.passFor(caller, &pb.Request{Id: outline.ID}, 0), refusal
+	}
+	if outline.IsExpiredCommit() { // In an overload most have expired in their sockets.
+		return s.passFor(caller, &pb.Request{Id: outline.ID, Body: unreadCommit}, 0), errExpired
 	}
 	if len(encoded) <= lightBytes && outline.Messages+outline.Strings <= lightItems {
 		request, refusal := outline.Decode()

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -55,6 +56,7 @@ type Outline struct {
 
 	encoded []byte
 	body    field
+	expiry  int64
 	unknown bool // it has a field that this node does not know
 }
 
@@ -70,6 +72,8 @@ func Measure(encoded []byte) (Outline, *pb.Error) {
 			return o, tooManyFields()
 		case f.number == idField:
 			o.ID = f.integer
+		case f.number == expiryField:
+			o.expiry = int64(f.integer)
 		case requestShape.field(f.number).message == nil:
 			o.unknown = o.unknown || !requestShape.field(f.number).scalar
 		case o.body.number != 0:
@@ -130,6 +134,11 @@ func (o *Outline) count(s *shape, message []byte) *pb.Error {
 	return nil
 }
 
+// IsExpiredCommit reports whether the request is a commit that may no longer start.
+func (o *Outline) IsExpiredCommit() bool {
+	return o.body.number == commitField && o.expiry != 0 && o.expiry <= int64(clock.Now())
+}
+
 // Head decodes a request that was measured, but for its lists, its unknown fields and whatever is too long to be valid.
 func (o *Outline) Head() *pb.Request {
 	head, s := &pb.Request{Id: o.ID}, requestShape.field(o.body.number).message
@@ -183,7 +192,7 @@ func (o *Outline) blank() *pb.Request {
 	return &whole.request
 }
 
-// field is one field on the wire, with its value if that is bytes or a varint.
+// field is one field on the wire, with its value if that is bytes, a varint or a fixed64.
 type field struct {
 	number  protowire.Number
 	bytes   []byte
@@ -212,6 +221,8 @@ func nextField(message []byte) (f field, rest []byte, ok bool) {
 		f.bytes, n = protowire.ConsumeBytes(rest)
 	case protowire.VarintType:
 		f.integer, n = protowire.ConsumeVarint(rest)
+	case protowire.Fixed64Type:
+		f.integer, n = protowire.ConsumeFixed64(rest)
 	default:
 		n = protowire.ConsumeFieldValue(number, kind, rest)
 	}

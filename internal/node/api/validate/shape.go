@@ -42,6 +42,8 @@ var (
 	requestShape      = shapeOf(requestDescriptor)
 	idField           = requestDescriptor.Fields().ByName("id").Number()
 	getField          = requestDescriptor.Fields().ByName("get").Number()
+	commitField       = requestDescriptor.Fields().ByName("commit").Number()
+	expiryField       = requestDescriptor.Fields().ByName("expiry").Number()
 	bearerField       = requestDescriptor.Fields().ByName("bearer").Number()
 )
 
