@@ -11,7 +11,7 @@ import (
 
 const (
 	// batchBytes is the size at which a batch goes without waiting for the end of the turn.
-	batchBytes = 1 << 20
+	batchBytes = keptBufferBytes / 2
 	// keptBufferBytes bounds the buffers that are used again. A new one is memory that the processor has not cached,
 	// and to grow it from nothing in every round costs a leader that is catching up more than to encrypt it.
 	keptBufferBytes = 512 << 10

@@ -195,6 +195,14 @@ func (s *logStore) takeBuffer() (buffer []byte) {
 	return buffer
 }
 
+// returnBuffer keeps a larger one the more memory the node has. In an overload it would otherwise grow one from
+// nothing for each sync, just when it has least time.
+func (s *logStore) returnBuffer(buffer []byte) {
+	if cap(buffer) <= max(keptBufferBytes, int(s.segmentBytes/4)) {
+		s.buffers = append(s.buffers, buffer[:0])
+	}
+}
+
 func (s *logStore) appendRecord(w *write, kind uint64, id GroupID, fields func([]byte) []byte) location {
 	last, start := w.segment, len(w.data)
 	w.data = fields(appendNumbers(append(w.data, make([]byte, recordHeader)...), kind, uint64(id)))
@@ -266,7 +274,7 @@ func (s *logStore) seal() (work func() error, done func()) {
 	done = func() {
 		s.written = end
 		if len(writes) > 0 {
-			s.buffers = append(s.buffers, emptied(writes[0].data))
+			s.returnBuffer(writes[0].data)
 		}
 	}
 	return func() error {

@@ -17,7 +17,7 @@ var (
 )
 
 const (
-	proposalBytes  = limits.MessageBytes - 2*batchBytes
+	proposalBytes  = limits.MessageBytes - 2*appendBytes
 	unappliedBytes = 16 << 20 // a group's proposals on their way
 )
 
