@@ -15,8 +15,6 @@ var trials = map[string]func(context.Context) (string, error){
 	"list":    lists.cost,
 	"threads": scaleThreads,
 
-	"vary":        peak.compare,
-	"vary-writes": peakWrites.compare,
 	"parts":       hold(peak, peakWrites, peakReads),
 	"peak-writes": hold(peakWrites),
 

@@ -9,7 +9,6 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/call/callpb"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -140,7 +139,6 @@ func (l *Line[Q, A, PQ, PA]) room(to machine.Peer, part *callpb.Part) *callpb.Pa
 		l.flush(q)
 	}
 	q.size += size
-	q.throttle.Gap = limits.Switch('c', time.Millisecond, gap)
 	q.throttle.Kick()
 	return q.open()
 }

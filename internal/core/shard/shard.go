@@ -165,9 +165,6 @@ func (s *Shard) SetReturning(returning bool) { s.returning.Store(returning) }
 // AppliedIndex returns how far into its group's log the replica has got.
 func (s *Shard) AppliedIndex() uint64 { return s.group.AppliedIndex() }
 
-// Hurry tells the replica that a reader waits for its next entries.
-func (s *Shard) Hurry() { s.group.Hurry() }
-
 // Barrier calls done once this replica, the leader, has applied all that was committed before the call.
 func (s *Shard) Barrier(done func(error)) { s.group.Barrier(done) }
 

@@ -3,8 +3,6 @@ package process
 import (
 	"sync"
 	"sync/atomic"
-
-	"tidewell.dev/homeport/internal/limits"
 )
 
 // keptWorkers is how many goroutines wait for more work once done. A new one must grow its stack to
@@ -28,14 +26,7 @@ func (w *workers) Go(work, done func()) {
 	})
 }
 
-func (w *workers) Compute(work, done func()) {
-	if limits.Switch('i', 1, 0) == 0 {
-		w.Go(work, done)
-		return
-	}
-	work()
-	w.loop.Soon(done)
-}
+func (w *workers) Compute(work, done func()) { w.Go(work, done) }
 
 func (w *workers) start(job func()) {
 	w.all.Add(1)

@@ -11,7 +11,6 @@ import (
 	"runtime"
 	"time"
 
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/system/usage"
 )
 
@@ -67,7 +66,7 @@ func (g *governor) run(ctx context.Context) {
 		time.Sleep(period)
 		took, used := time.Since(began), usage.CPU()-spent
 		began, spent = began.Add(took), spent+used
-		runtime.GOMAXPROCS(limits.Switch('t', 1, g.observe(float64(used)/float64(took), took-period)))
+		runtime.GOMAXPROCS(g.observe(float64(used)/float64(took), took-period))
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard"
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -40,7 +39,6 @@ func (r *reader) considerEarly(j *job, s *shard.Shard, response *pb.Response) {
 func (r *reader) await(j *job, s *shard.Shard, until machine.Instant) {
 	p := &parked{job: j, awaited: shard.AwaitedBy(j.GetRequest())}
 	r.early[s.ID] = append(r.early[s.ID], p)
-	s.Hurry()
 	p.timeout = r.deadlines.At(until, func() {
 		if p.job != nil {
 			p.job = nil // wake drops it; a search here would make many waits cost the square of their number
@@ -77,9 +75,6 @@ func (r *reader) wake(s *shard.Shard) {
 		}
 		return over
 	})
-	if len(r.early[s.ID]) > 0 && limits.Switch('h', 1, 0) == 0 {
-		s.Hurry()
-	}
 	for _, j := range ready {
 		r.jobs.inTurn(j, func(j *job) { r.readHere(j, s) })
 	}

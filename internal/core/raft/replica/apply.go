@@ -9,7 +9,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage"
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -58,28 +57,19 @@ type applier struct {
 
 	committed   []*raftpb.Message // Raft's requests to apply entries, until all their entries are applied
 	listed      bool              // among the host's unapplied
-	lacksMemory bool              // for its next job, when it last tried
 	lastJobTook time.Duration
-	restsUntil  machine.Instant // see rest.go
-	jobBytes    int             // see SetJobBytes
+	jobBytes    int // see SetJobBytes
 }
 
 // startApplying starts a job for each group that has entries to apply, and may.
 func (h *Host) startApplying() {
 	var shared []*applyJob
 	var sharedTime time.Duration
-	now := h.m.Now()
-	var due []*Group
-	h.unapplied = slices.DeleteFunc(h.unapplied, func(g *Group) bool {
-		if g.applier.resting(now) {
-			return false
-		}
-		due = append(due, g)
-		return true
-	})
-	for _, g := range due {
+	waiting := h.unapplied
+	h.unapplied = nil
+	for _, g := range waiting {
 		g.applier.listed = false
-		switch job := g.applier.nextJob(now); {
+		switch job := g.applier.nextJob(); {
 		case job == nil:
 		case g.id == DirectoryGroup:
 			job.run()
@@ -90,7 +80,7 @@ func (h *Host) startApplying() {
 			shared = append(shared, job)
 			sharedTime += g.applier.lastJobTook
 		}
-		full := sharedTime >= limits.Switch('s', time.Microsecond, followerSharedTime) || sharedTime >= limits.Switch('s', time.Microsecond, leaderSharedTime) && g.lead != nil
+		full := sharedTime >= followerSharedTime || sharedTime >= leaderSharedTime && g.lead != nil
 		if full && h.m.Cores() > 2 {
 			h.runJobs(shared)
 			shared, sharedTime = nil, 0
@@ -111,12 +101,11 @@ func (ap *applier) applySoon() {
 
 // nextJob returns nil if the group has nothing to apply, or is held. The entries of a group that is held stay in its
 // log. Its leader's admission window then fills, so new writes wait there and are refused if they wait too long.
-func (ap *applier) nextJob(now machine.Instant) *applyJob {
+func (ap *applier) nextJob() *applyJob {
 	if len(ap.committed) == 0 || ap.busy() || ap.holder.held != nil || ap.holder.spoiled || ap.holder.stopAt != 0 && ap.applied.Index >= ap.holder.stopAt {
 		return nil
 	}
-	ap.lacksMemory = ap.awaitsMemory()
-	if ap.lacksMemory {
+	if ap.awaitsMemory() {
 		ap.applySoon()
 		return nil
 	}
@@ -132,7 +121,6 @@ func (ap *applier) nextJob(now machine.Instant) *applyJob {
 		job.offered = slices.DeleteFunc(job.offered, func(e *raftpb.Entry) bool { return e.GetIndex() > ap.holder.stopAt })
 	}
 	ap.busySince = ap.host.now
-	ap.planRest(now)
 	return job
 }
 

@@ -141,7 +141,7 @@ func (h *Host) saveLargest() {
 			h.save(g)
 		}
 	}
-	if slices.ContainsFunc(h.unapplied, func(g *Group) bool { return g.applier.lacksMemory && !g.applier.awaitsMemory() }) {
+	if slices.ContainsFunc(h.unapplied, func(g *Group) bool { return !g.applier.awaitsMemory() }) {
 		h.turnSoon()
 	}
 }

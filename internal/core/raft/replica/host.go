@@ -91,7 +91,6 @@ type Host struct {
 	proposing  []*Group // in the next round
 	lingering  []*Group // for a later one
 	respite    respite
-	rests      rests
 	readBacks  readBackQueue
 
 	saves      int // that are under way; see saveLargest
@@ -296,7 +295,6 @@ func (h *Host) tick() {
 
 	h.syncer.watch()
 	h.watchWorkers()
-	h.rests.review()
 	h.newlyUnfiled.run()
 	h.saveLargest()
 	h.tendDiskRecords()

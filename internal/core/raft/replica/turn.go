@@ -98,7 +98,6 @@ func (pl *pipeline) collect() {
 		case raftpb.MsgStorageApply:
 			pl.applier.committed = append(pl.applier.committed, m)
 			pl.applier.applySoon()
-			pl.host.rests.commits++
 		default:
 			pl.send(m)
 		}
