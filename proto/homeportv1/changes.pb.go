@@ -347,7 +347,7 @@ type ShardChangesRequest struct {
 	Bytes uint32 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The page is empty, so its first item may have any size.
 	First bool `protobuf:"varint,8,opt,name=first,proto3" json:"first,omitempty"`
-	// The cursor has room for another walk.
+	// A walk may begin or go on.
 	MayWalk bool `protobuf:"varint,9,opt,name=may_walk,json=mayWalk,proto3" json:"may_walk,omitempty"`
 	// The consumer will not wait, so only the leader should say that there is nothing.
 	Impatient     bool `protobuf:"varint,10,opt,name=impatient,proto3" json:"impatient,omitempty"`
@@ -536,8 +536,10 @@ type FeedPlace struct {
 	// The logs no longer lead on from here, so a walk is due.
 	Stale bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Entries that the consumer had passed are no longer in force, so it may have tenants that do not exist.
-	Undone        bool      `protobuf:"varint,5,opt,name=undone,proto3" json:"undone,omitempty"`
-	Walk          *FeedWalk `protobuf:"bytes,6,opt,name=walk,proto3" json:"walk,omitempty"`
+	Undone bool      `protobuf:"varint,5,opt,name=undone,proto3" json:"undone,omitempty"`
+	Walk   *FeedWalk `protobuf:"bytes,6,opt,name=walk,proto3" json:"walk,omitempty"`
+	// The logs had more than fitted when they were last read.
+	Backlog       bool `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +614,13 @@ func (x *FeedPlace) GetWalk() *FeedWalk {
 		return x.Walk
 	}
 	return nil
+}
+
+func (x *FeedPlace) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
+	}
+	return false
 }
 
 type LogOffsets struct {
@@ -816,14 +825,15 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.ChangeR\x05items\x12,\n" +
 	"\x05place\x18\x02 \x01(\v2\x16.homeport.v1.FeedPlaceR\x05place\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12)\n" +
-	"\x04stop\x18\x04 \x01(\x0e2\x15.homeport.v1.FeedStopR\x04stop\"\xd9\x01\n" +
+	"\x04stop\x18\x04 \x01(\x0e2\x15.homeport.v1.FeedStopR\x04stop\"\xf3\x01\n" +
 	"\tFeedPlace\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.homeport.v1.LogOffsetsR\x02at\x124\n" +
 	"\trelies_on\x18\x02 \x01(\v2\x17.homeport.v1.LogOffsetsR\breliesOn\x12\x14\n" +
 	"\x05check\x18\x03 \x01(\aR\x05check\x12\x14\n" +
 	"\x05stale\x18\x04 \x01(\bR\x05stale\x12\x16\n" +
 	"\x06undone\x18\x05 \x01(\bR\x06undone\x12)\n" +
-	"\x04walk\x18\x06 \x01(\v2\x15.homeport.v1.FeedWalkR\x04walk\"4\n" +
+	"\x04walk\x18\x06 \x01(\v2\x15.homeport.v1.FeedWalkR\x04walk\x12\x18\n" +
+	"\abacklog\x18\a \x01(\bR\abacklog\"4\n" +
 	"\n" +
 	"LogOffsets\x12\x12\n" +
 	"\x04east\x18\x01 \x01(\x04R\x04east\x12\x12\n" +

@@ -83,6 +83,11 @@ var feedMutants = []mutant{
 		feedStory("TestAConsumerThatTheLogsHaveOutrunHearsOfEachDeletionSinceItsCursor"),
 	},
 	{
+		"feed: let a reset keep a consumer from the logs",
+		[]edit{{"frontdoor/router/feed_page.go", " || slices.ContainsFunc(p.cursor.places, (*pb.FeedPlace).GetBacklog)", ""}},
+		feedStory("TestALongResetDoesNotLetTheLogsOfAnotherShardOutrunItsConsumer"),
+	},
+	{
 		"feed: give only the first operation of a write",
 		[]edit{{"shard/feed_logs.go", "Ops: e.Ops}", "Ops: e.Ops[:min(len(e.Ops), 1)]}"}},
 		catcher{"test/simulation", "TestSeedsWithConsumers"},

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"github.com/zeebo/xxh3"
-
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -43,6 +41,7 @@ func (r *reading) readChanges(q *pb.ShardChangesRequest, scope *pb.TenantScope) 
 	if e := r.regaining(r.view.Region.Other()); e != nil {
 		return e.Response()
 	}
+	f.place.Backlog = false
 	switch fate := f.fateOfPlace(); {
 	case fate == ownership.NotYet:
 		f.stop(pb.FeedStop_FEED_STOP_BEHIND)
@@ -62,7 +61,7 @@ func (r *reading) readChanges(q *pb.ShardChangesRequest, scope *pb.TenantScope) 
 }
 
 func (f *feeding) advance() {
-	if f.q.First && f.toss()&1 == 0 { // A large tenant's records need an empty page.
+	if f.q.First { // A large tenant's records need an empty page.
 		f.walk()
 	}
 	if !f.place.AwaitsWalk() {
@@ -74,12 +73,6 @@ func (f *feeding) advance() {
 		p.ReliesOn = nil
 	}
 	f.place.Check = f.checkOfPlace()
-}
-
-// toss returns bits that change with any progress. They choose what comes first in a page: the walk or the logs, and
-// which log. With a fixed order, a backlog in one would keep a consumer from the next until that was trimmed.
-func (f *feeding) toss() uint64 {
-	return xxh3.HashStringSeed(f.place.Walk.GetKey(), f.place.At.Of(pb.East)+f.place.At.Of(pb.West))
 }
 
 // reach returns the last entry of a log that the place rests on.

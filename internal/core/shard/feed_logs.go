@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"math/bits"
+
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -18,7 +20,8 @@ func (f *feeding) followLogs() {
 	if f.skipQuietLogs() {
 		return
 	}
-	origin := bothLogs[f.toss()>>1&1]
+	// Either may come first, or a backlog in one would keep a consumer from the other until that was trimmed.
+	origin := bothLogs[bits.OnesCount64(f.place.At.East+f.place.At.West)%2]
 	waited := f.followLog(origin)
 	for !f.place.AwaitsWalk() {
 		origin = origin.Other()
@@ -89,6 +92,7 @@ func (f *feeding) followLog(origin pb.Region) (waits bool) {
 		case first > last:
 			return f.stop(pb.FeedStop_FEED_STOP_CROSSING)
 		case f.work.full() || f.itemsLeft() == 0:
+			f.place.Backlog = true
 			return f.stop(pb.FeedStop_FEED_STOP_MORE)
 		}
 		entries := f.entries(origin, first, last, max(f.itemsLeft(), feedReadEntries), feedReadBytes)
@@ -104,6 +108,7 @@ func (f *feeding) followLog(origin pb.Region) (waits bool) {
 				return true
 			}
 			if !f.pass(origin, offset, e) {
+				f.place.Backlog = f.place.Backlog || f.part.Stop == pb.FeedStop_FEED_STOP_FULL && !f.heldUp
 				return false
 			}
 			f.place.At.Raise(origin, offset)

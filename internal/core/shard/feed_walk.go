@@ -88,8 +88,11 @@ func (f *feeding) passBeforeReset(item *pb.Change) bool {
 }
 
 func (f *feeding) walk() {
-	for goesOn := true; goesOn && f.place.Walk != nil && f.err == nil; {
+	for goesOn := f.q.MayWalk; goesOn && f.place.Walk != nil && f.err == nil; {
 		goesOn = f.walkOn()
+	}
+	if f.place.Walk != nil {
+		f.stop(pb.FeedStop_FEED_STOP_CROSSING)
 	}
 }
 

@@ -150,3 +150,35 @@ func TestACursorOfAnotherClusterGetsResets(t *testing.T) {
 		k.equalsStore(West)
 	}
 }
+
+func TestALongResetDoesNotLetTheLogsOfAnotherShardOutrunItsConsumer(t *testing.T) {
+	c := NewCluster(t, shortLogs)
+	large := "large"
+	for pb.ShardOf(large, 2) == pb.ShardOf("busy", 2) {
+		large += "r"
+	}
+	c.Create("busy", East)
+	c.Create(large, East)
+	for i := range 4 {
+		records := fill(large, 1000, "1")
+		for _, op := range records.GetCommit().Ops {
+			op.Key += fmt.Sprint("-", i)
+		}
+		c.Must(East, records)
+	}
+	c.Converge()
+	k, resets := follow(c, &pb.ChangesRequest{Limit: 8}), 0
+	for range 200 {
+		for _, item := range k.page(West).Items {
+			if item.Kind == pb.ChangeReset {
+				resets++
+			}
+		}
+		for range 3 {
+			c.Must(East, Put("busy", "a", "1", ""))
+		}
+		c.Run(200 * time.Millisecond)
+	}
+	Equal(c, "the count of resets", resets, 2)
+	Equal(c, "the count of the large tenant's records", len(k.has[large].Records), 4000)
+}

@@ -15,7 +15,7 @@ import (
 
 // feedCursor is all that is known of a consumer of the change feed. It names no node and no region.
 //
-// It has to fit in a URL, so a shard's usual place is spelled in about twelve bytes: two offsets and their check.
+// It has to fit in a URL, so a shard's usual place is spelled in about thirteen bytes: two offsets and their check.
 // The cursor is not signed. One that is made up can only make its own feed wrong, since a request's tenant and
 // its token alone decide what it may be shown.
 type feedCursor struct {
@@ -91,6 +91,7 @@ const (
 	placeUndone
 	placeRelies
 	placeWalks
+	placeBacklog
 )
 
 func appendPlace(b []byte, p *pb.FeedPlace) []byte {
@@ -99,7 +100,7 @@ func appendPlace(b []byte, p *pb.FeedPlace) []byte {
 	}
 	is := protowire.EncodeBool
 	flags := placeBegun | placeStale*is(p.Stale) | placeUndone*is(p.Undone)
-	flags |= placeRelies*is(p.ReliesOn != nil) | placeWalks*is(p.Walk != nil)
+	flags |= placeRelies*is(p.ReliesOn != nil) | placeWalks*is(p.Walk != nil) | placeBacklog*is(p.Backlog)
 	b = protowire.AppendVarint(b, flags)
 	b = protowire.AppendVarint(b, p.At.East)
 	b = protowire.AppendVarint(b, p.At.West)
@@ -157,7 +158,7 @@ func (in *cursorReader) place() *pb.FeedPlace {
 	if flags&placeBegun == 0 {
 		return &pb.FeedPlace{}
 	}
-	p := &pb.FeedPlace{Stale: flags&placeStale != 0, Undone: flags&placeUndone != 0}
+	p := &pb.FeedPlace{Stale: flags&placeStale != 0, Undone: flags&placeUndone != 0, Backlog: flags&placeBacklog != 0}
 	p.At = &pb.LogOffsets{East: in.number(), West: in.number()}
 	p.Check = consume(in, protowire.ConsumeFixed32)
 	if flags&placeRelies != 0 {

@@ -116,20 +116,23 @@ func (p *feedPage) mayAskNext() bool {
 }
 
 func (p *feedPage) needsAllRoom(turn feedTurn) bool {
-	place := p.cursor.places[turn.place]
-	return turn.alone || resets(place) || place.Undone
+	return turn.alone || p.mayWalk(p.cursor.places[turn.place])
 }
 
 func resets(place *pb.FeedPlace) bool { return place.Walk != nil || place.AwaitsWalk() }
 
-func (p *feedPage) mayWalk() bool {
+// mayWalk has walks wait while any log has a backlog. Records can wait, and a log is trimmed.
+func (p *feedPage) mayWalk(place *pb.FeedPlace) bool {
+	if !resets(place) && !place.Undone || slices.ContainsFunc(p.cursor.places, (*pb.FeedPlace).GetBacklog) {
+		return false
+	}
 	walks := 0
-	for _, place := range p.cursor.places {
-		if place.Walk != nil {
+	for _, other := range p.cursor.places {
+		if other.Walk != nil {
 			walks++
 		}
 	}
-	return walks < feedWalks
+	return place.Walk != nil || walks < feedWalks
 }
 
 func (p *feedPage) askNext() {
@@ -146,7 +149,7 @@ func (p *feedPage) askNext() {
 		Shard: uint32(p.cursor.first + turn.place), Place: p.cursor.places[turn.place],
 		Tenant: p.q.Tenant, Partition: p.q.Partition, Partitions: p.q.Partitions,
 		Items: uint32(share.items), Bytes: uint32(share.bytes),
-		First: p.alone && len(p.items) == 0, MayWalk: p.alone && p.mayWalk(),
+		First: p.alone && len(p.items) == 0, MayWalk: p.mayWalk(p.cursor.places[turn.place]),
 		Impatient: p.wait() < feedGap && len(p.items) == 0,
 	}
 	// A refusal may come at once, and must not end the round under its caller.
@@ -168,6 +171,8 @@ func (p *feedPage) take(q *pb.ShardChangesRequest, response *pb.Response) {
 	p.room.bytes += int(q.Bytes) - int(part.GetBytes())
 	if part == nil {
 		p.refusal = response
+		p.cursor.places[place] = q.Place.CloneVT() // A read that was given up may still have it.
+		p.cursor.places[place].Backlog = false
 		return
 	}
 	p.items = append(p.items, part.Items...)
@@ -211,8 +216,8 @@ func (p *feedPage) respond() {
 	if len(p.queue) > 0 {
 		p.cursor.turn = p.queue[0].place
 	}
-	p.cursor.drained = len(p.queue) == 0 && len(p.items) > 0
 	behind := len(p.queue) > 0 || p.refusal != nil || slices.ContainsFunc(p.cursor.places, resets)
+	p.cursor.drained = !behind && len(p.items) > 0
 	page := &pb.ChangesResponse{Items: p.items, Next: p.cursor.spell(p.q), Behind: behind}
 	page.CaughtUp = !behind && !p.expecting
 	p.reply(&pb.Response{Unconfirmed: p.unconfirmed, Body: &pb.Response_Changes{Changes: page}})
