@@ -117,6 +117,9 @@ func (regions statuses) concerns() (lines []string) {
 		if silent := a.value.NodesSilent; len(silent) > 0 {
 			lines = append(lines, fmt.Sprintf("%s: no answer from %s", a.region.Name(), strings.Join(silent, ", ")))
 		}
+		if unused := a.value.NodesUnused; len(unused) > 0 {
+			lines = append(lines, fmt.Sprintf("%s: these nodes hold nothing: %s", a.region.Name(), strings.Join(unused, ", ")))
+		}
 		if a.value.WitnessKeepsNoFile {
 			lines = append(lines, a.region.Name()+": the witness forgets retired histories when it restarts; give it --data")
 		}

@@ -150,6 +150,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	r.Start(host, driver)
 	core := &Core{region: m.Self().Site.Region(), host: host, directory: d, lease: l, router: r, driver: driver}
 	d.SetAlone(core.alone)
+	d.SetWorkCounter(r.Work)
 	d.Start(host)
 	return core, nil
 }

@@ -721,6 +721,11 @@ func (m *StatusResponse) CloneVT() *StatusResponse {
 		copy(tmpContainer, rhs)
 		r.NodesSilent = tmpContainer
 	}
+	if rhs := m.NodesUnused; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.NodesUnused = tmpContainer
+	}
 	if rhs := m.TenantsInTransitNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3437,6 +3442,17 @@ func (m *StatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa0
+	}
+	if len(m.NodesUnused) > 0 {
+		for iNdEx := len(m.NodesUnused) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.NodesUnused[iNdEx])
+			copy(dAtA[i:], m.NodesUnused[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NodesUnused[iNdEx])))
+			i--
+			dAtA[i] = 0x15
+			i--
+			dAtA[i] = 0xca
+		}
 	}
 	if len(m.Waits) > 0 {
 		for iNdEx := len(m.Waits) - 1; iNdEx >= 0; iNdEx-- {
@@ -6650,6 +6666,12 @@ func (m *StatusResponse) SizeVT() (n int) {
 	if len(m.Waits) > 0 {
 		for _, e := range m.Waits {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.NodesUnused) > 0 {
+		for _, s := range m.NodesUnused {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -12788,6 +12810,38 @@ func (m *StatusResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.Waits[len(m.Waits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 345:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesUnused", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodesUnused = append(m.NodesUnused, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 500:
 			if wireType != 0 {
@@ -23419,6 +23473,42 @@ func (m *StatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Waits[len(m.Waits)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 345:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesUnused", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.NodesUnused = append(m.NodesUnused, stringValue)
 			iNdEx = postIndex
 		case 500:
 			if wireType != 0 {

@@ -34,6 +34,7 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.local.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
 		}
 		status.StrandedComplete, status.CopiesBehind = r.fence.ledgerSettled(), s.replicasBehind
+		status.NodesUnused = r.directory.Near().Unused()
 		status.Versions = r.directory.Versions()
 		states, awaitsOther := map[string]int{}, standing.Waiting
 		for _, report := range s.shards {

@@ -3,6 +3,7 @@ package router
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/alarm"
@@ -150,6 +151,10 @@ func (v *surveys) report() *routerpb.Answer {
 	if v.directory.ReseatHeld() && !v.lease.Standing().RemoteDirectoryUp {
 		a.Alarms = append(a.Alarms, alarm.DirectoryHeld.Sayf("%[1]s drains or replaces no further machine of its directory until %[2]s has heard of the last, "+
 			"since that would cost it its lease. Mend the link, or start %[2]s", v.region.Name(), v.region.Other().Name()))
+	}
+	if cramped := v.directory.Cramped(); len(cramped) > 0 {
+		a.Alarms = append(a.Alarms, fmt.Sprintf("replicas are not rebuilt on or moved to %s, since that would leave "+
+			"under a fifth of their disks. Bring back the nodes that are down, or add nodes", strings.Join(cramped, ", ")))
 	}
 	for _, node := range v.host.BrokenLinks() {
 		self := v.m.Self().Name // both ends use the same words, so that the link is listed once

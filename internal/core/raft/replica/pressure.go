@@ -116,6 +116,9 @@ func (h *Host) tendRoom(p *Pressure) (err error) {
 // leastFreeBytes is the room that clients' writes must leave: a sixteenth of the disk, up to 1 GiB.
 func leastFreeBytes(total uint64) uint64 { return min(total/16, 1<<30) }
 
+// SpareBytes returns how much a disk can take before its node refuses writes. It may be negative.
+func SpareBytes(free, total uint64) int64 { return int64(free) - int64(leastFreeBytes(total)) }
+
 // diskFull asks for a little more than the least before it lets writes in again.
 func diskFull(free, total uint64, wasFull bool) bool {
 	least := leastFreeBytes(total)

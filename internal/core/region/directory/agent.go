@@ -31,6 +31,7 @@ type agent struct {
 	updated  machine.Instant // when any controller last spoke
 
 	beating   cooldown
+	meter     workMeter
 	holdings  *directorypb.Holdings
 	confirmed uint64 // the revision of holdings that the controller has
 
@@ -181,7 +182,7 @@ func (a *agent) takeStock() bool {
 		}
 	}
 	old, recorded := a.holdings, uint32(a.host.Level())
-	if old != nil && recorded == old.RecordedLevel && a.Disk() == old.Disk && slices.Equal(missed, old.Missed) && slices.EqualFunc(replicas, old.Replicas, sameReplica) {
+	if old != nil && recorded == old.RecordedLevel && a.Disk() == old.Disk && slices.Equal(missed, old.Missed) && slices.EqualFunc(replicas, old.Replicas, a.sameReplica) {
 		return false
 	}
 	self := a.config
@@ -192,15 +193,16 @@ func (a *agent) takeStock() bool {
 	for _, c := range replicas {
 		a.holdings.Replicas = append(a.holdings.Replicas, &directorypb.Replica{
 			Group: uint32(c.ID), Ready: c.Status.Ready && !c.Behind, Leading: c.Status.Leading, Settled: c.Settled,
-			RaftTerm: c.Status.RaftTerm, Voters: slices.Clone(c.Voters),
+			RaftTerm: c.Status.RaftTerm, Voters: slices.Clone(c.Voters), Bytes: a.host.StoredBytes(c.ID),
 		})
 	}
 	return true
 }
 
-func sameReplica(a replica.ReplicaReport, b *directorypb.Replica) bool {
-	return uint32(a.ID) == b.Group && (a.Status.Ready && !a.Behind) == b.Ready && a.Status.Leading == b.Leading &&
-		a.Settled == b.Settled && a.Status.RaftTerm == b.RaftTerm && slices.Equal(a.Voters, b.Voters)
+func (a *agent) sameReplica(r replica.ReplicaReport, told *directorypb.Replica) bool {
+	return uint32(r.ID) == told.Group && (r.Status.Ready && !r.Behind) == told.Ready && r.Status.Leading == told.Leading &&
+		r.Settled == told.Settled && r.Status.RaftTerm == told.RaftTerm && slices.Equal(r.Voters, told.Voters) &&
+		!resized(told.Bytes, a.host.StoredBytes(r.ID))
 }
 
 func (a *agent) report(editions *directorypb.Editions) {
@@ -209,6 +211,7 @@ func (a *agent) report(editions *directorypb.Editions) {
 	r := &directorypb.Report{
 		Ticket: a.session, Editions: editions, Version: a.near.clusterMap.Version, Instant: int64(now),
 		DiskFreeBytes: p.DiskFree, DiskTotalBytes: p.DiskTotal, DiskFull: p.DiskFull, Strained: p.Strained || p.Stalled,
+		Work: a.measureWork(now),
 	}
 	if a.confirmed != a.holdings.Revision {
 		r.Holdings = a.holdings

@@ -30,6 +30,8 @@ type contact struct {
 
 	holdings *directorypb.Holdings // nil until it reports
 	report   *directorypb.Report
+	work     *directorypb.Work
+	workAt   machine.Instant
 
 	duplicate duplicate // another node that calls under its name
 }
@@ -206,6 +208,9 @@ func (st *controller) report(from machine.Sender, r *directorypb.Report) bool {
 		}
 		c.holdings = r.Holdings
 		st.noticed()
+	}
+	if r.Work != nil {
+		c.work, c.workAt = r.Work, now
 	}
 	if r.Editions != nil {
 		c.editions = r.Editions

@@ -20,6 +20,8 @@ type controller struct {
 	warning  cooldown
 	// reseatHeld says that the last round of moves left the directory where it is, for the sake of the lease.
 	reseatHeld bool
+	// cramped has the nodes on which that round found no room.
+	cramped map[string]bool
 
 	proposals  []proposal
 	amendments []amendment
@@ -34,6 +36,7 @@ type controller struct {
 
 	census  census
 	goal    goal
+	weigher weigher
 	link    link
 	grantor grantor
 }
@@ -73,6 +76,7 @@ func (st *controller) tick() {
 	st.pullRemote(now)
 	st.renewCredentialLease(now)
 	st.finishSpreading()
+	st.weigh(now)
 	if st.planning.due(now, planGap) {
 		st.unplanned = true
 	}

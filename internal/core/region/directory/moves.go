@@ -9,12 +9,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// How many replicas a node may be receiving, or a leader sending, when another move is begun.
-const (
-	repairPace    = 4
-	rebalancePace = 1
-)
-
 // handoverPace is how many leaderships one amendment moves.
 const handoverPace = 16
 
@@ -47,7 +41,7 @@ func (st *controller) aim() {
 	}
 	// With too few nodes to go to, a replica that is away is still worth more than none.
 	if last := len(groups) - 1; len(nodes) >= min(placement.Replicas, len(c.Members)) {
-		g.groups = append(placement.Arrange(nodes, groups[:last]), placement.Mend(nodes, groups[last]))
+		g.groups = append(st.arrange(groups[:last]), placement.Mend(nodes, groups[last]))
 	}
 }
 
@@ -56,7 +50,8 @@ func (st *controller) move() *clusterMap {
 	c, change := st.clusterMap(), &clusterMap{}
 	st.aim()
 	st.reseatHeld = false
-	busy := st.transfers()
+	st.cramped = map[string]bool{}
+	busy := st.copying()
 	rested := st.m.Now().Sub(st.goal.since) >= calm
 	handovers := 0
 	for _, repairing := range []bool{true, false} {
@@ -89,24 +84,8 @@ func (st *controller) damaged(g *group) bool {
 	return len(g.Nodes) < min(placement.Replicas, len(st.goal.nodes)) || slices.ContainsFunc(g.Nodes, st.lost)
 }
 
-// transfers counts, for each node, the replicas that it is receiving or sending.
-func (st *controller) transfers() map[string]int {
-	busy := map[string]int{}
-	for _, g := range st.clusterMap().Groups {
-		if s := st.sighting(g.Id); s.replica.GetLeading() {
-			for _, name := range without(g.Nodes, s.replica.Voters) {
-				if st.up(name) {
-					busy[name]++
-					busy[s.node]++
-				}
-			}
-		}
-	}
-	return busy
-}
-
 // step returns the group's nodes with one exchanged, added or dropped, or nil if it must wait.
-func (st *controller) step(g *group, target []string, repairing bool, busy map[string]int) []string {
+func (st *controller) step(g *group, target []string, repairing bool, busy copying) []string {
 	s := st.sighting(g.Id)
 	if !s.replica.GetLeading() {
 		return nil
@@ -123,20 +102,16 @@ func (st *controller) step(g *group, target []string, repairing bool, busy map[s
 	if len(staying) >= len(target) {
 		return staying
 	}
-	pace := rebalancePace
-	if repairing {
-		pace = repairPace
-	}
-	coming := st.newcomer(staying, target, repairing, func(name string) bool { return busy[name] < pace })
-	if coming == "" || busy[s.node] >= pace {
+	free := func(name string) bool { return st.hasRoom(name, g, busy) && busy[name].allowAnother(repairing) }
+	coming := st.newcomer(staying, target, repairing, free)
+	if coming == "" || !busy[s.node].allowAnother(repairing) {
 		return nil
 	}
 	if g.Id == uint32(replica.DirectoryGroup) && !st.mayReseat(append(slices.Clip(staying), coming)) {
 		st.reseatHeld = true
 		return nil
 	}
-	busy[coming]++
-	busy[s.node]++
+	busy.add(s.node, coming, int64(s.replica.Bytes))
 	if slices.Contains(staying, target[0]) {
 		staying = withFirst(staying, target[0])
 	}

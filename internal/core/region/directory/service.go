@@ -79,6 +79,8 @@ type Service struct {
 	foundings func() Foundings
 
 	maySit func(addresses []string) bool
+	// workCounter may be nil.
+	workCounter WorkCounter
 }
 
 // New returns a service that knows what the node knew when it last ran. It does nothing until Start.

@@ -10,6 +10,8 @@
 //   - cells have shards in proportion to what they can hold, and a cell's nodes share its replicas evenly,
 //     while as few as possible lead them;
 //   - what is already in place stays, so arranging an arrangement changes nothing.
+//
+// Relieve then moves shards out of the cells that have too much work or too many bytes.
 package placement
 
 import (
@@ -31,7 +33,14 @@ func Compare(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.C
 
 // Arrange takes the nodes that hold each group, the leader first, and returns those that should. Replicas on nodes
 // that are not given are moved to those that are, of which there must be at least one.
-func Arrange(nodes []Node, groups [][]string) [][]string {
+func Arrange(nodes []Node, groups [][]string) [][]string { return arrange(nodes, groups, even) }
+
+// ArrangeWithinCells is Arrange for shards that Relieve has placed. It evens their numbers only if a cell has none.
+func ArrangeWithinCells(nodes []Node, groups [][]string) [][]string {
+	return arrange(nodes, groups, allInUse)
+}
+
+func arrange(nodes []Node, groups [][]string, evenEnough func([]*cell) bool) [][]string {
 	r := newRegion(nodes)
 	shards := r.shards(groups)
 	// Cells are read from the placement, so an arrangement can reveal better cells than those that
@@ -40,21 +49,31 @@ func Arrange(nodes []Node, groups [][]string) [][]string {
 	var goal [][]string
 	for range passes {
 		cells := r.formCells(shards)
-		share(cells, shards)
-		for _, c := range cells {
-			r.spreadReplicas(c)
-			gatherLeaders(c)
+		assign(cells, shards)
+		if !evenEnough(cells) {
+			for shift(cells) {
+			}
 		}
 		last := goal
-		goal = make([][]string, len(shards))
-		for i, s := range shards {
-			goal[i] = r.names(s.nodes)
-		}
+		goal = r.settle(cells, shards)
 		if slices.EqualFunc(last, goal, slices.Equal) {
 			break
 		}
 	}
 	return goal
+}
+
+// settle puts each shard on nodes of its cell, and returns their names.
+func (r *region) settle(cells []*cell, shards []*shard) [][]string {
+	for _, c := range cells {
+		r.spreadReplicas(c)
+		gatherLeaders(c)
+	}
+	groups := make([][]string, len(shards))
+	for i, s := range shards {
+		groups[i] = r.names(s.nodes)
+	}
+	return groups
 }
 
 // Mend returns nodes for a group that belongs to no cell: as many of its present ones as the zones

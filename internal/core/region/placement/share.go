@@ -10,8 +10,8 @@ import (
 // the cells are even, which leaves room before the next.
 const tolerancePercent = 10
 
-// share gives each shard to a cell.
-func share(cells []*cell, shards []*shard) {
+// assign gives each shard to the cell that has most of it.
+func assign(cells []*cell, shards []*shard) {
 	cellOf := map[int]*cell{}
 	for _, c := range cells {
 		for _, n := range c.nodes {
@@ -28,10 +28,6 @@ func share(cells []*cell, shards []*shard) {
 		}
 	}
 	house(cells, homeless)
-	if !even(cells) {
-		for shift(cells) {
-		}
-	}
 }
 
 // house gives each cell a contiguous run of the shards that have no replica yet.
@@ -49,6 +45,10 @@ func house(cells []*cell, shards []*shard) {
 		}
 		shards = shards[quota[c]:]
 	}
+}
+
+func allInUse(cells []*cell) bool {
+	return !slices.ContainsFunc(cells, func(c *cell) bool { return c.weight == 0 })
 }
 
 func even(cells []*cell) bool {

@@ -948,8 +948,10 @@ type Report struct {
 	DiskFull bool `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	Strained bool `protobuf:"varint,7,opt,name=strained,proto3" json:"strained,omitempty"`
 	// As in Hello.
-	Version       uint64 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
-	Instant       int64  `protobuf:"varint,10,opt,name=instant,proto3" json:"instant,omitempty"`
+	Version uint64 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
+	Instant int64  `protobuf:"varint,10,opt,name=instant,proto3" json:"instant,omitempty"`
+	// Set once in each period of placement, unless it would be empty.
+	Work          *Work `protobuf:"bytes,11,opt,name=work,proto3" json:"work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1049,119 @@ func (x *Report) GetInstant() int64 {
 	return 0
 }
 
+func (x *Report) GetWork() *Work {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
+// Work is what a node's replicas did in the last period.
+type Work struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*ShardWork           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// A shard that the node leads is catching up with the other region.
+	Unusual       bool `protobuf:"varint,2,opt,name=unusual,proto3" json:"unusual,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Work) Reset() {
+	*x = Work{}
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Work) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Work) ProtoMessage() {}
+
+func (x *Work) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Work.ProtoReflect.Descriptor instead.
+func (*Work) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Work) GetShards() []*ShardWork {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Work) GetUnusual() bool {
+	if x != nil {
+		return x.Unusual
+	}
+	return false
+}
+
+type ShardWork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	PerSecond     uint64                 `protobuf:"varint,2,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardWork) Reset() {
+	*x = ShardWork{}
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardWork) ProtoMessage() {}
+
+func (x *ShardWork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardWork.ProtoReflect.Descriptor instead.
+func (*ShardWork) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ShardWork) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardWork) GetPerSecond() uint64 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
 type Holdings struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -1069,7 +1184,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1196,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1209,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Holdings) GetRevision() uint64 {
@@ -1175,14 +1290,16 @@ type Replica struct {
 	Settled  bool                   `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
 	RaftTerm uint64                 `protobuf:"varint,5,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	// Empty if the replica is.
-	Voters        []string `protobuf:"bytes,6,rep,name=voters,proto3" json:"voters,omitempty"`
+	Voters []string `protobuf:"bytes,6,rep,name=voters,proto3" json:"voters,omitempty"`
+	// About what it takes of the disk.
+	Bytes         uint64 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1311,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1324,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Replica) GetGroup() uint32 {
@@ -1252,6 +1369,13 @@ func (x *Replica) GetVoters() []string {
 	return nil
 }
 
+func (x *Replica) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Ask asks any node what it remembers.
 type Ask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1263,7 +1387,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1399,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1412,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ask) GetClusterMap() bool {
@@ -1312,7 +1436,7 @@ type Tell struct {
 
 func (x *Tell) Reset() {
 	*x = Tell{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1448,7 @@ func (x *Tell) String() string {
 func (*Tell) ProtoMessage() {}
 
 func (x *Tell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1461,7 @@ func (x *Tell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tell.ProtoReflect.Descriptor instead.
 func (*Tell) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Tell) GetClusterMap() *ClusterMap {
@@ -1393,7 +1517,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1529,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1542,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Exchange) GetPull() uint64 {
@@ -1488,7 +1612,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1624,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1637,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Saved) GetNear() *ClusterMap {
@@ -1545,7 +1669,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1681,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1694,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Command) GetId() uint64 {
@@ -1620,7 +1744,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1756,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1769,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Swap) GetName() string {
@@ -1679,7 +1803,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1815,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1828,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Document) GetVersion() uint64 {
@@ -1742,7 +1866,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1878,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1891,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Counters) GetClusterMapVersion() uint64 {
@@ -1894,7 +2018,7 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06remote\x18\x04 \x03(\v2\x19.homeport.directory.DeltaR\x06remote\x128\n" +
 	"\beditions\x18\x05 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x124\n" +
-	"\x16credential_lease_until\x18\a \x01(\x03R\x14credentialLeaseUntil\"\xd3\x02\n" +
+	"\x16credential_lease_until\x18\a \x01(\x03R\x14credentialLeaseUntil\"\x81\x03\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x128\n" +
 	"\beditions\x18\x02 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x128\n" +
@@ -1905,7 +2029,15 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\bstrained\x18\a \x01(\bR\bstrained\x12\x18\n" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12\x18\n" +
 	"\ainstant\x18\n" +
-	" \x01(\x03R\ainstant\"\xac\x02\n" +
+	" \x01(\x03R\ainstant\x12,\n" +
+	"\x04work\x18\v \x01(\v2\x18.homeport.directory.WorkR\x04work\"W\n" +
+	"\x04Work\x125\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1d.homeport.directory.ShardWorkR\x06shards\x12\x18\n" +
+	"\aunusual\x18\x02 \x01(\bR\aunusual\"@\n" +
+	"\tShardWork\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xac\x02\n" +
 	"\bHoldings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -1916,14 +2048,15 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\aversion\x18\a \x01(\tR\aversion\x12!\n" +
 	"\fnewest_level\x18\b \x01(\rR\vnewestLevel\x12%\n" +
 	"\x0erecorded_level\x18\t \x01(\rR\rrecordedLevel\x12\x13\n" +
-	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\"\x9e\x01\n" +
+	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\"\xb4\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x1b\n" +
 	"\traft_term\x18\x05 \x01(\x04R\braftTerm\x12\x16\n" +
-	"\x06voters\x18\x06 \x03(\tR\x06voters\"&\n" +
+	"\x06voters\x18\x06 \x03(\tR\x06voters\x12\x14\n" +
+	"\x05bytes\x18\a \x01(\x04R\x05bytes\"&\n" +
 	"\x03Ask\x12\x1f\n" +
 	"\vcluster_map\x18\x01 \x01(\bR\n" +
 	"clusterMap\"\x91\x01\n" +
@@ -1987,7 +2120,7 @@ func file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP
 }
 
 var file_internal_core_region_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []any{
 	(Duty)(0),                      // 0: homeport.directory.Duty
 	(*ClusterMap)(nil),             // 1: homeport.directory.ClusterMap
@@ -2001,23 +2134,25 @@ var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []
 	(*Hint)(nil),                   // 9: homeport.directory.Hint
 	(*Update)(nil),                 // 10: homeport.directory.Update
 	(*Report)(nil),                 // 11: homeport.directory.Report
-	(*Holdings)(nil),               // 12: homeport.directory.Holdings
-	(*Replica)(nil),                // 13: homeport.directory.Replica
-	(*Ask)(nil),                    // 14: homeport.directory.Ask
-	(*Tell)(nil),                   // 15: homeport.directory.Tell
-	(*Exchange)(nil),               // 16: homeport.directory.Exchange
-	(*Saved)(nil),                  // 17: homeport.directory.Saved
-	(*Command)(nil),                // 18: homeport.directory.Command
-	(*Swap)(nil),                   // 19: homeport.directory.Swap
-	(*Document)(nil),               // 20: homeport.directory.Document
-	(*Counters)(nil),               // 21: homeport.directory.Counters
-	(*homeportv1.Credential)(nil),  // 22: homeport.v1.Credential
-	(*homeportv1.AuditRecord)(nil), // 23: homeport.v1.AuditRecord
+	(*Work)(nil),                   // 12: homeport.directory.Work
+	(*ShardWork)(nil),              // 13: homeport.directory.ShardWork
+	(*Holdings)(nil),               // 14: homeport.directory.Holdings
+	(*Replica)(nil),                // 15: homeport.directory.Replica
+	(*Ask)(nil),                    // 16: homeport.directory.Ask
+	(*Tell)(nil),                   // 17: homeport.directory.Tell
+	(*Exchange)(nil),               // 18: homeport.directory.Exchange
+	(*Saved)(nil),                  // 19: homeport.directory.Saved
+	(*Command)(nil),                // 20: homeport.directory.Command
+	(*Swap)(nil),                   // 21: homeport.directory.Swap
+	(*Document)(nil),               // 22: homeport.directory.Document
+	(*Counters)(nil),               // 23: homeport.directory.Counters
+	(*homeportv1.Credential)(nil),  // 24: homeport.v1.Credential
+	(*homeportv1.AuditRecord)(nil), // 25: homeport.v1.AuditRecord
 }
 var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []int32{
 	3,  // 0: homeport.directory.ClusterMap.members:type_name -> homeport.directory.Member
 	4,  // 1: homeport.directory.ClusterMap.groups:type_name -> homeport.directory.Group
-	22, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
+	24, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
 	2,  // 3: homeport.directory.ClusterMap.levels:type_name -> homeport.directory.Levels
 	0,  // 4: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
 	1,  // 5: homeport.directory.Delta.change:type_name -> homeport.directory.ClusterMap
@@ -2025,28 +2160,30 @@ var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []
 	9,  // 7: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
 	10, // 8: homeport.directory.Message.update:type_name -> homeport.directory.Update
 	11, // 9: homeport.directory.Message.report:type_name -> homeport.directory.Report
-	14, // 10: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
-	15, // 11: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
+	16, // 10: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
+	17, // 11: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
 	6,  // 12: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
 	5,  // 13: homeport.directory.Update.near:type_name -> homeport.directory.Delta
 	5,  // 14: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
 	6,  // 15: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
 	6,  // 16: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
-	12, // 17: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
-	13, // 18: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
-	1,  // 19: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
-	5,  // 20: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
-	1,  // 21: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
-	1,  // 22: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
-	1,  // 23: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
-	19, // 24: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
-	23, // 25: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
-	2,  // 26: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	14, // 17: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
+	12, // 18: homeport.directory.Report.work:type_name -> homeport.directory.Work
+	13, // 19: homeport.directory.Work.shards:type_name -> homeport.directory.ShardWork
+	15, // 20: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
+	1,  // 21: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
+	5,  // 22: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
+	1,  // 23: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
+	1,  // 24: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
+	1,  // 25: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
+	21, // 26: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
+	25, // 27: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
+	2,  // 28: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_directory_directorypb_directory_proto_init() }
@@ -2062,15 +2199,15 @@ func file_internal_core_region_directory_directorypb_directory_proto_init() {
 		(*Message_Ask)(nil),
 		(*Message_Tell)(nil),
 	}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_directory_directorypb_directory_proto_rawDesc), len(file_internal_core_region_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
