@@ -13,6 +13,7 @@ import (
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/operate/archive"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
 )
@@ -116,6 +117,25 @@ func TestABusyTenantIsExportedAndVerifiedAtOneWrite(t *testing.T) {
 		if !maps.Equal(records, busy.after(seq)) {
 			t.Errorf("export %d is not the tenant as it was after write %d", i, seq)
 		}
+	}
+	checkImportOrder(t, c)
+}
+
+// checkImportOrder imports commits that may go side by side. Each overwrites half of the records of the one before.
+func checkImportOrder(t *testing.T, c *harness.Cluster) {
+	lines, want := []byte(`{"tenant":"imported","home":"east"}`+"\n"), map[string]string{}
+	for commit := range 12 {
+		for i := range 1000 {
+			key := fmt.Sprint(500*commit + i)
+			lines = fmt.Appendf(lines, `{"tenant":"imported","key":"%s","value":%d}`+"\n", key, commit)
+			want[key] = fmt.Sprint(commit)
+		}
+	}
+	tools := archive.Cluster{Client: c.Client(), Regions: []pb.Region{pb.East}, Progress: func(archive.Totals) {}}
+	_, err := tools.Import(t.Context(), bytes.NewReader(lines))
+	c.Must(err)
+	if _, got := parseExport(t, homeport(t, c, "export", "imported")); !maps.Equal(got, want) {
+		t.Error("an import did not leave each record as its last line has it")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -52,8 +53,8 @@ func (b *batch) join(next *batch) {
 	b.last = next.last
 }
 
-// Import creates the tenants and puts the records that the lines give, and deletes nothing. A tenant's
-// lines take effect in their order. It streams, so after an error the lines before the one that it names have been imported.
+// Import creates the tenants and puts the records that the lines give, and deletes nothing. The lines
+// of one record take effect in their order. It streams, so after an error the lines before the one that it names have been imported.
 func (c Cluster) Import(ctx context.Context, r io.Reader) (Totals, error) {
 	im := &importer{writer: c.newWriter(), queues: map[string][]*batch{}}
 	im.working.SetLimit(tenantsAtOnce)
@@ -113,14 +114,76 @@ func (im *importer) enqueue(ctx context.Context, b *batch) {
 		return
 	}
 	im.working.Go(func() error {
-		for b := im.dequeue(tenant); b != nil; b = im.dequeue(tenant) {
+		im.drain(ctx, tenant)
+		return nil
+	})
+}
+
+// drain imports a tenant's batches until none waits. Those that share no key go side by side, unless the tenant has a
+// quota: a line must then not be imported after one that was refused.
+func (im *importer) drain(ctx context.Context, tenant string) {
+	var under []*sending // the oldest first
+	hasQuota := sync.OnceValue(func() bool {
+		t, err := im.atOwner(ctx, tenant, "")
+		return err != nil || t.MaxBytes != nil
+	})
+	for {
+		// A queue that is found empty is given up, and its successor would know nothing of what is under way.
+		for len(under) > 0 && (!allowAnother(under) || !im.waits(tenant) || hasQuota()) {
+			<-under[0].done
+			under = under[1:]
+		}
+		b := im.dequeue(tenant)
+		if b == nil {
+			return
+		}
+		next := newSending(b)
+		for _, earlier := range under {
+			if next.follows(earlier) {
+				<-earlier.done
+			}
+		}
+		under = append(under, next)
+		go func() {
+			defer close(next.done)
+			defer im.held.leave(b.weight())
 			if !im.stop.precedes(b) {
 				im.stop.note(b, im.importBatch(ctx, b))
 			}
-			im.held.leave(b.weight())
-		}
-		return nil
-	})
+		}()
+	}
+}
+
+// sending is a batch that is under way.
+type sending struct {
+	*batch
+	keys map[string]bool
+	done chan struct{}
+}
+
+func newSending(b *batch) *sending {
+	s := &sending{batch: b, keys: make(map[string]bool, len(b.ops)), done: make(chan struct{})}
+	for _, op := range b.ops {
+		s.keys[op.Key] = true
+	}
+	return s
+}
+
+// allowAnother is false after a small batch, since those that wait for it can be joined meanwhile.
+func allowAnother(under []*sending) bool {
+	last := under[len(under)-1]
+	return len(under) < commitsAtOnce && last.create == nil && last.full()
+}
+
+// follows reports whether the batch may begin only once an earlier one has ended.
+func (s *sending) follows(earlier *sending) bool {
+	return slices.ContainsFunc(s.ops, func(op *pb.Op) bool { return earlier.keys[op.Key] })
+}
+
+func (im *importer) waits(tenant string) bool {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	return len(im.queues[tenant]) > 0
 }
 
 // dequeue joins as many of a tenant's batches as one commit has room for.

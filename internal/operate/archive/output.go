@@ -23,7 +23,8 @@ const compressorsAtOnce = 6
 
 var compressor = sync.OnceValue(func() *zstd.Encoder {
 	// Only a bad option is an error.
-	e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(compressorsAtOnce), zstd.WithWindowSize(1<<20))
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(compressorsAtOnce), zstd.WithWindowSize(1<<20),
+		zstd.WithEncoderLevel(zstd.SpeedFastest))
 	return e
 })
 
