@@ -2248,6 +2248,8 @@ type StatusResponse struct {
 	TenantsAway uint64 `protobuf:"varint,15,opt,name=tenants_away,json=tenantsAway,proto3" json:"tenants_away,omitempty"`
 	// Members that did not report. Unlike the list of nodes, this needs no directory leader.
 	NodesSilent []string `protobuf:"bytes,16,rep,name=nodes_silent,json=nodesSilent,proto3" json:"nodes_silent,omitempty"`
+	// Members that are up and hold no shard: they are new or drained, or there are more cells than shards.
+	NodesUnused []string `protobuf:"bytes,345,rep,name=nodes_unused,json=nodesUnused,proto3" json:"nodes_unused,omitempty"`
 	// Possible losses that no operator has cleared.
 	LossesOpen uint64 `protobuf:"varint,30,opt,name=losses_open,json=lossesOpen,proto3" json:"losses_open,omitempty"`
 	// The region is back from an outage, and some shard is still behind the other region. Link says for how much longer.
@@ -2420,6 +2422,13 @@ func (x *StatusResponse) GetTenantsAway() uint64 {
 func (x *StatusResponse) GetNodesSilent() []string {
 	if x != nil {
 		return x.NodesSilent
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetNodesUnused() []string {
+	if x != nil {
+		return x.NodesUnused
 	}
 	return nil
 }
@@ -5113,7 +5122,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xe3\b\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\x87\t\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -5133,7 +5142,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06shards\x18\r \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
 	"\atraffic\x18\x0e \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12!\n" +
 	"\ftenants_away\x18\x0f \x01(\x04R\vtenantsAway\x12!\n" +
-	"\fnodes_silent\x18\x10 \x03(\tR\vnodesSilent\x12\x1f\n" +
+	"\fnodes_silent\x18\x10 \x03(\tR\vnodesSilent\x12\"\n" +
+	"\fnodes_unused\x18\xd9\x02 \x03(\tR\vnodesUnused\x12\x1f\n" +
 	"\vlosses_open\x18\x1e \x01(\x04R\n" +
 	"lossesOpen\x12\x1f\n" +
 	"\vcatching_up\x18\x14 \x01(\bR\n" +
