@@ -43,6 +43,16 @@ var toolMutants = []mutant{
 		catcher{"test/stories/requests", "TestASlowReaderLosesItsMomentBeforeTheDiskFills"},
 	},
 	{
+		"placement: rebuild on a disk that has no room to spare",
+		[]edit{{"region/directory/moves.go", "st.hasRoom(name, g, busy) && ", ""}},
+		catcher{"test/stories/requests", "TestRebuildingFillsNoDiskAndGoesOnOnceThereIsRoom"},
+	},
+	{
+		"placement: have a new controller undo the moves for load",
+		[]edit{{"region/directory/weights.go", "st.setWeighed(st.weighedMark())", ""}},
+		catcher{"test/stories/requests", "TestAShardLeavesABusyCellOnlyIfThatLastsAndStaysUnderANewController"},
+	},
+	{
 		"tools: restore a record outside its slice",
 		[]edit{{"../operate/archive/check.go", "case l.Key < s.start:", "case false:"}},
 		catcher{"internal/operate/archive", "TestTheSlicesOfALargeTenantCoverEveryKeyOnce"},
