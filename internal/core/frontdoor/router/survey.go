@@ -153,8 +153,9 @@ func (v *surveys) report() *routerpb.Answer {
 			"since that would cost it its lease. Mend the link, or start %[2]s", v.region.Name(), v.region.Other().Name()))
 	}
 	if cramped := v.directory.Cramped(); len(cramped) > 0 {
-		a.Alarms = append(a.Alarms, fmt.Sprintf("replicas are not rebuilt on or moved to %s, since that would leave "+
-			"under a fifth of their disks. Bring back the nodes that are down, or add nodes", strings.Join(cramped, ", ")))
+		a.Alarms = append(a.Alarms, alarm.NoRoomToRebuild.Sayf("replicas are not rebuilt on or moved to %s, "+
+			"since that would leave under a fifth of their disks. Bring back the nodes that are down, or add nodes",
+			strings.Join(cramped, ", ")))
 	}
 	for _, node := range v.host.BrokenLinks() {
 		self := v.m.Self().Name // both ends use the same words, so that the link is listed once
