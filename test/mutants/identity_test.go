@@ -18,11 +18,6 @@ var identityMutants = []mutant{
 		catcher{"test/stories/copies", "TestBetweenTwoSitesASecondFoundingWaitsForAWord"},
 	},
 	{
-		"identity: re-seed before the witness has heard of the new founding",
-		presuming(edit{"region/lease/founding.go", "(k.witnessTold || k.twoSites()", "(true || k.twoSites()"}),
-		catcher{"test/stories/copies", "TestAReseedWaitsUntilTheWitnessHasHeardOfTheSecondFounding"},
-	},
-	{
 		"identity: grant one's own lease after a move that nobody heard of",
 		[]edit{{"region/lease/keeper.go", " || k.movedUnseen():", ":"}},
 		catcher{"test/stories/copies", "TestARegionThatHasMovedUnseenWaitsForTheLinkOrAWord"},

@@ -23,7 +23,7 @@ import (
 //     has fallen silent, and its lease is waited out. The failover term then fences its shards for good.
 //
 // The lease record lists those that were replaced, and the witness, which reads it, serves them no more. No shard takes over
-// for a re-seed until the witness has read that, and their leases have run out.
+// for a re-seed until they have been waited out or declared dead (predecessor.go).
 //
 // The old directory may have moved since this region last heard it. It then grants itself no lease: see seats.go.
 
@@ -51,8 +51,6 @@ type foundings struct {
 	named machine.Instant
 	// predecessorUntil is when the leases of the founding before that are over.
 	predecessorUntil machine.Instant
-	// witnessTold says that the witness has read which founding that was, so that predecessorUntil covers its grants too.
-	witnessTold bool
 	// disownedUntil is a little after the other region last answered that it deals with another founding than this.
 	disownedUntil machine.Instant
 	// witnessDisownedUntil is the same for the witness. Only the status goes by it.
@@ -110,27 +108,14 @@ func (k *keeper) observeFounding(now machine.Instant, c *leasepb.LeaseRecord) {
 		if k.answerer.GetIncarnation() == c.GetRemoteFounding().GetIncarnation() {
 			k.namedClaim = k.answererClaim
 		}
-		k.named, k.predecessorUntil, k.answerer, k.witnessTold = now, k.outstanding, nil, false
+		k.named, k.predecessorUntil = now, k.outstanding
+		k.answerer = nil
 		k.remoteInForce, k.metAsNew = false, false
 		k.clearedAt = 0
 		if k.leaseRecord.GetRemoteFounding() != nil && !k.isSurvivor() && (k.twoSites() || k.share.failoverTerm.Deposed() == k.region) {
 			k.predecessorUntil = now.Add(Longest.WaitOut()) // it may have granted its own lease until it moved unseen, just now
 		}
 	}
-}
-
-// noteWitnessTold runs after each answer of the witness. Until it has read of a replacement, it renews the lease of the founding that was replaced.
-func (k *keeper) noteWitnessTold() {
-	if !k.witnessTold && k.registered() && k.witnessHeard > k.named && k.witness.GetReplacements() == k.leaseRecord.GetReplacements() {
-		k.witnessTold, k.predecessorUntil = true, max(k.predecessorUntil, k.witnessOutstanding)
-	}
-}
-
-// predecessorsOver reports whether the foundings that were replaced have had their last grant, and it has run out. A takeover
-// ends the witness's grants too, and a survivor does not need them.
-func (k *keeper) predecessorsOver(now machine.Instant) bool {
-	tookOver := k.current() && k.isSurvivor() && now >= k.outstanding
-	return now >= k.predecessorUntil && (k.witnessTold || k.twoSites() || tookOver || k.namedClaim == claimOfOperator)
 }
 
 // counts notes what an answer says of foundings, and reports whether the two regions deal with each other.
@@ -213,7 +198,7 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 		c.RemoteNamesakeMayRun = told.GetNamesakeMayRun()
 		return &amendment{leaseRecord: c}
 	}
-	if c.GetPredecessorLingers() && k.predecessorsOver(now) {
+	if c.GetPredecessorLingers() && now >= k.predecessorUntil {
 		c.PredecessorLingers = false
 		return &amendment{leaseRecord: c}
 	}

@@ -255,7 +255,6 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	}
 	k.witness, k.witnessHeard = a, asked
 	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
-	k.noteWitnessTold()
 	k.noteRetirement()
 	k.noteGranted(now, a.GetOwnOutstanding())
 	if left := time.Duration(a.GetNamesakeOutstanding()); left > 0 {
