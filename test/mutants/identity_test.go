@@ -138,11 +138,6 @@ var identityMutants = []mutant{
 		catcher{"test/stories/olddisks", "TestAnEastThatMovedUnseenTakesNoNewWestOnAnOldVouch"},
 	},
 	{
-		"identity: keep to copies that wait, though the region that writes answers",
-		presuming(edit{"region/lease/founding.go", "return k.waiting() && k.remoteWaits &&", "return false &&"}),
-		catcher{"test/stories/olddisks", "TestOldDisksKeepToTheEastThatStillWrites"},
-	},
-	{
 		"identity: say nothing of stopped clocks once a restart has removed their trace",
 		[]edit{{"region/lease/service.go", "v.share.lastDeposedTerm != 0", "false"}},
 		catcher{"test/stories/takeovers", "TestTheAlarmOfStoppedClocksOutlivesARestartOfTheRegion"},

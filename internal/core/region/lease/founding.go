@@ -61,8 +61,8 @@ type foundings struct {
 	supplantedAt machine.Instant
 	// wordGiven is when the last amendment that rests on an operator's word was proposed, or zero.
 	wordGiven machine.Instant
-	// remoteWaits says that the named founding waited to be confirmed at its latest answer, and remoteWaited that it has at any.
-	remoteWaits, remoteWaited bool
+	// remoteWaited says that the named founding waited to be confirmed at some answer.
+	remoteWaited bool
 	// remoteInForce says that it has answered this leader while it had a lease or a fresh word of an operator's. See blackout.go.
 	remoteInForce bool
 	// metAsNew says that it has answered while neither region had ever had a lease.
@@ -215,20 +215,10 @@ func (k *keeper) mayReplace(now machine.Instant) bool {
 	}
 	bothRun := k.namedHeard > k.answererSince
 	hasItsSeats := !k.isStranger() && displaces(k.answerer, k.leaseRecord.GetRemoteFounding())
-	if k.answererStillWrites() || hasItsSeats && !bothRun {
+	if hasItsSeats && !bothRun {
 		return true
 	}
 	return now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout && (!k.isStranger() || k.current() && k.isSurvivor() && now >= k.outstanding)
-}
-
-// answererStillWrites reports whether the answerer has a lease, while this directory and the named founding both wait.
-// It then counts, even if this directory has just replaced it:
-//
-//  1. East moves. Its former machines and West start on disks from before that, and meet. West takes that for a power loss of East's.
-//  2. Before either is confirmed, the East that has moved reaches West.
-//  3. If West kept to the copies, it would stop the only East that has the latest writes.
-func (k *keeper) answererStillWrites() bool {
-	return k.waiting() && k.remoteWaits && k.answerer.GetLeased()
 }
 
 // isStranger reports whether the answerer may be running beside the founding that the lease record names.
@@ -238,7 +228,7 @@ func (k *keeper) answererStillWrites() bool {
 // A word from before this region came to deal with the named one is no word against it. Nor does one that has only such a word,
 // and no lease, pass for one that was confirmed.
 func (k *keeper) isStranger() bool {
-	if k.answerer == nil || k.dealsWith(k.answerer.GetIncarnation()) || k.answererStillWrites() {
+	if k.answerer == nil || k.dealsWith(k.answerer.GetIncarnation()) {
 		return false
 	}
 	if k.answererClaim == claimOfOperator {

@@ -213,7 +213,7 @@ func (k *keeper) hearRegion(now machine.Instant, a *leasepb.RegionAnswer) {
 	k.noteGranted(now, a.GetOwnOutstanding())
 	if asked >= k.remoteHeard {
 		k.remoteSettings, k.echoedSeats = a.GetSettings(), a.GetKnownSeats()
-		k.remoteWaits, k.remoteWaited = a.GetWaiting(), k.remoteWaited || a.GetWaiting()
+		k.remoteWaited = k.remoteWaited || a.GetWaiting()
 		k.noteClearance(now, a.PredecessorsOverIn)
 		k.noteMemory(a)
 	}
