@@ -4,7 +4,7 @@
 // Promise: the witness never serves the first East once West has taken its tenants over for the second.
 //
 // A word is true: it is given only before the second East is founded. West has never heard the incarnation that was vouched for, so that
-// is in no list. Leases are left out, since foundings.pml waits them out. The code is in internal/core/region/witness/boot.go and lease/word.go.
+// is in no list. Leases are left out, since foundings.pml waits them out. The code is in internal/core/region/witness/boot.go and lease/word_age.go.
 
 #include "rules.h"
 

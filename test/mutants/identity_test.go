@@ -29,7 +29,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let two directories that wait confirm each other without the witness",
-		[]edit{{"region/lease/blackout.go", "return w == nil || Has", "return Has"}},
+		[]edit{{"region/lease/confirmation.go", "return w == nil || Has", "return Has"}},
 		catcher{"test/stories/copies", "TestASecondClusterThatMissesTheWitnessWaits"},
 	},
 	{
@@ -49,12 +49,12 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let a word of any age put a region in its successor's place",
-		presuming(edit{"region/lease/founding.go", "k.answererWord > k.named", "k.answererWord != 0"}),
+		presuming(edit{"region/lease/stranger.go", "k.answererWord > k.named", "k.answererWord != 0"}),
 		catcher{"test/stories/olddisks", "TestAnOldVouchDoesNotPutAnEastInItsSuccessorsPlace"},
 	},
 	{
 		"identity: take a region that has only an old word for one that was confirmed and forgotten",
-		presuming(edit{"region/lease/founding.go", " && (!k.answererOnWord || k.answerer.GetLeased())", ""}),
+		presuming(edit{"region/lease/stranger.go", " && (!k.answererOnWord || k.answerer.GetLeased())", ""}),
 		catcher{"test/stories/olddisks", "TestAnOldVouchDoesNotPutAnEastInItsSuccessorsPlaceAtARestartedWest"},
 	},
 	{
@@ -79,7 +79,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let a word that overruled one choice overrule the next",
-		[]edit{{"region/lease/word.go", "proto.Equal(f.GetWordOverrules(), choice)", "proto.Equal(choice, choice)"}},
+		[]edit{{"region/lease/word_age.go", "proto.Equal(f.GetWordOverrules(), choice)", "proto.Equal(choice, choice)"}},
 		catcher{"test/stories/takeovers", "TestARestartedWitnessServesNoReplacedEastOnAWordThatOnceCounted"},
 	},
 	{
@@ -99,7 +99,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: pass the lease on by an old cluster map",
-		[]edit{{"region/lease/readdressed.go", "min(share.passesUntil, passed)", "max(share.passesUntil, passed)"}},
+		[]edit{{"region/lease/share.go", "min(share.passesUntil, passed)", "max(share.passesUntil, passed)"}},
 		catcher{"test/stories/copies", "TestANodeWithAnOldClusterMapGivesFormerMachinesNoLease"},
 	},
 	{
@@ -144,12 +144,12 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: trust a witness that has just restarted",
-		[]edit{{"region/lease/blackout.go", "return !leasesOver ||", "return !leasesOver && false ||"}},
+		[]edit{{"region/lease/confirmation.go", "return !leasesOver ||", "return !leasesOver && false ||"}},
 		catcher{"test/stories/copies", "TestASecondClusterWaitsOutTheLeasesOfAWitnessThatHasRestarted"},
 	},
 	{
 		"identity: let a new cluster trust a witness that restarted while it waited",
-		[]edit{{"region/lease/blackout.go", "k.firstOfItsName()", "k.founding"}},
+		[]edit{{"region/lease/confirmation.go", "k.firstOfItsName()", "k.founding"}},
 		catcher{"test/stories/copies", "TestANewClusterThatWaitedForTheWitnessWaitsOutItsLeases"},
 	},
 	{
@@ -214,7 +214,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: end the wait while another founding of the region has a lease",
-		[]edit{{"region/lease/amend.go", " || k.namesakeWrites(now)", ""}},
+		[]edit{{"region/lease/amend.go", "k.namesakeWrites(now) || ", ""}},
 		catcher{"test/stories/copies", "TestCopiesWaitForAsLongAsTheWitnessServesTheFirstEast"},
 	},
 	{
@@ -239,12 +239,12 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: trust the seats on disks that may be old",
-		[]edit{{"region/lease/founding.go", "return !witnessed && !k.confirmedDown()", "return witnessed && false"}},
+		[]edit{{"region/lease/stranger.go", "return !witnessed && !k.confirmedDown()", "return witnessed && false"}},
 		catcher{"internal/core/region/lease", "TestToOldDisksAnEmptyFoundingIsAStrangerUntilItsDeclaration"},
 	},
 	{
 		"identity: take any answer of the witness for proof of the seats",
-		[]edit{{"region/lease/founding.go", "hasEmptied(k.answerer, k.witnessedSeats())", "len(k.witnessedSeats()) > 0"}},
+		[]edit{{"region/lease/stranger.go", "hasEmptied(k.answerer, k.witnessedSeats())", "len(k.witnessedSeats()) > 0"}},
 		catcher{"test/stories/copies", "TestOldDisksDoNotTakeASecondFoundingForTheSurvivor"},
 	},
 	{

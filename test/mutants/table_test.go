@@ -650,7 +650,7 @@ var mutants = []mutant{
 	},
 	{
 		"take over unconfirmed with no word for the disks",
-		[]edit{{"region/lease/unconfirmed.go", "case !k.disksVouched &&", "case false &&"}, {"region/lease/amend.go", " && k.disksVouched", ""}},
+		[]edit{{"region/lease/takeover_unconfirmed.go", "case !k.disksVouched &&", "case false &&"}, {"region/lease/amend.go", " && k.disksVouched", ""}},
 		catcher{"test/stories/olddisks", "TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords"},
 	},
 	{

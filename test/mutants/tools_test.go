@@ -64,7 +64,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"credentials: take a word for the disks from before a restart",
-		[]edit{{"region/lease/vouched_disks.go", "GetDisksVouchedFor() == l.keeper.incarnation", "GetDisksVouchedFor() != 0"}},
+		[]edit{{"region/lease/takeover_on_old_disks.go", "GetDisksVouchedFor() == l.keeper.incarnation", "GetDisksVouchedFor() != 0"}},
 		catcher{"test/stories/credentials", "TestOnlyAWordSinceItsRestartLetsASurvivorJudgeSecrets"},
 	},
 	{

@@ -14,11 +14,11 @@ import (
 type wishes struct {
 	order *order
 	vouch bool
-	// disksVouched says that an operator has spoken for the region's disks. See unconfirmed.go.
+	// disksVouched says that an operator has spoken for the region's disks. See takeover_unconfirmed.go.
 	disksVouched bool
 	// followsDisksVouch says that this node heard that word just before it came to lead, as when the directory had waited for it.
 	followsDisksVouch bool
-	// disksVouchedIn is the term in which that word last came to a survivor. See vouched_disks.go.
+	// disksVouchedIn is the term in which that word last came to a survivor. See takeover_on_old_disks.go.
 	disksVouchedIn uint64
 	// disksVouchedFor is the incarnation in which it did.
 	disksVouchedFor uint64
@@ -165,7 +165,10 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.LeaseRecord) *amendment
 		return nil
 	}
 	// The witness or a node may know of a failover term that both directories have missed.
-	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() || !k.forgottenLeasesOver(now) || k.namesakeWrites(now) || k.blackoutHolds(now) || !k.formerLeaseOver(now) {
+	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() || !k.forgottenLeasesOver(now) {
+		return nil
+	}
+	if k.namesakeWrites(now) || k.witnessMayServeAnother(now) || !k.formerLeaseOver(now) {
 		return nil
 	}
 	k.noteWordOfRecovery(now, c)

@@ -44,7 +44,7 @@ type foundings struct {
 	answerer                     *leasepb.Founding
 	answererWaits                bool
 	answererAsked, answererSince machine.Instant
-	// answererOnWord says that it goes on by an operator's word, and answererWord is no later than that, or zero. See word.go.
+	// answererOnWord says that it goes on by an operator's word, and answererWord is no later than that, or zero. See word_age.go.
 	answererOnWord bool
 	answererWord   machine.Instant
 	// named is when the lease record came to name the founding that it does, or else when this leadership began.
@@ -63,7 +63,7 @@ type foundings struct {
 	wordGiven machine.Instant
 	// remoteWaited says that the named founding waited to be confirmed at some answer.
 	remoteWaited bool
-	// remoteInForce says that it has answered this leader while it had a lease or a fresh word of an operator's. See blackout.go.
+	// remoteInForce says that it has answered this leader while it had a lease or a fresh word of an operator's. See confirmation.go.
 	remoteInForce bool
 	// metAsNew says that it has answered while neither region had ever had a lease.
 	metAsNew bool
@@ -221,50 +221,6 @@ func (k *keeper) mayReplace(now machine.Instant) bool {
 	return now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout && (!k.isStranger() || k.current() && k.isSurvivor() && now >= k.outstanding)
 }
 
-// isStranger reports whether the answerer may be running beside the founding that the lease record names.
-//
-// One that does not wait was vouched for, or was confirmed by this region at a time that it has forgotten. If the named one
-// has confirmed this region since then, it had no word and yet writes, so each is a rival of the other.
-// A word from before this region came to deal with the named one is no word against it. Nor does one that has only such a word,
-// and no lease, pass for one that was confirmed.
-func (k *keeper) isStranger() bool {
-	if k.answerer == nil || k.dealsWith(k.answerer.GetIncarnation()) {
-		return false
-	}
-	if k.answererClaim == claimOfOperator {
-		return false
-	}
-	if slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation()) {
-		return true
-	}
-	if k.answerer.GetEmpty() && k.waiting() && k.leaseRecord.GetIncarnation() != 0 {
-		witnessed := displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && hasEmptied(k.answerer, k.witnessedSeats())
-		return !witnessed && !k.confirmedDown()
-	}
-	mayBeForgotten := (k.waiting() || k.leaseRecord.GetEpochBumpOwed()) && (!k.answererOnWord || k.answerer.GetLeased())
-	mayBeSuccessor := !k.answererWaits && (k.answererWord > k.named || Overrules(k.answerer, k.choice()) || mayBeForgotten)
-	return !displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && !mayBeSuccessor
-}
-
-// supplants reports whether the named founding keeps its place against an incarnation that asks for it: that one is a
-// stranger, or the named one goes on answering beside it.
-func (k *keeper) supplants(now machine.Instant, incarnation uint64) bool {
-	bothAnswer := !k.waiting() && k.remoteHeard.Sub(k.answererSince) >= listen
-	return k.answerer.GetIncarnation() == incarnation && (bothAnswer || k.strangerAnswers(now))
-}
-
-// supplanted reports whether the other region has said that of this founding. It then takes no lease, its own or the witness's,
-// until the other region deals with it or an operator gives a word. The lease record keeps that, since the link may fail again.
-func (k *keeper) supplanted() bool {
-	if k.retired {
-		return true
-	}
-	if latest := max(k.remoteHeard, k.wordGiven); max(latest, k.supplantedAt) != 0 {
-		return k.supplantedAt > latest
-	}
-	return k.leaseRecord.GetSupplanted()
-}
-
 // confirmedDown reports whether an operator has just said that the other region's earlier directory is down. It then grants itself
 // no lease when it returns (uptime.go). Unless the witness can tell it the seats, a directory that waits needs that word before it
 // deals with a founding on empty disks, since the seats that it has recorded may be old:
@@ -287,25 +243,6 @@ func (k *keeper) confirmedDown() bool {
 //  3. Nothing is re-seeded, so nothing else waits for the first East's lease.
 func (k *keeper) namesakeWrites(now machine.Instant) bool {
 	return k.waiting() && now < k.namesakeUntil
-}
-
-// strangerAnswers reports whether a stranger has lately answered in the other region's name.
-func (k *keeper) strangerAnswers(now machine.Instant) bool {
-	return k.isStranger() && now.Sub(k.answererAsked) < contactTimeout
-}
-
-// mustMakeWay reports whether the named founding is to be taken over, since only a stranger has answered for a long time.
-// Where takeovers are manual that is so only for a stranger that is empty or was replaced, whose re-seed would take the tenants over in any case.
-// Any other may be the named one itself, which has moved during a cut and then lost power.
-func (k *keeper) mustMakeWay(now machine.Instant) bool {
-	silent := now.Sub(max(k.awake, k.remoteHeard, k.answererSince)) >= Longest.Silence()
-	return k.makesWayUnasked() && k.strangerAnswers(now) && silent
-}
-
-func (k *keeper) makesWayUnasked() bool {
-	needsReseed := k.answerer.GetEmpty() || slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation()) ||
-		displaces(k.answerer, k.leaseRecord.GetOusted()) // which has lost power since, and so has another incarnation
-	return needsReseed || !k.leaseRecord.GetSettings().GetManualFailover()
 }
 
 // foundingNews fills in the bulletin's part on foundings.

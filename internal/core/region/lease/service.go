@@ -228,7 +228,8 @@ func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 }
 
 func (s *Service) askShare(peer machine.Peer) {
-	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), FailoverTerm: s.view.share.failoverTerm, ShardsTerm: s.view.share.shardsTerm, Disk: s.Disk()}
+	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), FailoverTerm: s.view.share.failoverTerm, ShardsTerm: s.view.share.shardsTerm}
+	ask.Disk = s.directory.Disk()
 	ask.HoldsNoShard = s.directory.HoldsNoShard()
 	ask.Settings, ask.WantedEpochBumps = s.config.settings(), s.view.share.wantedEpochBumps
 	ask.RemoteHoldsLease, ask.Grants = s.view.link.remoteHoldsLease(s.m.Now()), s.grantAsk()
@@ -249,7 +250,7 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 		s.proposals[from.Name] = proposal{body.ShareAsk.GetSettings(), s.m.Now()}
 		near := s.directory.Near()
 		if near.HasElsewhere(from.Name, from.Address, body.ShareAsk.GetDisk()) {
-			return // see readdressed.go
+			return // see acceptShare
 		}
 		offer := share.offer(s.m.Now(), body.ShareAsk)
 		if offer.Members = near.MembersDigest(); near.Lacks(from.Name, from.Address) && !body.ShareAsk.GetHoldsNoShard() {

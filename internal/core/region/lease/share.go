@@ -20,7 +20,7 @@ type share struct {
 	// earned is the end of as much of the lease as this node was given while it has led the directory. Only that goes
 	// into grants. The rest came from other nodes, and may be the lease of a directory that has replaced this one.
 	earned machine.Instant
-	// passesUntil is the end of as much of the lease as the node may pass on. See readdressed.go.
+	// passesUntil is the end of as much of the lease as the node may pass on. See acceptShare.
 	passesUntil machine.Instant
 	// heldAt is when the node last had a lease, and overlapUntil is how long it tells that that was too late. See overlap.go.
 	heldAt, overlapUntil machine.Instant
@@ -144,5 +144,19 @@ func (s *share) accept(offer *leasepb.Share) {
 	}
 	if offer.GetBulletin() != nil && asked >= s.bulletinAsked {
 		s.bulletin, s.bulletinAsked = offer.GetBulletin(), asked
+	}
+}
+
+// A node's former machine may still run. Its shards get no grants (histories.go), but with its successors' lease it would
+// pass for a part of the region in all else. So a node gives the lease to no machine that its cluster map has at another
+// address or on a later disk, and to one that is no member only if that holds no shard.
+
+// acceptShare takes another node's offer. A node that cannot reach the directory's leader gets the lease from others, but no cluster map, and
+// so may take a former machine for a member. It therefore passes on only what it got from a node that has the same members.
+func (s *Service) acceptShare(offer *leasepb.Share) {
+	share := &s.view.share
+	passed := share.passesUntil
+	if share.accept(offer); offer.GetMembers() != s.directory.Near().MembersDigest() {
+		share.passesUntil = min(share.passesUntil, passed)
 	}
 }

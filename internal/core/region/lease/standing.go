@@ -46,7 +46,7 @@ type Standing struct {
 	DecidedAt machine.Instant
 	// DisksVouched says that shards may have taken over in this term on an operator's word for their disks.
 	DisksVouched bool
-	// DisksVouchedAt is before any did, or zero. Only a replica that was open by then may do so. See vouched_disks.go.
+	// DisksVouchedAt is before any did, or zero. Only a replica that was open by then may do so. See takeover_on_old_disks.go.
 	DisksVouchedAt machine.Instant
 	// Absent says that the region was down for some seconds, and has not since learned whether it was taken over meanwhile.
 	Absent bool

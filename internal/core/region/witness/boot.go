@@ -32,7 +32,7 @@ type side struct {
 	attempt uint64
 	voted   bool
 	// ordered is when a directory that waits last told of an order to take over, or zero once its outcome has been read.
-	// It fences the other region as a vote does. See lease/unconfirmed.go.
+	// It fences the other region as a vote does. See lease/takeover_unconfirmed.go.
 	ordered machine.Instant
 
 	// heard is when the region last showed that it both speaks and hears, as it has done without a
@@ -117,7 +117,7 @@ func (l *boot) notePair(now machine.Instant, r pb.Region, ask *leasepb.Ask) {
 	}
 }
 
-// hasWordSince reports whether the asker goes on by a word that was given after an instant. See lease/word.go.
+// hasWordSince reports whether the asker goes on by a word that was given after an instant. See lease/word_age.go.
 func (s *side) hasWordSince(since machine.Instant, ask *leasepb.Ask) bool {
 	return ask.WordAge != nil && ask.GetFounding().GetIncarnation() == s.wordFor && s.word > since
 }

@@ -325,11 +325,11 @@ type LeaseRecord struct {
 	NamesakeMayRun bool `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
 	// The lease record of remote_founding says that.
 	RemoteNamesakeMayRun bool `protobuf:"varint,81,opt,name=remote_namesake_may_run,json=remoteNamesakeMayRun,proto3" json:"remote_namesake_may_run,omitempty"`
-	// The last term in which this region, as the survivor, was given an operator's word for its disks. See vouched_disks.go.
+	// The last term in which this region, as the survivor, was given an operator's word for its disks. See takeover_on_old_disks.go.
 	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
 	// The incarnation in which such a word last came, or one that let a waiting directory take over.
 	DisksVouchedFor uint64 `protobuf:"varint,211,opt,name=disks_vouched_for,json=disksVouchedFor,proto3" json:"disks_vouched_for,omitempty"`
-	// A choice of the other region's that the witness has found to be earlier than an operator's word for this incarnation. See word.go.
+	// A choice of the other region's that the witness has found to be earlier than an operator's word for this incarnation. See word_age.go.
 	WordOverrules *Choice `protobuf:"bytes,73,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
 	// The count of epoch bumps with which this incarnation was confirmed, or that its vouch owed.
 	RestartEpochBumps uint64 `protobuf:"varint,174,opt,name=restart_epoch_bumps,json=restartEpochBumps,proto3" json:"restart_epoch_bumps,omitempty"`
@@ -1478,7 +1478,7 @@ type Ask struct {
 	WordAge *int64 `protobuf:"varint,73,opt,name=word_age,json=wordAge,proto3,oneof" json:"word_age,omitempty"`
 	// Nanoseconds, or more, since an operator's word last ruled out that another founding of the region runs.
 	DeclarationAge *int64 `protobuf:"varint,500,opt,name=declaration_age,json=declarationAge,proto3,oneof" json:"declaration_age,omitempty"`
-	// The directory waits, and is ordered to take over on an operator's word that the other region is down. See unconfirmed.go.
+	// The directory waits, and is ordered to take over on an operator's word that the other region is down. See takeover_unconfirmed.go.
 	Ordered       bool `protobuf:"varint,501,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2106,7 +2106,7 @@ type ShareAsk struct {
 	RemoteHoldsLease bool `protobuf:"varint,4,opt,name=remote_holds_lease,json=remoteHoldsLease,proto3" json:"remote_holds_lease,omitempty"`
 	// The node's own.
 	Settings *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
-	// The generation of its disk's ID. See readdressed.go.
+	// The generation of its disk's ID. See share.go.
 	Disk uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
 	// It has no replica of any shard.
 	HoldsNoShard  bool `protobuf:"varint,193,opt,name=holds_no_shard,json=holdsNoShard,proto3" json:"holds_no_shard,omitempty"`
@@ -2237,7 +2237,7 @@ type Share struct {
 	RestartEpochBumps uint64 `protobuf:"varint,174,opt,name=restart_epoch_bumps,json=restartEpochBumps,proto3" json:"restart_epoch_bumps,omitempty"`
 	// With a bulletin.
 	Grants *Grants `protobuf:"bytes,520,opt,name=grants,proto3" json:"grants,omitempty"`
-	// The digest of the members in the sender's cluster map. See readdressed.go.
+	// The digest of the members in the sender's cluster map. See share.go.
 	Members       uint64 `protobuf:"fixed64,192,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
