@@ -37,7 +37,7 @@ a restart of two processes beside a dead machine, so they cannot know. But they 
 list a possible loss, and write only under an epoch bump. The earlier write goes to the ledger when its holder returns.
 
 The same goes if the third voter answers from a disk that is not proved, since only its own disk could have told of the move. So the rule is one: a replica that has just opened suspects a loss unless every other voter is proved.
-`TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor` and `TestAnEmptyDiskDoesNotSpeakForAFormerMachine` show it, and `model/successors.pml` has it.
+`TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor` and `TestAnEmptyDiskDoesNotSpeakForAFormerMachine` show it.
 
 At first there was a shortcut, for one process that restarts beside a dead machine. A voter that had been current less than 6 s ago ruled a move out, and a shard with a new disk took no write for so long.
 That rested on the voter's own clock, which a hypervisor can stop (`TestAVoterWhoseClockStoppedDoesNotVouchForAFormerMachine`). And the directory did not wait those 6 s, so it proved nothing of what the directory recorded.

@@ -7,7 +7,7 @@
 **Fix.** A directory that waits is confirmed no sooner than the longest lease after it gained its leader, unless its region is deposed, its disks are vouched for, or the cluster's name has just been drawn (`formerLeaseOver` in `lease/seats.go`). If the region cannot have granted its own lease, it waits only until the leases of the other region and of the witness are over.
 A re-seed waits for the longest lease too, if the founding that was replaced may have granted its own.
 
-**Test.** `TestASecondEastWaitsOutTheLeaseThatTheFirstHadAsItMoved`, in `test/stories`; `model/copies.pml`. At first the wait followed `vouch disks` too, which the audit found (`TestARegionGoesOnSoonAfterAVouchForItsDisks`).
+**Test.** `TestASecondEastWaitsOutTheLeaseThatTheFirstHadAsItMoved`, in `test/stories`. At first the wait followed `vouch disks` too, which the audit found (`TestARegionGoesOnSoonAfterAVouchForItsDisks`).
 
 **Cost.** A region that has lost power or its disks, and was not taken over meanwhile, comes back no sooner than its last lease is over. Between two sites, as the survivor or without its witness, it comes back up to 5.25 s later. After a power loss in both regions that was already so.
 

@@ -60,7 +60,7 @@ The takeover for a re-seed is in no failover term, so West's directory can forge
 A shard that has ever been through a re-seed ([bug 116](116-a-later-failover-hid-a-re-seed.md)) puts that bump off, and so takes no writes, until it has met its peer shard in the founding that its directory now names (`awaitsFounding` in `mirror/upkeep.go`).
 The first East writes alone meanwhile, under raised epochs, as after any takeover that was forgotten. The directory could not enforce this itself without waiting for every shard after each restart.
 
-**Tests.** `founding_test.go`, `copied_founding_test.go`, `second_founding_test.go`, `second_cluster_test.go`, `unheard_cluster_test.go`, `unseen_move_test.go`, `revival_test.go` and `stale_seats_test.go` in `test/stories`; `model/foundings.pml`, `model/replaced.pml`, `model/copies.pml` and `model/seats.pml`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
+**Tests.** `founding_test.go`, `copied_founding_test.go`, `second_founding_test.go`, `second_cluster_test.go`, `unheard_cluster_test.go`, `unseen_move_test.go`, `revival_test.go` and `stale_seats_test.go` in `test/stories`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
 
 **Cost.** [The runbook](../../docs/runbooks/needs-a-human.md) has each wait and its end.
 

@@ -103,7 +103,7 @@ func (f Facts) NeedsNewTerm() bool {
 // even for a shard that was rejoining: its disks may have been copied during a rejoin of long ago.
 //
 // A vouch holds even if the link is up, since the peer shard's replicas may be waiting for a machine that will never return.
-// What they hold cannot confirm this shard in its place: see model/blackout.pml.
+// What they hold cannot confirm this shard in its place: the missing machine may have a write that they lack.
 //
 // The region's vouch stands until the other region answers, which may be days. It speaks only of the disks that there were when it
 // was given, so a replica that has opened since may not use it: its shard may have written meanwhile, and come back on old disks.
