@@ -27,6 +27,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Takeovers, epoch bumps and failbacks go in steps](decisions/handovers-in-steps.md): one small entry decides, and each tenant is handed over when it is needed
 - [A quicker takeover](decisions/a-quicker-takeover.md): a shorter lease, and more patience with a region in which some machine still runs
 - [Who confirms a directory](decisions/who-confirms-a-directory.md): a peer with a lease or an operator, no predecessor presumed dead, and why the witness now keeps one file
+- [Which of the old guards stay](decisions/which-old-guards-stay.md): two could go, and the rest limit what a false word costs
 - [A survivor needs no human](decisions/a-survivor-needs-no-human.md): why a grant from the witness now proves that there was no takeover, and why the witness still has no disk
 - [The length of a lease](decisions/the-length-of-a-lease.md): a setting in which nodes may differ, and both ends of its trade (*partly superseded*)
 - [A takeover in six seconds](decisions/takeover-timing.md): overlapping the silence with the wait for a lease's end (*partly superseded*)

@@ -53,4 +53,4 @@ directory is confirmed or has waited 5 s, so a death of the other region in thos
 ## What stays of the old guards
 
 `replica/rival.go` still serves the directory, and forks that 0.1.0 had noted. A directory with no witness in reach still suspects a loss beside a missing voter.
-`lease/readdressed.go` still keeps the region's lease from machines that the cluster map has elsewhere. No shard's safety rests on it.
+`lease/share.go` still keeps the region's lease from machines that the cluster map has elsewhere. No shard's safety rests on it.
