@@ -44,7 +44,7 @@ var dictionaryMutants = []mutant{
 	},
 	{
 		"dictionaries: compare documents only as they are stored",
-		[]edit{{"shard/documents.go", "if needsA == needsB ||", "if true ||"}},
+		[]edit{{"shard/documents.go", "compression.Needs(a) == compression.Needs(b)", "true"}},
 		catcher{"internal/core/shard", "TestALoosenedWriteIsKnownForTheCompressedOne"},
 	},
 	{

@@ -173,11 +173,6 @@ var repairMutants = []mutant{
 		catcher{"internal/core/raft/replica", "TestACheckpointPutsItsSummaryInTheLog"},
 	},
 	{
-		"repair: give way while no index locates a dictionary",
-		[]edit{{"raft/replica/reassemble.go", "!r.unsent.Readable()", "false"}},
-		catcher{"test/stories/damage", "TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach"},
-	},
-	{
 		"repair: give way, and search no files for the writes that no index locates",
 		[]edit{{"raft/replica/unfiled.go", "holdings != nil && er.indexInDoubt()", "false"}},
 		catcher{"test/stories/mirroring", "TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite"},
@@ -451,11 +446,6 @@ var repairMutants = []mutant{
 		"repair: look for a record only by its remains",
 		[]edit{{"shard/rebuild.go", "r.whole[place] = stored", "_ = stored"}},
 		catcher{"internal/core/shard", "TestAZeroedRecordIsMadeAgainFromItsWrite"},
-	},
-	{
-		"repair: give way without a dictionary that no entry has carried",
-		[]edit{{"shard/unsent.go", "return a.UnsentDictionary != 0 &&", "return false &&"}},
-		catcher{"test/stories/damage", "TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach"},
 	},
 	{
 		"repair: undo a write over a lost record",

@@ -5,7 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -57,4 +62,65 @@ func (c *Cluster) ShareDictionary(shape string) {
 	c.Converge()
 	c.Must(East, Put("acme", "shared", "1", ""))
 	c.Converge()
+}
+
+// DictionaryFor returns one that suits a document. All such have the same ID.
+func DictionaryFor(document string) *compression.Dictionary {
+	return compression.New(1, slices.Repeat([][]byte{[]byte(document)}, 16))
+}
+
+// propose has the leader of a region's only shard propose a command.
+func (c *Cluster) propose(region pb.Region, command *shardpb.Command) {
+	c.Helper()
+	var result *shard.Result
+	for s := range c.Leader(region, 0).Core.Replicas {
+		s.Propose(command, func(r shard.Result) { result = &r })
+	}
+	if !c.RunUntil(time.Minute, func() bool { return result != nil }) {
+		c.Fatal("the command was not applied")
+	}
+	if e := result.Response.GetError(); e != nil {
+		c.Fatal(e)
+	}
+}
+
+// PutCompressed saves a document in a commit that brings its dictionary, as a large one would.
+func (c *Cluster) PutCompressed(region pb.Region, dictionary *compression.Dictionary, tenant, key, document string) {
+	c.Helper()
+	command := c.compressedPut(dictionary, tenant, key, document)
+	command.Offered = &shardpb.TenantDictionary{Stored: dictionary.Bytes()}
+	c.propose(region, command)
+}
+
+// PutRelyingOn does not bring the dictionary, as if both regions had that.
+func (c *Cluster) PutRelyingOn(region pb.Region, dictionary *compression.Dictionary, tenant, key, document string) {
+	c.Helper()
+	c.propose(region, c.compressedPut(dictionary, tenant, key, document))
+}
+
+func (c *Cluster) compressedPut(dictionary *compression.Dictionary, tenant, key, document string) *shardpb.Command {
+	c.Helper()
+	op := &pb.Op{Key: key, Value: compression.Compress(dictionary, []byte(document))}
+	Equal(c, "the dictionary that the document needs", compression.Needs(op.Value), dictionary.ID())
+	return &shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: tenant, Ops: []*pb.Op{op}}}}
+}
+
+// RenameOnTheLink changes a dictionary's ID whenever it crosses, so that the shard which gets it halts.
+// It must follow a DropFrom.
+func (c *Cluster) RenameOnTheLink(dictionary *compression.Dictionary) (stop func()) {
+	watch := c.Sent
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, message []byte) {
+		watch(from, to, topic, message)
+		if at := bytes.Index(message, dictionary.Bytes()); at >= 0 && topic == machine.TopicMirror {
+			message[at+2]++
+		}
+	}
+	return func() { c.Sent = watch }
+}
+
+// AdoptDictionary makes one a tenant's. Only its next write would carry that across the link.
+func (c *Cluster) AdoptDictionary(region pb.Region, tenant string, dictionary *compression.Dictionary) {
+	c.Helper()
+	adopted := &shardpb.TenantDictionary{Tenant: tenant, Stored: dictionary.Bytes()}
+	c.propose(region, &shardpb.Command{Body: &shardpb.Command_TenantDictionary{TenantDictionary: adopted}})
 }

@@ -2,14 +2,10 @@ package stories
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/shard"
-	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -19,44 +15,7 @@ func Alike(kind string, n int) string {
 	return fmt.Sprintf(`{"kind":%q,"n":%d,"status":"confirmed","lines":[{"item":"arabica beans","quantity":12},{"item":"olive oil"}]}`, kind, n)
 }
 
-// proposeAsBefore has the leader of the only shard propose a command that earlier versions did, and this one does not.
-func (c *Cluster) proposeAsBefore(region pb.Region, command *shardpb.Command) {
-	c.Helper()
-	var result *shard.Result
-	for s := range c.Leader(region, 0).Core.Replicas {
-		s.Propose(command, func(r shard.Result) { result = &r })
-	}
-	if !c.RunUntil(time.Minute, func() bool { return result != nil }) {
-		c.Fatal("the command was not applied")
-	}
-	if e := result.Response.GetError(); e != nil {
-		c.Fatal(e)
-	}
-}
-
-// AdoptDictionary gives a region's only shard a dictionary that an earlier version trained, in two entries as that did.
-func (c *Cluster) AdoptDictionary(region pb.Region, name string) *compression.Dictionary {
-	c.Helper()
-	stored, err := os.ReadFile("../../../internal/core/testdata/dictionaries/" + name)
-	if err != nil {
-		c.Fatal(err)
-	}
-	for range 2 {
-		c.proposeAsBefore(region, &shardpb.Command{Body: &shardpb.Command_Dictionary{Dictionary: stored}})
-	}
-	dictionary, _ := compression.Parse(stored)
-	return dictionary
-}
-
-// PutCompressed saves a document as earlier versions did.
-func (c *Cluster) PutCompressed(region pb.Region, dictionary *compression.Dictionary, tenant, key, document string) {
-	c.Helper()
-	op := &pb.Op{Key: key, Value: compression.Compress(dictionary, []byte(document))}
-	Equal(c, "the dictionary that the document needs", compression.Needs(op.Value), dictionary.ID())
-	c.proposeAsBefore(region, &shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: tenant, Ops: []*pb.Op{op}}}})
-}
-
-// Skus is a document. Those of 10929 and of 66427 used to train two dictionaries with one ID, which testdata has.
+// Skus is a document. Those of 10929 and of 66427 used to train two dictionaries with one ID.
 func Skus(n int) string { return `"` + strings.Repeat(fmt.Sprintf("sku-%06d", n), 51) + `"` }
 
 func (c *Cluster) Isolate(region pb.Region) {

@@ -283,8 +283,6 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		ap.losses.mergeLosses(c, body.Losses.GetRecords())
 	case *shardpb.Command_Tick:
 		ap.tick(c, body.Tick)
-	case *shardpb.Command_Dictionary:
-		c.useDictionary(body.Dictionary)
 	case *shardpb.Command_TenantDictionary:
 		c.adoptDictionary(body.TenantDictionary.Tenant, body.TenantDictionary.Stored)
 	case *shardpb.Command_Reconcile:

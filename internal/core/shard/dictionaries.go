@@ -69,23 +69,13 @@ func (d *tenantDictionary) become(id compression.ID, origin pb.Region, offset ui
 // mayRenewDictionary lets a tenant have two more each time that its writes double. They count toward no quota.
 func (r *row) mayRenewDictionary() bool { return r.dictionary.count < 4+2*uint64(bits.Len64(r.seq)) }
 
-// dictionaryName names one within a bank. The tenant is empty for a dictionary of the whole shard.
+// dictionaryName names one within a bank.
 type dictionaryName struct {
 	tenant string
 	id     compression.ID
 }
 
-func nameDictionary(tenant string, id compression.ID) dictionaryName {
-	if !id.OfTenant() {
-		tenant = ""
-	}
-	return dictionaryName{tenant, id}
-}
-
 func (k keys) dictionaryKeys(tenant string, id compression.ID) [][]byte {
-	if !id.OfTenant() {
-		return [][]byte{k.dictionaryKey(id)}
-	}
 	name := string(binary.BigEndian.AppendUint64([]byte(tenant+"\x00"), uint64(id)))
 	return [][]byte{k.named(schema.TenantDictionaries, name), k.named(schema.SpareDictionaries, name)}
 }
@@ -110,7 +100,7 @@ type dictionaries struct {
 func newDictionaries(l *compression.Library) *dictionaries { return &dictionaries{l, l.NewScope()} }
 
 func (ds *dictionaries) name(tenant string, id compression.ID) compression.Name {
-	return compression.Name{Scope: ds.scope, Tenant: nameDictionary(tenant, id).tenant, ID: id}
+	return compression.Name{Scope: ds.scope, Tenant: tenant, ID: id}
 }
 
 // cached returns nil if the store would have to be read.
@@ -142,7 +132,7 @@ func (s *source) dictionary(tenant string, id compression.ID) *compression.Dicti
 
 // awaitsDictionary reports whether a re-seed has gone without it.
 func (s *source) awaitsDictionary(tenant string, id compression.ID) bool {
-	return id.OfTenant() && s.get(s.noteOf(s.dictionaryKeys(tenant, id)[0])) != nil
+	return s.get(s.noteOf(s.dictionaryKeys(tenant, id)[0])) != nil
 }
 
 // meetLostDictionary fails a read. A command must go on, and refuses whatever it would decide on such a document, as it
@@ -279,9 +269,7 @@ func (c *change) attachDictionaries(e *shardpb.Entry) {
 		known = d.id
 	}
 	for _, id := range dictionariesNeeded(e.Ops, known) {
-		if id.OfTenant() || c.sendsShardDictionary(id) {
-			e.Dictionaries = append(e.Dictionaries, c.storedDictionary(e.Tenant, id))
-		}
+		e.Dictionaries = append(e.Dictionaries, c.storedDictionary(e.Tenant, id))
 	}
 }
 

@@ -37,8 +37,7 @@ func (s *source) appendDecompressed(to []byte, tenant string, compressed []byte)
 
 // sameDocument allows for one that was loosened. It is false if a dictionary that would tell is missing.
 func (s *source) sameDocument(tenant string, a, b []byte) bool {
-	needsA, needsB := compression.Needs(a), compression.Needs(b)
-	if needsA == needsB || !needsA.OfTenant() && !needsB.OfTenant() {
+	if compression.Needs(a) == compression.Needs(b) {
 		return bytes.Equal(a, b)
 	}
 	if compression.Size(a) != compression.Size(b) || s.lacksDictionary(tenant, a) || s.lacksDictionary(tenant, b) {
@@ -59,10 +58,7 @@ func (s *source) hasPuts(tenant string, ops, puts []*pb.Op) bool {
 // loosen makes an entry readable without any other entry. If a hole has taken the tenant's dictionary, the documents
 // stay as they are, since the other region has it or the entry carries it.
 func (s *source) loosen(e *shardpb.Entry) {
-	e.Dictionaries = slices.DeleteFunc(e.Dictionaries, func(d []byte) bool { return !compression.IDOf(d).OfTenant() })
-	inHole := func(compressed []byte) bool {
-		return compression.Needs(compressed).OfTenant() && s.lacksDictionary(e.Tenant, compressed)
-	}
+	inHole := func(compressed []byte) bool { return s.lacksDictionary(e.Tenant, compressed) }
 	for _, op := range e.Ops {
 		if !inHole(op.Value) {
 			op.Value = compression.Compress(nil, s.decompress(e.Tenant, op.Value))

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/schema"
-	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -88,10 +87,6 @@ func (k keys) log(origin pb.Region) series {
 	return k.start(schema.EastLog+schema.Table(origin-pb.East), 0)
 }
 func (k keys) undos() series { return k.start(schema.Undo, 0) }
-
-func (k keys) dictionaryKey(id compression.ID) []byte {
-	return binary.BigEndian.AppendUint32(k.start(schema.Dictionaries, 4), uint32(id))
-}
 
 // offsetOf reads the offset that ends a run's key.
 func offsetOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }

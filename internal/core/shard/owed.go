@@ -290,7 +290,7 @@ func (a *audit) auditLog(origin pb.Region) {
 // recover is for an entry that the group lacks.
 func (a *audit) recover(p ownership.Position, e *shardpb.Entry, found bool) {
 	for _, stored := range e.Dictionaries {
-		a.owedDictionaries[nameDictionary(e.Tenant, compression.IDOf(stored))] = stored
+		a.owedDictionaries[dictionaryName{e.Tenant, compression.IDOf(stored)}] = stored
 	}
 	a.kindOf(e.Kind).recover(a, p, e, found)
 	a.checked()

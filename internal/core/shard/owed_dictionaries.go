@@ -15,7 +15,7 @@ import (
 
 // findDictionary looks in the store, then in the entries that the group lacks, and then in all the files.
 func (a *audit) findDictionary(tenant string, id compression.ID) []byte {
-	name, store := nameDictionary(tenant, id), a.apart()
+	name, store := dictionaryName{tenant, id}, a.apart()
 	stored := store.storedDictionary(tenant, id)
 	if stored == nil {
 		stored = a.owedDictionaries[name]
@@ -39,8 +39,8 @@ func (a *audit) auditCompressedCommands(proposals []replica.Proposal) {
 	for _, p := range proposals {
 		for _, item := range a.itemsOf(p) {
 			mayLack := func(id compression.ID) bool {
-				carried := a.owedDictionaries[nameDictionary(item.Write.Tenant, id)] != nil
-				return carried || lacksAny && id.OfTenant() && !a.groupHasDictionaries(item.Write.Tenant)
+				carried := a.owedDictionaries[dictionaryName{item.Write.Tenant, id}] != nil
+				return carried || lacksAny && !a.groupHasDictionaries(item.Write.Tenant)
 			}
 			if known[requestOf(item.Write)] || !slices.ContainsFunc(dictionariesNeeded(item.Write.Ops, 0), mayLack) {
 				continue

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -164,19 +163,4 @@ func (rc *recovery) renameUnsure(c *change, survivor *ownership.ShardState) {
 		rename(a.Outbox, survivor.Inbox, replay.StoppedAt)
 	}
 	c.state.Replay = nil
-}
-
-// keepDictionaries copies them to the spare bank before a switch. The commands that the replay skipped, or that are preserved, may need one that never crossed the link.
-func (bs *banks) keepDictionaries(c *change) {
-	kept, spare := map[string][]byte{}, c.otherBank()
-	start, end := c.table(schema.Dictionaries)
-	c.scan(start, end, func(key, value []byte) bool {
-		kept[string(spare.local(c.portable(key)))] = bytes.Clone(value)
-		return true
-	})
-	for _, key := range slices.Sorted(maps.Keys(kept)) {
-		if c.get([]byte(key)) == nil {
-			c.set([]byte(key), kept[key])
-		}
-	}
 }

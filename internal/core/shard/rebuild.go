@@ -129,8 +129,6 @@ func (r *rebuilding) findSites(key, value []byte) {
 	case tableOf(portable) == schema.Records:
 		tenant, name, _ := bytes.Cut(portable[1:], []byte{0})
 		r.addRecord(string(tenant), string(name), value)
-	case tableOf(portable) == schema.Dictionaries:
-		r.add("", "", value)
 	case hasTenantDictionaries(tableOf(portable)):
 		r.addDictionary(dictionaryAt(portable), value)
 	case tableOf(portable) == schema.Ledger:
@@ -230,7 +228,7 @@ func (r *rebuilding) addEntry(e *shardpb.Entry) {
 		r.writes = append(r.writes, w)
 	}
 	for _, dictionary := range e.GetDictionaries() {
-		r.addDictionary(nameDictionary(e.Tenant, compression.IDOf(dictionary)), dictionary)
+		r.addDictionary(dictionaryName{e.Tenant, compression.IDOf(dictionary)}, dictionary)
 	}
 	r.addUndo(e.GetUndo())
 }
@@ -260,7 +258,6 @@ func (r *rebuilding) offerProposal(proposal []byte) {
 		return
 	}
 	r.store.MetDamage = false // The proposal has passed its checksum.
-	r.offer("", "", command.GetDictionary())
 	r.offer("", "", cmp.Or(command.Offered, command.GetTenantDictionary()).GetStored())
 	r.offerOps(command.GetCommit().GetTenant(), command.GetCommit().GetOps())
 	r.remakeFromCommit(command.GetCommit())

@@ -12,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -39,13 +40,15 @@ func firstRunKey(l *lone) []byte {
 }
 
 func TestADictionaryIsRebuiltFromTheLog(t *testing.T) {
-	l, dictionary := startLone(t, pb.East, loneMemoryBytes), []byte("a sound dictionary")
-	carrier := &shardpb.Entry{Dictionaries: [][]byte{dictionary}}
+	l := startLone(t, pb.East, loneMemoryBytes)
+	dictionary := compression.New(1, [][]byte{[]byte("a sound dictionary, a sound dictionary")}).Bytes()
+	adopted := &shardpb.TenantDictionary{Tenant: "acme", Stored: dictionary}
+	carrier := &shardpb.Entry{Tenant: "acme", Dictionaries: [][]byte{dictionary}}
 	for _, command := range []*shardpb.Command{
-		{Body: &shardpb.Command_Dictionary{Dictionary: dictionary}},
+		{Body: &shardpb.Command_TenantDictionary{TenantDictionary: adopted}},
 		{Body: &shardpb.Command_Batch{Batch: &shardpb.Batch{Entries: [][]byte{codec.Encode(carrier)}}}},
 	} {
-		checkRebuilt(t, l, l.keys.dictionaryKey(1), dictionary, command)
+		checkRebuilt(t, l, l.keys.dictionaryKeys("acme", compression.IDOf(dictionary))[0], dictionary, command)
 		checkRebuilt(t, l, firstRunKey(l), runOf(carrier), command)
 	}
 }

@@ -44,17 +44,14 @@ func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, r
 	for i, p := range proposals {
 		items[i] = x.itemsOf(p, s.region)
 	}
-	decompress := map[pb.Region]func(*shardpb.Item){}
-	for _, origin := range []pb.Region{pb.East, pb.West} {
-		decompress[origin] = x.decompressor(func(tenant string, id compression.ID) []byte {
-			return x.stored[nameInRegion(origin, tenant, id)]
-		})
-	}
+	decompress := x.decompressor(func(tenant string, id compression.ID) []byte {
+		return x.stored[dictionaryName{tenant, id}]
+	})
 	for i := range items {
 		var command shardpb.Command
 		x.check(command.UnmarshalVTUnsafe(proposals[i].Data))
 		for _, item := range items[i] {
-			decompress[item.Origin](item)
+			decompress(item)
 			yield(i, command.RestartId, codec.Encode(item))
 		}
 	}
@@ -64,28 +61,14 @@ func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, r
 // extraction has the dictionaries that were given up with the writes. Its source has no store, and only keeps the first error.
 type extraction struct {
 	source
-	stored map[regionsDictionary][]byte
+	stored map[dictionaryName][]byte
 }
 
-// regionsDictionary names one by its region too. A Raft log may hold a batch that was never applied, because its dictionary has the ID of one of this region's.
-type regionsDictionary struct {
-	origin pb.Region
-	dictionaryName
-}
-
-// nameInRegion leaves the region out for a tenant's dictionary, which both regions write with.
-func nameInRegion(origin pb.Region, tenant string, id compression.ID) regionsDictionary {
-	if id.OfTenant() {
-		origin = 0
-	}
-	return regionsDictionary{origin, nameDictionary(tenant, id)}
-}
-
-func (x *extraction) keep(origin pb.Region, tenant string, stored []byte) {
+func (x *extraction) keep(tenant string, stored []byte) {
 	if x.stored == nil {
-		x.stored = map[regionsDictionary][]byte{}
+		x.stored = map[dictionaryName][]byte{}
 	}
-	x.stored[nameInRegion(origin, tenant, compression.IDOf(stored))] = stored
+	x.stored[dictionaryName{tenant, compression.IDOf(stored)}] = stored
 }
 
 // itemsOf returns the writes and the creations in a command. Those of a batch have their positions in the other region's log.
@@ -96,7 +79,7 @@ func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shard
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
 		if offered := command.Offered.GetStored(); offered != nil {
-			x.keep(here, body.Commit.Tenant, offered)
+			x.keep(body.Commit.Tenant, offered)
 			x.loosenOffered(offered, body.Commit.Ops)
 		}
 		x.check(takeCommand(e, body.Commit))
@@ -105,11 +88,8 @@ func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shard
 		e.Handovers = []*shardpb.Handover{{Tenant: e.Tenant, Home: body.Create.Home, Creation: body.Create.Creation}}
 	case *shardpb.Command_Batch:
 		return x.itemsOfBatch(body.Batch)
-	case *shardpb.Command_Dictionary:
-		x.keep(here, "", body.Dictionary)
-		return nil
 	case *shardpb.Command_TenantDictionary:
-		x.keep(here, body.TenantDictionary.Tenant, body.TenantDictionary.Stored)
+		x.keep(body.TenantDictionary.Tenant, body.TenantDictionary.Stored)
 		return nil
 	case nil:
 		x.check(fmt.Errorf("a command is %w", errUnknownKind))
@@ -129,7 +109,7 @@ func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
 		var e shardpb.Entry
 		x.check(e.UnmarshalVTUnsafe(raw))
 		for _, stored := range e.Dictionaries {
-			x.keep(b.Origin, e.Tenant, stored)
+			x.keep(e.Tenant, stored)
 		}
 		incarnation = cmp.Or(e.Incarnation, incarnation)
 		k := x.kindOf(e.Kind).item()

@@ -49,9 +49,7 @@ func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 		rc.setAsideTrimmed(c, s)
 		fallthrough
 	case a.SalvagedBy(s.State.ShardState):
-		if rc.adopt(c, s.State.CloneVT()); s.Dictionary != nil {
-			c.keepDictionary("", s.Dictionary)
-		}
+		rc.adopt(c, s.State.CloneVT())
 	default:
 		// West files East's stranded write, and is then restored from disks that are older than that.
 		// Its snapshot lacks the write, and to switch would delete the only copy. So East salvages again.
@@ -109,7 +107,6 @@ func (bs *banks) switchBank(c *change) {
 	bs.openBank(c)
 	bs.releaseOldBank(c, false)
 
-	state.Dictionary, state.SentDictionaries = 0, nil
 	state.Common, state.InboxCommon, c.shardState.SalvagedAt, c.shardState.IrreversibleAt = 0, 0, 0, 0
 	state.UndosDropped, state.Unreferenced, state.NotedFloor, state.NotedEnd = 0, 0, 0, 0
 }
@@ -117,9 +114,6 @@ func (bs *banks) switchBank(c *change) {
 // adopt ends a re-seed. The survivor's inbox becomes this shard's outbox, which goes on under a new
 // incarnation because it may have been longer before.
 func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
-	if c.shardState.Damaged || c.state.PreservedLog != "" {
-		rc.banks.keepDictionaries(c)
-	}
 	rc.banks.switchBank(c)
 	a, state := c.shardState, c.state
 	a.Outbox, a.Inbox, a.ForkOffset = survivor.ShardState.Inbox, survivor.ShardState.Outbox, survivor.ShardState.ForkOffset

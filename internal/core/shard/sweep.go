@@ -122,7 +122,7 @@ func (c *change) nextDoomedWrites(p *shardpb.Purge, doomed func(*shardpb.Item) b
 
 func keepDictionariesOf(p *shardpb.Purge, write *shardpb.Entry) {
 	keep := func(compressed []byte) {
-		if id := compression.Needs(compressed); id.OfTenant() && !slices.Contains(p.KeptDictionaries, uint64(id)) {
+		if id := compression.Needs(compressed); id != 0 && !slices.Contains(p.KeptDictionaries, uint64(id)) {
 			p.KeptDictionaries = append(p.KeptDictionaries, uint64(id))
 		}
 	}

@@ -99,7 +99,7 @@ func (a *audit) surveyed() *survey {
 			for _, raw := range parseRunOf(in, key, value).items {
 				e := looseEntry(raw)
 				for _, stored := range e.Dictionaries {
-					s.dictionaries[nameDictionary(strings.Clone(e.Tenant), compression.IDOf(stored))] = bytes.Clone(stored)
+					s.dictionaries[dictionaryName{strings.Clone(e.Tenant), compression.IDOf(stored)}] = bytes.Clone(stored)
 				}
 			}
 		}

@@ -2,15 +2,12 @@ package shard
 
 import (
 	"bytes"
-	"encoding/binary"
-	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -22,33 +19,27 @@ func (s *Shard) Summary() []byte {
 	}
 	summary := s.ShardState().Summary()
 	summary.SecondBank = s.state.SecondBank
-	if !slices.Contains(s.state.SentDictionaries, s.state.Dictionary) {
-		summary.UnsentDictionary = s.state.Dictionary
-	}
 	return codec.Encode(summary)
 }
 
 type offsetRange struct{ first, last uint64 }
 
-// unsentEntries looks through a reassembled replica for the entries that the other region lacks, and for the
-// shard's dictionaries that those need. It need not find a tenant's (dictionaries.go).
+// unsentEntries looks through a reassembled replica for the entries that the other region lacks.
+// It need not find their dictionaries (dictionaries.go).
 type unsentEntries struct {
 	keys
 	// missing has, for each log, the offsets that are yet to be seen.
-	missing      map[schema.Table]*offsetRange
-	dictionaries map[compression.ID]bool
-	unreadable   bool
+	missing map[schema.Table]*offsetRange
 	// kept is the bank that a re-seed has left, if any. Its runs may have the same offsets, and are of another branch.
 	kept      engine.Range
-	summaries []*ownership.ShardState
 	entrusted []byte
 	holdings  []byte
 }
 
 // Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. Each summary is the shard state of one checkpoint.
 func Unsent(id replica.GroupID, peer *ownership.ShardState, summaries []*ownership.ShardState) replica.Checklist {
-	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[schema.Table]*offsetRange{}, dictionaries: map[compression.ID]bool{}}
-	u.summaries, u.entrusted = summaries, codec.Encode(ownership.Entrust(peer, summaries))
+	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[schema.Table]*offsetRange{}}
+	u.entrusted = codec.Encode(ownership.Entrust(peer, summaries))
 	u.holdings = codec.Encode(&ownership.ShardState{Region: peer.Region.Other(), Outbox: peer.Inbox, Inbox: peer.Outbox})
 	for t, origin := range map[schema.Table]pb.Region{schema.EastLog: pb.East, schema.WestLog: pb.West} {
 		for _, a := range summaries {
@@ -73,9 +64,6 @@ func (u *unsentEntries) See(key, value []byte) {
 		}
 		u.kept.Start, u.kept.End = old.span()
 	}
-	if tableOf(portable) == schema.Dictionaries {
-		u.dictionaries[compression.ID(binary.BigEndian.Uint32(portable[1:]))] = true
-	}
 	m := u.missing[tableOf(portable)]
 	if m == nil || offsetOf(key) < m.first || u.kept.Contains(key) {
 		return
@@ -84,26 +72,12 @@ func (u *unsentEntries) See(key, value []byte) {
 	if value != nil && items == nil {
 		return
 	}
-	for _, raw := range items {
-		for _, op := range looseEntry(raw).Ops {
-			id := compression.Needs(op.Value)
-			u.unreadable = u.unreadable || id != 0 && !id.OfTenant() && !u.dictionaries[id]
-		}
-	}
 	if m.first = offsetOf(key) + 1; m.first > m.last {
 		delete(u.missing, tableOf(portable))
 	}
 }
 
 func (u *unsentEntries) Complete() bool { return len(u.missing) == 0 }
-
-// Readable also demands a dictionary that no entry has carried yet, since the writes that are only in the Raft log may need it.
-func (u *unsentEntries) Readable() bool {
-	lacksDictionary := func(a *ownership.ShardState) bool {
-		return a.UnsentDictionary != 0 && !u.dictionaries[compression.ID(a.UnsentDictionary)]
-	}
-	return !u.unreadable && !slices.ContainsFunc(u.summaries, lacksDictionary)
-}
 
 func (u *unsentEntries) Entrusted() []byte { return u.entrusted }
 func (u *unsentEntries) Holdings() []byte  { return u.holdings }

@@ -5,7 +5,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -20,8 +19,6 @@ type view struct {
 	losses         []*shardpb.LossRecord
 	strandedOpen   uint64
 	strandedStates uint32
-	// dictionary is the last that the shard compressed with.
-	dictionary compression.ID
 	// idempotencyGeneration is the newest.
 	idempotencyGeneration uint32
 	heldGenerations       *shardpb.HeldGenerations
@@ -90,7 +87,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		v.history = s.group.History()
 		v.purges, v.hasDeletions = s.purges, state.HasDeletions
 		v.doubts = doubtsOfNonOwner(state)
-		v.losses, v.idempotencyGeneration, v.dictionary = state.Losses, state.IdempotencyGeneration, compression.ID(state.Dictionary)
+		v.losses, v.idempotencyGeneration = state.Losses, state.IdempotencyGeneration
 	} else {
 		v.ShardState = &ownership.ShardState{
 			Region: a.Region, Term: a.Term, ForkOffset: a.ForkOffset, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,

@@ -354,24 +354,6 @@ func TestAnOperatorCanGiveUpAYoungShardByStartingOnEmptyFolders(t *testing.T) {
 	c.ReadsEverywhere(East, "a", Scrambled("a"))
 }
 
-// The dictionary is in no log, and no write that needs it has crossed the link or is in a checkpoint.
-func TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach(t *testing.T) {
-	c := OneShard(t)
-	dictionary, document := c.AdoptDictionary(East, "orders"), Alike("a", 1)
-	for range Fillers {
-		c.Must(East, Put("acme", strings.Repeat("k", 200), "", ""))
-	}
-	c.Checkpoint()
-	c.Cut()
-	c.PutCompressed(East, dictionary, "acme", "a", document)
-	sound := c.Disks(East)
-	c.SpoilManifestsAndFooters()
-	c.StartRegion(East)
-	c.Heal()
-	keepsAll(c, sound)
-	c.ReadsEverywhere(West, "a", document)
-}
-
 // East has the only copy of the records, so it keeps what it has and waits.
 func TestAStoppedShardDoesNotGiveWayToOneThatHasNothing(t *testing.T) {
 	c := Stocked(t)

@@ -96,7 +96,7 @@ func TestWritesAfterALostEntryAreDecompressedWithADictionaryThatWasGivenUpToo(t 
 	document := func(i int) string {
 		return fmt.Sprintf(`[%s%s]`, strings.Repeat(Alike("east", i)+",", 4), Scrambled(fmt.Sprint(i)))
 	}
-	dictionary := c.AdoptDictionary(East, "orders")
+	dictionary := DictionaryFor(Alike("east", 0))
 	for i := range writes {
 		c.PutCompressed(East, dictionary, "acme", fmt.Sprint(i), document(i))
 	}
@@ -158,7 +158,7 @@ func TestWritesThatCrossedTheLinkAfterALostEntryAreNotFiledThoughTheLogIsTrimmed
 // West has the lost entry, so East is re-seeded. But no write that was compressed with East's dictionary has crossed the link.
 func TestWritesAfterALostEntryAreDecompressedWithADictionaryFromBeforeAReseed(t *testing.T) {
 	c := OneShard(t)
-	dictionary, document := c.AdoptDictionary(East, "orders"), Alike("a", 1)
+	dictionary, document := DictionaryFor(Alike("east", 0)), Alike("a", 1)
 	c.Checkpoint()
 	c.Must(East, Put("acme", Scrambled("lost")[:100], "", ""))
 	c.Converge()
@@ -208,11 +208,12 @@ func TestTheWriteOfARuinedReplicaThatWasRebuiltElsewhereGoesToTheLedger(t *testi
 	})
 	c.Attend()
 	c.Create("acme", East)
-	dictionary, document := c.AdoptDictionary(East, "orders"), Alike("a", 1)
+	c.ShareDictionary("orders")
 	c.Checkpoint()
 	c.Cut()
 	away, old := c.Nodes[East][0], c.Disks(East)
-	c.PutCompressed(East, dictionary, "acme", "a", document)
+	document := Shaped("orders", 1000)
+	c.PutWithDictionary(East, "a", document)
 	c.Kill(East)
 	c.SpoilShardZero(away, func(_ string, data []byte) { clear(data) })
 	c.Heal()

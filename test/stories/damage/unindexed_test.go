@@ -134,13 +134,13 @@ func TestATrimmedWriteThatBothRegionsHaveLostIsFiledFromADiskWithNoIndex(t *test
 func TestUnsentWritesAreFoundWithTheDictionaryThatTheyCarry(t *testing.T) {
 	c := Stocked(t)
 	c.Cut()
-	dictionary := c.AdoptDictionary(East, "orders")
+	dictionary := DictionaryFor(Alike("east", 0))
 	documents := map[string]string{"x": Alike("x", 1), "y": Alike("y", 2), "z": Alike("z", 3)}
 	c.PutCompressed(East, dictionary, "acme", "x", documents["x"])
 	c.PushOutOfTheRaftLog()
 	c.PutCompressed(East, dictionary, "acme", "y", documents["y"])
 	c.PushOutOfTheRaftLog()
-	c.PutCompressed(East, dictionary, "acme", "z", documents["z"]) // It is in no checkpoint.
+	c.PutRelyingOn(East, dictionary, "acme", "z", documents["z"]) // It is in no checkpoint.
 	c.SpoilManifestsAndFooters()
 	c.StartRegion(East)
 	c.HealsItself()

@@ -310,7 +310,8 @@ func haltedWhileBehind(t *testing.T) (*Cluster, string) {
 	c.Create("acme", East)
 	c.Converge()
 	old, document := c.Disks(West), Skus(10929)
-	c.PutCompressed(East, c.AdoptDictionary(East, "sku-10929"), "acme", "a", document)
+	dictionary := DictionaryFor(Skus(10929))
+	c.PutCompressed(East, dictionary, "acme", "a", document)
 	both := Put("acme", "b", "1", "")
 	both.GetCommit().Both = true
 	c.Must(East, both)
@@ -319,9 +320,10 @@ func haltedWhileBehind(t *testing.T) (*Cluster, string) {
 	c.Run(3 * time.Second)
 	c.Eventually("West's shard has met East's", func() bool { return c.Status(West).Shards[0].Linked })
 	c.Run(time.Second)
-	c.AdoptDictionary(West, "sku-66427") // which has the same ID
+	stopRenaming := c.RenameOnTheLink(dictionary)
 	c.Heal()
 	c.AwaitHaltInWest()
+	stopRenaming()
 	c.Kill(East)
 	c.Run(30 * time.Second)
 	return c, document

@@ -28,27 +28,25 @@ func TestNoChoiceOfDocumentsHaltsAShard(t *testing.T) {
 	Equal(c, "East's record in West", string(c.Must(West, Get("mallory-east", "last", "")).GetGet().Value), Skus(10929))
 }
 
-// Disks from an earlier version may have two dictionaries with one ID. The shard halts, and is re-seeded as its runbook says.
+// West's dictionary never crossed the link, and East makes one with its ID. The shard halts, and is re-seeded.
 func TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces(t *testing.T) {
 	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
-	c.Create("in-east", East)
-	c.Create("in-west", West)
+	c.Create("acme", West)
 	c.Converge()
-	c.Cut()
-	ours, theirs := c.AdoptDictionary(East, "sku-10929"), c.AdoptDictionary(West, "sku-66427")
-	Equal(c, "the ID", ours.ID(), theirs.ID())
-	c.PutCompressed(East, ours, "in-east", "k", Skus(10929))
-	c.PutCompressed(West, theirs, "in-west", "k", Skus(66427))
-	c.Run(time.Second)
-	for _, n := range c.Nodes[West] {
-		Equal(c, "West's record at "+n.Name, string(c.DoAt(n, Get("in-west", "k", "")).GetGet().GetValue()), Skus(66427))
+	c.AdoptDictionary(West, "acme", DictionaryFor(Skus(66427)))
+	for _, n := range c.Nodes[West] { // The leader opens the dictionary for a write, which is then refused.
+		c.DoAt(n, Conditionally(Put("acme", "k", Skus(66427), ""), "1.1"))
 	}
-	c.Heal()
+	c.Must(West, Move(East, "acme"))
+	c.AwaitOwner("acme", East)
+	c.Converge()
+	c.PutCompressed(East, DictionaryFor(Skus(10929)), "acme", "k", Skus(10929))
+	c.AwaitHaltInWest()
 	c.Run(10 * time.Second)
 	c.Must(East, Failover(West))
 	c.Run(time.Minute)
 	for _, n := range c.Nodes[West] {
-		Equal(c, "East's record at "+n.Name, string(c.DoAt(n, Get("in-east", "k", "")).GetGet().GetValue()), Skus(10929))
+		Equal(c, "East's record at "+n.Name, string(c.DoAt(n, Get("acme", "k", "")).GetGet().GetValue()), Skus(10929))
 	}
 }
 
@@ -58,7 +56,7 @@ func TestWhatADocumentTakesDoesNotDependOnANeighbours(t *testing.T) {
 	c.Create("shop", East)
 	c.Create("mallory", East)
 	price := func(cents int) string { return fmt.Sprintf(`{"item":"arabica","unit_price":%d}`, cents) }
-	old := c.AdoptDictionary(East, "sku-10929")
+	old := DictionaryFor(Skus(10929))
 	c.PutCompressed(East, old, "shop", "old", Skus(10929))
 	for n := range 200 {
 		c.Must(East, Put("shop", fmt.Sprint(n), price(317), ""))
@@ -98,7 +96,7 @@ func TestCompressedWritesAreStrandedAndReplayed(t *testing.T) {
 			c.Converge()
 			c.Cut()
 			const writes = 80
-			dictionary := c.AdoptDictionary(East, "orders")
+			dictionary := DictionaryFor(Alike("east", 0))
 			for n := range writes {
 				c.PutCompressed(East, dictionary, "acme", "a", Alike("east", n))
 			}

@@ -16,12 +16,11 @@ func leaveOutAReplica(t *testing.T) (c *Cluster, away *Node) {
 	c = NewClusterOf(t, 4, ManualFailover, func(c *core.Config) { c.Shards, c.LogRetention, c.ReplaceAfter = 1, time.Second, 10*time.Second })
 	c.Create("acme", East)
 	c.Must(East, Put("acme", "lost", Scrambled("lost"), ""))
-	dictionary := c.AdoptDictionary(East, "orders")
-	c.PutCompressed(East, dictionary, "acme", "early", Alike("early", 0))
+	c.ShareDictionary("orders")
 	c.PushOutOfTheRaftLog()
 	c.Cut()
 	away, old := c.Leader(East, 0), c.Disks(East)
-	c.PutCompressed(East, dictionary, "acme", "a", Alike("late", 0))
+	c.PutWithDictionary(East, "a", Shaped("orders", 1000))
 	c.Kill(East)
 	for i, n := range c.Nodes[East] {
 		if n != away {
@@ -40,7 +39,7 @@ func leaveOutAReplica(t *testing.T) (c *Cluster, away *Node) {
 func wantFiledAndGone(c *Cluster, away *Node) {
 	c.Helper()
 	c.Eventually("the replica is gone", func() bool { return !HasShard(away) })
-	Equal(c, "the document", string(c.WantLedger("a:open")[0].Ops[0].Value), Alike("late", 0))
+	Equal(c, "the document", string(c.WantLedger("a:open")[0].Ops[0].Value), Shaped("orders", 1000))
 	Equal(c, "the nodes that clients avoid", c.AvoidedNodes(East), 0)
 }
 

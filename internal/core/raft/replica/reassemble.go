@@ -140,8 +140,6 @@ type Checklist interface {
 	// See takes the keys in order. The value is nil if it is damaged, and a sound copy of that key may follow.
 	See(key, value []byte)
 	Complete() bool
-	// Readable reports whether the keys have all that it takes to read what they hand over.
-	Readable() bool
 	// Holdings are the other region's, in the form that an Auditor takes.
 	Holdings() []byte
 	// Entrusted describes what the replica need not have, because the other region has it. The state machine finds it in Holes.
@@ -222,7 +220,7 @@ type stretch struct {
 func (round *repairRound) allStuck() bool {
 	g, h := round.group, round.group.host
 	holdsMore := func(d donor) bool { return h.config.CanReseed == nil || !h.config.CanReseed(g.id, d.summary()) }
-	return g.repairer.reassembly == nil && h.now >= g.repairer.repair.reassembleAt && round.noneCanGoOn() && !slices.ContainsFunc(round.donors(), holdsMore)
+	return g.repairer.reassembly == nil && round.noneCanGoOn() && !slices.ContainsFunc(round.donors(), holdsMore)
 }
 
 func (round *repairRound) noneCanGoOn() bool {
@@ -310,9 +308,7 @@ func (r *reassembly) next(err error) {
 	}
 	if len(r.todo) == 0 {
 		h.offLoop(func() error {
-			if r.catchUp(g.id.holesKey()); !r.unsent.Readable() {
-				return errUnsentOutOfReach
-			}
+			r.catchUp(g.id.holesKey())
 			r.builder.Set(g.id.holesKey(), r.holes.encode())
 			if err := g.repairer.carryLastCopies(r.builder); err != nil {
 				return err
@@ -349,10 +345,7 @@ func (r *reassembly) stillWanted() bool {
 	return g.lead != nil && g.term() == r.applied.Marker.Term && g.holder.held != nil && !g.holder.spoiled && !g.eraser.erasing && !g.snapshotter.installing
 }
 
-var (
-	errDonorChanged     = errors.New("a replica did not answer, has saved another checkpoint, or has a disk that refuses reads")
-	errUnsentOutOfReach = errors.New("no index locates a dictionary that unsent writes may need, so the shard keeps all that it has")
-)
+var errDonorChanged = errors.New("a replica did not answer, has saved another checkpoint, or has a disk that refuses reads")
 
 // take replicas a piece, and notes what is left of its stretch. It blocks.
 func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
@@ -447,9 +440,7 @@ func (r *reassembly) mark(err error) {
 func (r *reassembly) abort(cause error) {
 	g := r.group
 	g.logger().Warn("gave up putting the replicas together, for now", "error", cause)
-	if g.repairer.reassembly = nil; errors.Is(cause, errUnsentOutOfReach) {
-		g.repairer.repair.reassembleAt = g.host.now + copyAgainAfter
-	}
+	g.repairer.reassembly = nil
 	g.host.discard(r.builder)
 }
 

@@ -69,8 +69,8 @@ type repair struct {
 	tried        map[string]ticks // see mayTry
 	futileMerges int              // see noteFutile
 	stuckWith    [][]byte         // see StuckWith
-	// mergeAt and reassembleAt are the earliest times for those.
-	mergeAt, reassembleAt ticks
+	// mergeAt is the earliest time for a merge.
+	mergeAt ticks
 }
 
 type lostValue struct {

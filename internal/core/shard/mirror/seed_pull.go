@@ -94,7 +94,7 @@ func (p *pull) prepare(piece *shardpb.Seed, next func()) {
 		if piece.State == nil {
 			next()
 		} else {
-			p.m.Go(func() { piece.Dictionary = p.shard.Dictionary() }, func() { p.setAsideTrimmed(piece, next) })
+			p.setAsideTrimmed(piece, next)
 		}
 	})
 }

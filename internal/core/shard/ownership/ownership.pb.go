@@ -449,8 +449,6 @@ type ShardState struct {
 	TakeoverId uint64 `protobuf:"fixed64,42,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
 	// Set with damaged: the last entries of the outbox and the inbox that it counted on the other region to have when it gave way.
 	Entrusted *Entrusted `protobuf:"bytes,43,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
-	// Set only in a summary: the dictionary that new writes are compressed with, if no entry of the outbox has carried it yet.
-	UnsentDictionary uint32 `protobuf:"fixed32,44,opt,name=unsent_dictionary,json=unsentDictionary,proto3" json:"unsent_dictionary,omitempty"`
 	// The incarnation of the peer shard that last asked to be confirmed. Only that one can be.
 	PeerIncarnation uint64 `protobuf:"fixed64,120,opt,name=peer_incarnation,json=peerIncarnation,proto3" json:"peer_incarnation,omitempty"`
 	// Drawn afresh with each peer_incarnation. The inbox takes only batches that carry it.
@@ -664,13 +662,6 @@ func (x *ShardState) GetEntrusted() *Entrusted {
 		return x.Entrusted
 	}
 	return nil
-}
-
-func (x *ShardState) GetUnsentDictionary() uint32 {
-	if x != nil {
-		return x.UnsentDictionary
-	}
-	return 0
 }
 
 func (x *ShardState) GetPeerIncarnation() uint64 {
@@ -1051,7 +1042,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xdb\v\n" +
+	"incomplete\"\xae\v\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -1079,8 +1070,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\adamaged\x18) \x01(\bR\adamaged\x12\x1f\n" +
 	"\vtakeover_id\x18* \x01(\x06R\n" +
 	"takeoverId\x12;\n" +
-	"\tentrusted\x18+ \x01(\v2\x1d.homeport.ownership.EntrustedR\tentrusted\x12+\n" +
-	"\x11unsent_dictionary\x18, \x01(\aR\x10unsentDictionary\x12)\n" +
+	"\tentrusted\x18+ \x01(\v2\x1d.homeport.ownership.EntrustedR\tentrusted\x12)\n" +
 	"\x10peer_incarnation\x18x \x01(\x06R\x0fpeerIncarnation\x12\x1b\n" +
 	"\tinbox_key\x18y \x01(\x06R\binboxKey\x12%\n" +
 	"\x0eforgot_nothing\x18z \x01(\bR\rforgotNothing\x12%\n" +

@@ -141,7 +141,6 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Damaged = m.Damaged
 	r.TakeoverId = m.TakeoverId
 	r.Entrusted = m.Entrusted.CloneVT()
-	r.UnsentDictionary = m.UnsentDictionary
 	r.PeerIncarnation = m.PeerIncarnation
 	r.InboxKey = m.InboxKey
 	r.ForgotNothing = m.ForgotNothing
@@ -694,14 +693,6 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.UnsentDictionary != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.UnsentDictionary))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xe5
-	}
 	if m.Entrusted != nil {
 		size, err := m.Entrusted.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1241,9 +1232,6 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.Entrusted != nil {
 		l = m.Entrusted.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.UnsentDictionary != 0 {
-		n += 6
 	}
 	if m.ForgottenTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenTerm))
@@ -2490,16 +2478,6 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 44:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnsentDictionary", wireType)
-			}
-			m.UnsentDictionary = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UnsentDictionary = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 53:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenTerm", wireType)
@@ -4371,16 +4349,6 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 44:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnsentDictionary", wireType)
-			}
-			m.UnsentDictionary = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UnsentDictionary = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 53:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenTerm", wireType)

@@ -18,8 +18,6 @@ var (
 	TenantDictionaries = declare('D', "tenant_dictionaries", Derived, ByTenant, Labelled, Dispensable)
 	// SpareDictionaries has the same, on the other side of the records.
 	SpareDictionaries = declare('{', "spare_dictionaries", Derived, ByTenant, Labelled, Dispensable)
-	// Dictionaries maps an ID to a dictionary that earlier versions compressed with.
-	Dictionaries = declare('d', "dictionaries", Derived, Mixed, Unlabelled, Essential)
 )
 
 // What is kept for ever of the tenants that were deleted.

@@ -7,9 +7,6 @@
 // Large documents are compressed with zstd, each by itself. Small ones are coded with a Dictionary that was trained on
 // their own tenant's documents, or stay plain. So what a document becomes depends on no other tenant.
 //
-// Earlier versions coded small documents with a dictionary that a shard had trained on all its tenants' documents.
-// That let a tenant measure its neighbours' data, and choose a dictionary's name. Such documents can still be read.
-//
 // Invariants:
 //   - Decompress returns exactly the bytes that were compressed, whatever they were, with any dictionary.
 //   - A dictionary never changes. Nothing in a tenant's dictionary decides its name.
@@ -30,7 +27,6 @@ import (
 // The first byte of a compressed document, unless it is plain. Its length follows, as a varint.
 const (
 	tagVerbatim = 0 // then the document, which begins with a marker itself
-	tagShared   = 1 // then the ID of a shard's dictionary, and the code
 	tagZstd     = 2 // then a frame
 	tagTenant   = 3 // then the ID of a tenant's dictionary, and the code
 )
@@ -67,14 +63,11 @@ func Compress(d *Dictionary, document []byte) []byte {
 	case len(document) == 0:
 	case len(document) >= LargeBytes:
 		compressed = zstdEncoder().EncodeAll(document, start(tagZstd))
-	case d == nil:
-	case d.id.OfTenant():
+	case d != nil:
 		compressed = d.table.Encode(d.id.appendTo(start(tagTenant)), document)
 		if !worthADictionary(len(compressed), len(document)) {
 			compressed = nil
 		}
-	default:
-		compressed = d.shared.encode(d.id.appendTo(start(tagShared)), document)
 	}
 	switch {
 	case compressed != nil && len(compressed) < len(document):
@@ -111,11 +104,11 @@ func Size(compressed []byte) int {
 
 // Needs returns the dictionary that a document was compressed with, or zero if there is none.
 func Needs(compressed []byte) ID {
-	if isPlain(compressed) {
+	if len(compressed) == 0 || compressed[0] != tagTenant {
 		return 0
 	}
 	_, body := split(compressed)
-	return readID(compressed[0], body)
+	return readID(body)
 }
 
 // Decompress appends the document to a buffer, which may be nil. d is the dictionary that it Needs, or nil.
@@ -131,11 +124,8 @@ func Decompress(to []byte, d *Dictionary, compressed []byte) ([]byte, error) {
 		longer = append(to, body...)
 	case compressed[0] == tagZstd:
 		longer, err = zstdDecoder().DecodeAll(body, slices.Grow(to, size)[:len(to):len(to)+size])
-	case d == nil || d.id != readID(compressed[0], body):
-	case d.id.OfTenant():
-		longer = d.table.Decode(to, body[tenantIDBytes:], size)
-	default:
-		longer = d.shared.decode(to, body[sharedIDBytes:], size)
+	case compressed[0] == tagTenant && d != nil && d.id == readID(body):
+		longer = d.table.Decode(to, body[idBytes:], size)
 	}
 	if err != nil || size == 0 || len(longer) != len(to)+size {
 		return to, ErrMalformed

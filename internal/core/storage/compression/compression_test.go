@@ -63,7 +63,7 @@ func TestAnyBytesComeBack(t *testing.T) {
 	text := rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.SliceOfN(rapid.ByteRange(0, 3), 0, 2*compression.LargeBytes), rapid.SliceOf(rapid.Just[byte]('a')))
 	rapid.Check(t, func(t *rapid.T) {
 		samples := rapid.SliceOfN(text, 0, 8).Draw(t, "samples")
-		trained := compression.Train(samples)
+		trained := compression.New(1, samples)
 		d, err := compression.Parse(trained.Bytes())
 		if err != nil || d.ID() != trained.ID() {
 			t.Fatalf("a trained dictionary does not parse: %v", err)
@@ -79,28 +79,28 @@ func TestAnyBytesComeBack(t *testing.T) {
 
 func TestLikeDocumentsShrink(t *testing.T) {
 	for name, kind := range map[string]func(uint64, int) [][]byte{"orders": orders, "contacts": contacts} {
-		d, plain, compressed := compression.Train(kind(1, 128)), 0, 0
+		d, plain, compressed := compression.New(1, kind(1, 128)), 0, 0
 		for _, document := range kind(2, 500) {
 			plain, compressed = plain+len(document), compressed+len(roundTrip(t, d, document))
 		}
 		if ratio := float64(plain) / float64(compressed); ratio < 2.5 {
 			t.Errorf("%s shrink only %.2f times", name, ratio)
 		}
-		if compression.Train(kind(1, 128)).ID() != d.ID() {
+		if compression.New(1, kind(1, 128)).ID() != d.ID() {
 			t.Errorf("the same %s gave two dictionaries", name)
 		}
 	}
 }
 
 func TestAnotherDictionaryIsRefused(t *testing.T) {
-	compressed := compression.Compress(compression.Train(orders(1, 20)), orders(2, 1)[0])
-	if _, err := compression.Decompress(nil, compression.Train(contacts(1, 20)), compressed); err == nil {
+	compressed := compression.Compress(compression.New(1, orders(1, 20)), orders(2, 1)[0])
+	if _, err := compression.Decompress(nil, compression.New(2, contacts(1, 20)), compressed); err == nil {
 		t.Fatal("it was decompressed")
 	}
 }
 
 func FuzzDecompress(f *testing.F) {
-	d := compression.Train(orders(1, 20))
+	d := compression.New(1, orders(1, 20))
 	f.Add(d.Bytes(), compression.Compress(d, orders(2, 1)[0]))
 	tenants := compression.New(1, orders(1, 20))
 	f.Add(tenants.Bytes(), compression.Compress(tenants, orders(2, 1)[0]))
@@ -117,7 +117,7 @@ func FuzzDecompress(f *testing.F) {
 func BenchmarkCompression(b *testing.B) {
 	for name, kind := range map[string]func(uint64, int) [][]byte{"orders": orders, "contacts": contacts} {
 		samples, documents := kind(1, 128), kind(2, 2000)
-		d := compression.Train(samples)
+		d := compression.New(1, samples)
 		compare(b, name+"/ours", documents,
 			func(document []byte) []byte { return compression.Compress(d, document) },
 			func(compressed []byte) ([]byte, error) { return compression.Decompress(nil, d, compressed) })
@@ -133,7 +133,7 @@ func BenchmarkCompression(b *testing.B) {
 			func(compressed []byte) ([]byte, error) { return decoder.DecodeAll(compressed, nil) })
 		b.Run(name+"/train", func(b *testing.B) {
 			for b.Loop() {
-				compression.Train(samples)
+				compression.New(1, samples)
 			}
 		})
 	}
@@ -162,7 +162,7 @@ func compare(b *testing.B, name string, documents [][]byte, compress func([]byte
 // BenchmarkDecompressCold is closer to a node, where other work has pushed a dictionary's tables out of
 // the processor's nearer caches by the time that it is next used.
 func BenchmarkDecompressCold(b *testing.B) {
-	trained := compression.Train(orders(1, 200))
+	trained := compression.New(1, orders(1, 200))
 	var compressed [][]byte
 	for _, document := range orders(2, 2000) {
 		compressed = append(compressed, compression.Compress(trained, document))

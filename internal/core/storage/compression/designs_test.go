@@ -59,11 +59,6 @@ var designs = []design{
 		compressor: ourCompressor, decompressor: ourDecompressor,
 	},
 	{
-		name:       "huffman",
-		train:      func(samples [][]byte) []byte { return compression.Train(samples).Bytes() },
-		compressor: ourCompressor, decompressor: ourDecompressor,
-	},
-	{
 		name:  "zstd",
 		train: rawDictionary,
 		compressor: func(stored []byte) func([]byte) []byte {

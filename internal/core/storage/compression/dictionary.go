@@ -4,59 +4,44 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"tidewell.dev/homeport/internal/core/storage/compression/phrases"
 )
 
-// ID names a dictionary. It is never zero.
-//
-// That of a tenant's dictionary is a marker and 47 bits that a node chose. Two of them need differ only if they are
-// of one tenant, which has a few dozen at most. That of a shard's was 32 bits of its hash.
+// ID names a dictionary. It is a marker, so that it is never zero, and 47 bits that a node chose. Two of them need
+// differ only if they are of one tenant, which has a few dozen at most.
 type ID uint64
 
 const (
-	sharedIDBytes = 4
-	tenantIDBytes = 6
-	tenantMarker  = 1 << (8*tenantIDBytes - 1)
+	idBytes  = 6
+	idMarker = 1 << (8*idBytes - 1)
 )
 
-// OfTenant reports whether the dictionary is one tenant's.
-func (id ID) OfTenant() bool { return id >= tenantMarker }
-
 func (id ID) appendTo(b []byte) []byte {
-	if id.OfTenant() {
-		b = binary.BigEndian.AppendUint16(b, uint16(id>>32))
-	}
+	b = binary.BigEndian.AppendUint16(b, uint16(id>>32))
 	return binary.BigEndian.AppendUint32(b, uint32(id))
 }
 
-// readID returns zero unless the bytes begin with an ID of the kind that a document with this tag has.
-func readID(tag byte, b []byte) ID {
-	switch {
-	case tag == tagTenant && len(b) >= tenantIDBytes:
-		return tenantMarker | ID(binary.BigEndian.Uint16(b))<<32 | ID(binary.BigEndian.Uint32(b[2:]))
-	case tag == tagShared && len(b) >= sharedIDBytes:
-		return ID(binary.BigEndian.Uint32(b))
-	default:
+// readID returns zero if there are too few bytes.
+func readID(b []byte) ID {
+	if len(b) < idBytes {
 		return 0
 	}
+	return idMarker | ID(binary.BigEndian.Uint16(b))<<32 | ID(binary.BigEndian.Uint32(b[2:]))
 }
 
 // Dictionary is what some documents have in common. It is safe from any goroutine.
 //
-// Stored, a tenant's is the byte tenantFormat, its ID, its share, and its table.
+// Stored, it is the byte storedFormat, its ID, its share, and its table.
 type Dictionary struct {
 	id    ID
 	table *phrases.Table
 	// share is how much of their size its samples kept, in 256ths.
-	share  uint8
-	shared *sharedCode // in place of the table, if it is a shard's
+	share uint8
 }
 
 const (
-	tenantFormat = 0xd1 // which no shard's dictionary begins with
-	shareAt      = 1 + tenantIDBytes
+	storedFormat = 0xd1
+	shareAt      = 1 + idBytes
 	tableAt      = shareAt + 1
 )
 
@@ -68,44 +53,33 @@ func (d *Dictionary) ID() ID {
 	return d.id
 }
 
-// Bytes returns what Parse reads. It must not be changed.
+// Bytes returns what Parse reads.
 func (d *Dictionary) Bytes() []byte {
-	if d.shared != nil {
-		return d.shared.stored
-	}
-	return slices.Concat(d.id.appendTo([]byte{tenantFormat}), []byte{d.share}, d.table.Bytes())
+	return slices.Concat(d.id.appendTo([]byte{storedFormat}), []byte{d.share}, d.table.Bytes())
 }
 
-// StoredBytes returns the length of a tenant's dictionary as it is stored.
+// StoredBytes returns the length of that.
 func (d *Dictionary) StoredBytes() int { return tableAt + len(d.table.Bytes()) }
 
-// IDOf returns the name of a stored dictionary.
+// IDOf returns the name of a stored dictionary, or zero if the bytes are none.
 func IDOf(stored []byte) ID {
-	if len(stored) > tableAt && stored[0] == tenantFormat {
-		return readID(tagTenant, stored[1:])
+	if len(stored) <= tableAt || stored[0] != storedFormat {
+		return 0
 	}
-	return max(1, ID(uint32(xxh3.Hash(stored))))
+	return readID(stored[1:])
 }
 
 // Parse reads a stored dictionary, which it copies.
 func Parse(stored []byte) (*Dictionary, error) {
-	d := &Dictionary{id: IDOf(stored)}
-	var err error
-	if d.id.OfTenant() {
-		d.share = stored[shareAt]
-		d.table, err = phrases.Parse(stored[tableAt:])
-	} else {
-		d.shared, err = parseShared(stored)
+	id := IDOf(stored)
+	if id == 0 {
+		return nil, ErrMalformed
 	}
+	table, err := phrases.Parse(stored[tableAt:])
 	if err != nil {
 		return nil, ErrMalformed
 	}
-	return d, nil
+	return &Dictionary{id: id, table: table, share: stored[shareAt]}, nil
 }
 
-func (d *Dictionary) memoryBytes() int {
-	if d.shared != nil {
-		return 100 << 10
-	}
-	return d.table.MemoryBytes()
-}
+func (d *Dictionary) memoryBytes() int { return d.table.MemoryBytes() }

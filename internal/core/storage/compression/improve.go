@@ -16,7 +16,7 @@ func New(name uint64, samples [][]byte) *Dictionary {
 	if err != nil {
 		panic(err)
 	}
-	d := &Dictionary{id: ID(name%tenantMarker) | tenantMarker, table: table}
+	d := &Dictionary{id: ID(name%idMarker) | idMarker, table: table}
 	d.share = uint8(min(shareKept(d, samples), 255))
 	return d
 }
