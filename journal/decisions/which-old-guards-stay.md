@@ -25,3 +25,6 @@ A date picks a history only in `reconcile_first_release.go`, for the logs of 0.1
 To delete them would have meant deleting assertions that there is one writer.
 
 **A trap.** Guards hide each other. The dating of a word seemed needless while the guards that it excuses a region from were off too.
+
+**Old formats.** The dictionaries of whole shards ended before disk format 16, and their code is deleted. `683973ad` still has it, with the `huffman` design of the compression benchmarks.
+A few branches of `shard` that are as old remain, each marked "earlier release".
