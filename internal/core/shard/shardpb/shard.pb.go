@@ -191,7 +191,6 @@ type Command struct {
 	//	*Command_Salvage
 	//	*Command_Seed
 	//	*Command_ReplayClean
-	//	*Command_Dictionary
 	//	*Command_TenantDictionary
 	//	*Command_AbandonedSnapshot
 	//	*Command_Losses
@@ -417,15 +416,6 @@ func (x *Command) GetReplayClean() *ReplayClean {
 	if x != nil {
 		if x, ok := x.Body.(*Command_ReplayClean); ok {
 			return x.ReplayClean
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetDictionary() []byte {
-	if x != nil {
-		if x, ok := x.Body.(*Command_Dictionary); ok {
-			return x.Dictionary
 		}
 	}
 	return nil
@@ -816,11 +806,6 @@ type Command_ReplayClean struct {
 	ReplayClean *ReplayClean `protobuf:"bytes,19,opt,name=replay_clean,json=replayClean,proto3,oneof"`
 }
 
-type Command_Dictionary struct {
-	// To compress documents with from now on.
-	Dictionary []byte `protobuf:"bytes,16,opt,name=dictionary,proto3,oneof"`
-}
-
 type Command_TenantDictionary struct {
 	// To compress one tenant's documents with from now on. See dictionaries.go.
 	TenantDictionary *TenantDictionary `protobuf:"bytes,40,opt,name=tenant_dictionary,json=tenantDictionary,proto3,oneof"`
@@ -953,8 +938,6 @@ func (*Command_Salvage) isCommand_Body() {}
 func (*Command_Seed) isCommand_Body() {}
 
 func (*Command_ReplayClean) isCommand_Body() {}
-
-func (*Command_Dictionary) isCommand_Body() {}
 
 func (*Command_TenantDictionary) isCommand_Body() {}
 
@@ -2741,8 +2724,6 @@ type Seed struct {
 	Values [][]byte `protobuf:"bytes,5,rep,name=values,proto3" json:"values,omitempty"`
 	// Only in the last piece.
 	State *State `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
-	// Added to the last piece by the shard that takes it: its own dictionary, which writes that it has yet to rescue may need.
-	Dictionary []byte `protobuf:"bytes,20,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	// The values that the sender has lost. The shard that takes the piece adds those that it can find.
 	Lost          []*LostValue `protobuf:"bytes,7,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2817,13 +2798,6 @@ func (x *Seed) GetValues() [][]byte {
 func (x *Seed) GetState() *State {
 	if x != nil {
 		return x.State
-	}
-	return nil
-}
-
-func (x *Seed) GetDictionary() []byte {
-	if x != nil {
-		return x.Dictionary
 	}
 	return nil
 }
@@ -5731,9 +5705,6 @@ type State struct {
 	CommonRequest uint64 `protobuf:"fixed64,110,opt,name=common_request,json=commonRequest,proto3" json:"common_request,omitempty"`
 	// The latest that a salvage went without.
 	LostEntries []*LostEntries `protobuf:"bytes,111,rep,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
-	// What the leader compresses with, and the last few that the outbox has carried.
-	Dictionary       uint32   `protobuf:"fixed32,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
-	SentDictionaries []uint32 `protobuf:"fixed32,31,rep,packed,name=sent_dictionaries,json=sentDictionaries,proto3" json:"sent_dictionaries,omitempty"`
 	// Set until every tenant of this region's is raised for the last epoch bump. Those before this name are.
 	RaiseFrom     *string `protobuf:"bytes,620,opt,name=raise_from,json=raiseFrom,proto3,oneof" json:"raise_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6207,20 +6178,6 @@ func (x *State) GetCommonRequest() uint64 {
 func (x *State) GetLostEntries() []*LostEntries {
 	if x != nil {
 		return x.LostEntries
-	}
-	return nil
-}
-
-func (x *State) GetDictionary() uint32 {
-	if x != nil {
-		return x.Dictionary
-	}
-	return 0
-}
-
-func (x *State) GetSentDictionaries() []uint32 {
-	if x != nil {
-		return x.SentDictionaries
 	}
 	return nil
 }
@@ -7335,7 +7292,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xf8\x15\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xd6\x15\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -7352,10 +7309,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tundo_step\x18\f \x01(\v2\x14.homeport.shard.StepH\x00R\bundoStep\x123\n" +
 	"\asalvage\x18\r \x01(\v2\x17.homeport.shard.SalvageH\x00R\asalvage\x12*\n" +
 	"\x04seed\x18\x0e \x01(\v2\x14.homeport.shard.SeedH\x00R\x04seed\x12@\n" +
-	"\freplay_clean\x18\x13 \x01(\v2\x1b.homeport.shard.ReplayCleanH\x00R\vreplayClean\x12 \n" +
-	"\n" +
-	"dictionary\x18\x10 \x01(\fH\x00R\n" +
-	"dictionary\x12O\n" +
+	"\freplay_clean\x18\x13 \x01(\v2\x1b.homeport.shard.ReplayCleanH\x00R\vreplayClean\x12O\n" +
 	"\x11tenant_dictionary\x18( \x01(\v2 .homeport.shard.TenantDictionaryH\x00R\x10tenantDictionary\x12/\n" +
 	"\x12abandoned_snapshot\x18\x1e \x01(\x06H\x00R\x11abandonedSnapshot\x120\n" +
 	"\x06losses\x18< \x01(\v2\x16.homeport.shard.LossesH\x00R\x06losses\x12@\n" +
@@ -7560,17 +7514,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06Rescue\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.homeport.shard.ItemR\x05items\x123\n" +
 	"\tdecisions\x18\xd2\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisions\x121\n" +
-	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferred\"\xf4\x01\n" +
+	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferred\"\xd4\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x04R\x05piece\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12+\n" +
-	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\x12\x1e\n" +
-	"\n" +
-	"dictionary\x18\x14 \x01(\fR\n" +
-	"dictionary\x12-\n" +
+	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\x12-\n" +
 	"\x04lost\x18\a \x03(\v2\x19.homeport.shard.LostValueR\x04lost\"W\n" +
 	"\aRestore\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
@@ -7840,7 +7791,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xc5\x17\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xf8\x16\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -7923,11 +7874,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fitems_set_aside\x18\x84\x02 \x01(\bR\ritemsSetAside\x12\"\n" +
 	"\rold_bank_kept\x18u \x01(\bR\voldBankKept\x12%\n" +
 	"\x0ecommon_request\x18n \x01(\x06R\rcommonRequest\x12>\n" +
-	"\flost_entries\x18o \x03(\v2\x1b.homeport.shard.LostEntriesR\vlostEntries\x12\x1e\n" +
-	"\n" +
-	"dictionary\x18\x1e \x01(\aR\n" +
-	"dictionary\x12+\n" +
-	"\x11sent_dictionaries\x18\x1f \x03(\aR\x10sentDictionaries\x12#\n" +
+	"\flost_entries\x18o \x03(\v2\x1b.homeport.shard.LostEntriesR\vlostEntries\x12#\n" +
 	"\n" +
 	"raise_from\x18\xec\x04 \x01(\tH\x03R\traiseFrom\x88\x01\x01B\x14\n" +
 	"\x12_review_watches_atB\r\n" +
@@ -8325,7 +8272,6 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Salvage)(nil),
 		(*Command_Seed)(nil),
 		(*Command_ReplayClean)(nil),
-		(*Command_Dictionary)(nil),
 		(*Command_TenantDictionary)(nil),
 		(*Command_AbandonedSnapshot)(nil),
 		(*Command_Losses)(nil),

@@ -211,19 +211,6 @@ func (m *Command_ReplayClean) CloneVT() isCommand_Body {
 	return r
 }
 
-func (m *Command_Dictionary) CloneVT() isCommand_Body {
-	if m == nil {
-		return (*Command_Dictionary)(nil)
-	}
-	r := new(Command_Dictionary)
-	if rhs := m.Dictionary; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Dictionary = tmpBytes
-	}
-	return r
-}
-
 func (m *Command_TenantDictionary) CloneVT() isCommand_Body {
 	if m == nil {
 		return (*Command_TenantDictionary)(nil)
@@ -1001,11 +988,6 @@ func (m *Seed) CloneVT() *Seed {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Values = tmpContainer
-	}
-	if rhs := m.Dictionary; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Dictionary = tmpBytes
 	}
 	if rhs := m.Lost; rhs != nil {
 		tmpContainer := make([]*LostValue, len(rhs))
@@ -2017,7 +1999,6 @@ func (m *State) CloneVT() *State {
 	r.ItemsSetAside = m.ItemsSetAside
 	r.OldBankKept = m.OldBankKept
 	r.CommonRequest = m.CommonRequest
-	r.Dictionary = m.Dictionary
 	if rhs := m.ShardState; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.ShardState }); ok {
 			r.ShardState = vtpb.CloneVT()
@@ -2117,11 +2098,6 @@ func (m *State) CloneVT() *State {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.LostEntries = tmpContainer
-	}
-	if rhs := m.SentDictionaries; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.SentDictionaries = tmpContainer
 	}
 	if rhs := m.RaiseFrom; rhs != nil {
 		tmpVal := *rhs
@@ -3036,22 +3012,6 @@ func (m *Command_Seed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
-	return len(dAtA) - i, nil
-}
-func (m *Command_Dictionary) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Command_Dictionary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= len(m.Dictionary)
-	copy(dAtA[i:], m.Dictionary)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Dictionary)))
-	i--
-	dAtA[i] = 0x1
-	i--
-	dAtA[i] = 0x82
 	return len(dAtA) - i, nil
 }
 func (m *Command_ReplayClean) MarshalToVT(dAtA []byte) (int, error) {
@@ -5312,15 +5272,6 @@ func (m *Seed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Dictionary) > 0 {
-		i -= len(m.Dictionary)
-		copy(dAtA[i:], m.Dictionary)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Dictionary)))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa2
 	}
 	if len(m.Lost) > 0 {
 		for iNdEx := len(m.Lost) - 1; iNdEx >= 0; iNdEx-- {
@@ -8429,25 +8380,6 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if len(m.SentDictionaries) > 0 {
-		for iNdEx := len(m.SentDictionaries) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SentDictionaries[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SentDictionaries)*4))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xfa
-	}
-	if m.Dictionary != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Dictionary))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf5
-	}
 	if m.UndosDropped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndosDropped))
 		i--
@@ -9848,16 +9780,6 @@ func (m *Command_Seed) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_Dictionary) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.Dictionary)
-	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	return n
-}
 func (m *Command_ReplayClean) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10822,10 +10744,6 @@ func (m *Seed) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	l = len(m.Dictionary)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11955,12 +11873,6 @@ func (m *State) SizeVT() (n int) {
 	if m.UndosDropped != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndosDropped))
 	}
-	if m.Dictionary != 0 {
-		n += 6
-	}
-	if len(m.SentDictionaries) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SentDictionaries)*4)) + len(m.SentDictionaries)*4
-	}
 	if m.StrandedStates != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedStates))
 	}
@@ -13089,39 +13001,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 16:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dictionary", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			v := make([]byte, postIndex-iNdEx)
-			copy(v, dAtA[iNdEx:postIndex])
-			m.Body = &Command_Dictionary{Dictionary: v}
-			iNdEx = postIndex
 		case 17:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Delivery", wireType)
@@ -18194,40 +18073,6 @@ func (m *Seed) UnmarshalVT(dAtA []byte) error {
 			m.Lost = append(m.Lost, &LostValue{})
 			if err := m.Lost[len(m.Lost)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
-			}
-			iNdEx = postIndex
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dictionary", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Dictionary = append(m.Dictionary[:0], dAtA[iNdEx:postIndex]...)
-			if m.Dictionary == nil {
-				m.Dictionary = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -25281,68 +25126,6 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 30:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dictionary", wireType)
-			}
-			m.Dictionary = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Dictionary = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-		case 31:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
-				m.SentDictionaries = append(m.SentDictionaries, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.SentDictionaries) == 0 {
-					m.SentDictionaries = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
-					m.SentDictionaries = append(m.SentDictionaries, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentDictionaries", wireType)
-			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StrandedStates", wireType)
@@ -29368,38 +29151,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 16:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dictionary", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			v := dAtA[iNdEx:postIndex]
-			m.Body = &Command_Dictionary{Dictionary: v}
-			iNdEx = postIndex
 		case 17:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Delivery", wireType)
@@ -34492,37 +34243,6 @@ func (m *Seed) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Lost[len(m.Lost)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dictionary", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Dictionary = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -41575,68 +41295,6 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 30:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dictionary", wireType)
-			}
-			m.Dictionary = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Dictionary = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-		case 31:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
-				m.SentDictionaries = append(m.SentDictionaries, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.SentDictionaries) == 0 {
-					m.SentDictionaries = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
-					m.SentDictionaries = append(m.SentDictionaries, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentDictionaries", wireType)
 			}
 		case 40:
 			if wireType != 0 {
