@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	gap         = 2 * time.Millisecond
+	// Calls that cross the link take tens of milliseconds anyway, so they wait longer for company.
+	nearGap, farGap = 2 * time.Millisecond, 5 * time.Millisecond
+
 	packetBytes = 1 << 20
 	largeBytes  = 32 << 10
 )
@@ -124,6 +126,10 @@ func (l *Line[Q, A, PQ, PA]) settle(id uint64, answer *A) {
 func (l *Line[Q, A, PQ, PA]) queue(to machine.Peer) *queue {
 	q := l.queues[to]
 	if q == nil {
+		gap := nearGap
+		if to.Site != l.m.Self().Site {
+			gap = farGap
+		}
 		q = &queue{to: to}
 		q.throttle = machine.NewThrottle(l.m, gap, func() { l.flush(q) })
 		l.queues[to] = q

@@ -16,7 +16,7 @@ const (
 	busyBatches         = 8
 	// An idle machine asks for these gaps when it has as many busy streams as processors. A write's wait matters more.
 	unitReadGap  = 1400 * time.Microsecond
-	unitWriteGap = 700 * time.Microsecond
+	unitWriteGap = time.Millisecond
 	longestGap   = 12 * time.Millisecond
 	// A machine counts as having at least leastIdle of its processors' time to spare.
 	leastIdle = 0.25

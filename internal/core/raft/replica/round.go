@@ -14,7 +14,7 @@ import (
 // syncs are dear, or where the nodes are short of time, and there the node has fewer.
 const (
 	shortestRound = 500 * time.Microsecond
-	longestRound  = 3 * time.Millisecond
+	longestRound  = 5 * time.Millisecond
 )
 
 // An entry of the log costs each replica more than a small proposal in it does. So a proposal that nobody here
