@@ -80,7 +80,14 @@ func Govern(ctx context.Context, budget Bytes) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(budget - max(budget/16, programBytes)))
 	}
-	LeaveRoom(ctx, min(budget/8, 512<<20))
+	LeaveRoom(ctx, garbageRoom(budget))
+}
+
+// garbageRoom is an eighth of a small budget. A larger one can spare enough that collections take under a hundredth of
+// the time at the peak, and so stay out of the p99.
+func garbageRoom(budget Bytes) Bytes {
+	const small, most = 2 << 30, 1 << 30
+	return min(max(budget/8, (max(budget, small)-small)/2), most)
 }
 
 // LeaveRoom has Go collect after each so many bytes of garbage, until ctx ends. GOGC, if set, prevails.
