@@ -53,12 +53,7 @@ func (o order) all(keys *arena, job *engine.Job) []ref {
 	fresh := keys.sort(o.fresh, job)
 	all, rest := make([]ref, 0, len(o.sorted)+len(fresh)), o.sorted
 	for _, k := range fresh {
-		// Its place is probably near, and each key that is looked at is a miss of the processor's cache.
-		near := len(o.sorted)/len(fresh) + 1
-		for near < len(rest) && keys.compare(rest[near], k) < 0 {
-			near *= 2
-		}
-		before := keys.search(rest[:min(near, len(rest))], keys.bytes(k))
+		before := keys.searchNear(rest, keys.bytes(k), len(o.sorted)/len(fresh)+1)
 		all = append(append(all, rest[:before]...), k)
 		rest = rest[before:]
 		job.Step()
@@ -69,7 +64,7 @@ func (o order) all(keys *arena, job *engine.Job) []ref {
 // within returns a cursor over the keys of a range.
 func (o order) within(keys *arena, way direction, r engine.Range) cursor {
 	rest := o.sorted[keys.search(o.sorted, r.Start):]
-	c := cursor{keys: *keys, way: way, next: rest[:keys.search(rest, r.End)]}
+	c := cursor{keys: *keys, way: way, next: rest[:keys.searchNear(rest, r.End, 1)]}
 	for _, k := range o.fresh {
 		if r.Contains(keys.bytes(k)) {
 			c.other = append(c.other, k)

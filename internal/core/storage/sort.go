@@ -15,6 +15,15 @@ func (a *arena) search(sorted []ref, key []byte) int {
 	return i
 }
 
+// searchNear is search for an answer that is probably no more than near, which is not zero. Each item that is looked
+// at is a miss of the processor's cache.
+func (a *arena) searchNear(sorted []ref, key []byte, near int) int {
+	for near < len(sorted) && bytes.Compare(a.bytes(sorted[near]), key) < 0 {
+		near *= 2
+	}
+	return a.search(sorted[:min(near, len(sorted))], key)
+}
+
 // headed is a ref, beneath four of its item's bytes. To sort those as numbers needs no look at the items.
 type headed uint64
 

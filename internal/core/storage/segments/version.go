@@ -1,7 +1,6 @@
 package segments
 
 import (
-	"bytes"
 	"slices"
 	"sync/atomic"
 
@@ -12,8 +11,9 @@ import (
 type version struct {
 	space *Space
 	// pages are in order. There is at least one, and the first has no lower bound.
-	pages    []page
-	segments map[uint64]segment
+	pages     []page
+	signposts []signpost // one for each page
+	segments  map[uint64]segment
 	// size and live are the sums over the segments.
 	size, live int64
 	// mirroredLive is the part of live that is on the disk twice.
@@ -59,25 +59,14 @@ func (v *version) complete() {
 		bounds = append(bounds, p.low...)
 		v.pages[i].low = bounds[len(bounds)-len(p.low):]
 	}
+	v.signposts = make([]signpost, len(v.pages))
+	v.placeSignposts(1, len(v.pages))
 	for _, s := range v.segments {
 		v.size, v.live = v.size+s.size, v.live+s.live
 		if s.mirrored {
 			v.mirroredLive += s.live
 		}
 	}
-}
-
-// pageOf returns the index of the page that would have a key.
-func (v *version) pageOf(key []byte) int {
-	low, high := 1, len(v.pages)
-	for low < high {
-		if middle := (low + high) / 2; bytes.Compare(v.pages[middle].low, key) <= 0 {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low - 1
 }
 
 // span returns the keys that belong to a page.
