@@ -121,8 +121,12 @@ func (t *task) read() {
 		return
 	}
 	t.server.config.Backend.Read(t.caller.Name, func(read func(*pb.Request) bool) {
-		now := t.server.now()
+		now, scouted := t.server.now(), 0
 		for until, more := now.Add(turnTime), true; more && len(t.passes) > 0 && now < until; {
+			if scouted == 0 {
+				scouted = t.scout()
+			}
+			scouted--
 			first, began := t.passes[0], now
 			t.disk.covered--
 			request, account := first.request, first.held.Account

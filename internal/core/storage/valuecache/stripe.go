@@ -50,16 +50,32 @@ type stripe struct {
 
 // find returns the slot that has a key's tag, if any, and the value if the slot's entry is whole and of that key.
 func (s *stripe) find(h hash, key Key) (*slot, []byte) {
-	if s.buckets == nil {
+	at := s.slotOf(h)
+	if at == nil {
 		return nil, nil
 	}
-	b := &s.buckets[h.bucket(len(s.buckets))]
+	return at, s.rings[at.ring()].value(at.position(), key)
+}
+
+// bucketOf returns nil before the stripe's first entry.
+func (s *stripe) bucketOf(h hash) *bucket {
+	if s.buckets == nil {
+		return nil
+	}
+	return &s.buckets[h.bucket(len(s.buckets))]
+}
+
+func (s *stripe) slotOf(h hash) *slot {
+	b := s.bucketOf(h)
+	if b == nil {
+		return nil
+	}
 	for i, found := range b {
 		if found.tag() == h.tag() {
-			return &b[i], s.rings[found.ring()].value(found.position(), key)
+			return &b[i]
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // put appends an entry to a ring, and points a slot at it.
@@ -103,7 +119,7 @@ func (s *stripe) allocate() {
 
 // leastUseful returns the slot that a new key should take.
 func (s *stripe) leastUseful(h hash) *slot {
-	b := &s.buckets[h.bucket(len(s.buckets))]
+	b := s.bucketOf(h)
 	oldest, greatestAge := 0, 0.0
 	for i, taken := range b {
 		age := s.rings[taken.ring()].age(taken.position())
