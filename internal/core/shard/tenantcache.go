@@ -217,12 +217,15 @@ func (x *tenantCache) hash(name string) uint64 { return max(1, xxh3.HashStringSe
 
 // find returns nil if the tenant has no entry.
 func (x *tenantCache) find(name string) *tenant {
-	for t := range x.slots.Load().withHash(x.hash(name)) {
-		if t.name == name {
-			return t
+	all, hash := *x.slots.Load(), x.hash(name)
+	for i := hash; ; i++ {
+		s := all.at(i)
+		if held := s.hash.Load(); held == 0 {
+			return nil
+		} else if held == hash && s.tenant.name == name {
+			return s.tenant
 		}
 	}
-	return nil
 }
 
 type slots []slot
@@ -234,17 +237,6 @@ type slot struct {
 }
 
 func (all slots) at(i uint64) *slot { return &all[i&uint64(len(all)-1)] }
-
-func (all slots) withHash(hash uint64) iter.Seq[*tenant] {
-	return func(yield func(*tenant) bool) {
-		for i := hash; ; i++ {
-			s := all.at(i)
-			if held := s.hash.Load(); held == 0 || held == hash && !yield(s.tenant) {
-				return
-			}
-		}
-	}
-}
 
 func (all slots) put(hash uint64, t *tenant) {
 	i := hash

@@ -17,13 +17,11 @@ type slot struct {
 // newIndex has room for about so many before it must grow.
 func newIndex(room int) index { return index{slots: make([]slot, 2*room+16)} }
 
-func (x *index) place(hash uint32) int { return int(uint64(hash) * uint64(len(x.slots)) >> 32) }
-
 // probe yields the slots from a hash's place on, without end. Places rise with hashes, so growing
 // goes through both tables in order.
 func (x *index) probe(hash uint32) iter.Seq[*slot] {
 	return func(yield func(*slot) bool) {
-		for i := x.place(hash); yield(&x.slots[i]); {
+		for i := int(uint64(hash) * uint64(len(x.slots)) >> 32); yield(&x.slots[i]); {
 			i++
 			if i == len(x.slots) {
 				i = 0

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"iter"
-
 	"tidewell.dev/homeport/internal/core/storage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -12,26 +10,6 @@ type Prefetcher interface {
 	// NewPrefetch returns nil while that is not worth doing.
 	NewPrefetch() *storage.Prefetch
 	PrefetchRead(*storage.Prefetch, *pb.Request)
-	// Scout does the like for what is in memory, and not in the processor's cache.
-	Scout(iter.Seq[*pb.GetRequest])
-}
-
-// Reads are scouted so many at a time. Fewer have little to share, and more would push each other out of the cache.
-const leastScouted, mostScouted = 4, 24
-
-// scout goes ahead of the task's next reads, and returns how many it has dealt with.
-func (t *task) scout() int {
-	next := t.passes[:min(len(t.passes), mostScouted)]
-	if backend, can := t.server.config.Backend.(Prefetcher); can && len(next) >= leastScouted {
-		backend.Scout(func(yield func(*pb.GetRequest) bool) {
-			for _, p := range next {
-				if get := p.request.GetGet(); get != nil && !yield(get) {
-					return
-				}
-			}
-		})
-	}
-	return len(next)
 }
 
 // A task waits for the disk between two turns, since the gate has too few slots to keep a disk busy. But once the disk

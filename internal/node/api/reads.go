@@ -121,12 +121,8 @@ func (t *task) read() {
 		return
 	}
 	t.server.config.Backend.Read(t.caller.Name, func(read func(*pb.Request) bool) {
-		now, scouted := t.server.now(), 0
+		now := t.server.now()
 		for until, more := now.Add(turnTime), true; more && len(t.passes) > 0 && now < until; {
-			if scouted == 0 {
-				scouted = t.scout()
-			}
-			scouted--
 			first, began := t.passes[0], now
 			t.disk.covered--
 			request, account := first.request, first.held.Account

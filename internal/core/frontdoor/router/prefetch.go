@@ -1,10 +1,6 @@
 package router
 
 import (
-	"iter"
-	"sync"
-
-	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/storage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -15,20 +11,6 @@ func (r *Router) PrefetchRead(p *storage.Prefetch, request *pb.Request) {
 	if s != nil {
 		s.PrefetchRead(p, request)
 	}
-}
-
-var spareScouts = sync.Pool{New: func() any { return new(shard.Scouts) }}
-
-// Scout brings what some gets will need of local replicas into the processor's cache. Safe from any goroutine.
-func (r *Router) Scout(gets iter.Seq[*pb.GetRequest]) {
-	scouts := spareScouts.Get().(*shard.Scouts)
-	defer spareScouts.Put(scouts)
-	for get := range gets {
-		if s := r.local.shards[r.local.shardOf(get.Tenant)].Load(); s != nil {
-			scouts.Add(s, get)
-		}
-	}
-	scouts.Run()
 }
 
 // prefetch waits for the disk once for a run of reads. It runs off the loop.

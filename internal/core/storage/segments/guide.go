@@ -2,7 +2,6 @@ package segments
 
 import (
 	"encoding/binary"
-	"iter"
 
 	"github.com/zeebo/xxh3"
 )
@@ -62,24 +61,13 @@ func (st *Store) newGuide(b block) *guide {
 	return g
 }
 
-// runs yields the numbers of those in which a key may be.
-func (g *guide) runs(h keyHash) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for place := g.place(h); g.slots[place] != 0; place = g.after(place) {
-			if run := g.slots[place] ^ h.tag(); run < guidedRuns && !yield(int(run)) {
-				return
-			}
+func (g *guide) find(b block, key []byte, h keyHash) (p payload, found bool) {
+	for place := g.place(h); g.slots[place] != 0 && !found; place = g.after(place) {
+		if run := g.slots[place] ^ h.tag(); run < guidedRuns {
+			p, found = findInRun(b.run(int(run)), key)
 		}
 	}
-}
-
-func (g *guide) find(b block, key []byte, h keyHash) (_ payload, found bool) {
-	for run := range g.runs(h) {
-		if p, found := findInRun(b.run(run), key); found {
-			return p, true
-		}
-	}
-	return nil, false
+	return p, found
 }
 
 // run returns the entries of one.

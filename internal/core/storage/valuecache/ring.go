@@ -58,20 +58,12 @@ func (r *ring) append(key Key, value []byte) (position uint64) {
 	return position
 }
 
-// whole is from, but returns nil once the entry at the position has been overwritten.
-func (r *ring) whole(position uint64) []byte {
+// value returns nil unless the entry at a position is still whole, and is of this key.
+func (r *ring) value(position uint64, key Key) []byte {
 	if r.chunks == nil || r.end-position > r.size {
 		return nil
 	}
-	return r.from(position)
-}
-
-// value returns nil unless the entry at a position is still whole, and is of this key.
-func (r *ring) value(position uint64, key Key) []byte {
-	entry := r.whole(position)
-	if entry == nil {
-		return nil
-	}
+	entry := r.from(position)
 	keyEnd := headerBytes + int(binary.LittleEndian.Uint16(entry[8:]))
 	if binary.LittleEndian.Uint64(entry) != key.Era || !bytes.Equal(entry[headerBytes:keyEnd], key.Bytes) {
 		return nil

@@ -50,32 +50,16 @@ type stripe struct {
 
 // find returns the slot that has a key's tag, if any, and the value if the slot's entry is whole and of that key.
 func (s *stripe) find(h hash, key Key) (*slot, []byte) {
-	at := s.slotOf(h)
-	if at == nil {
+	if s.buckets == nil {
 		return nil, nil
 	}
-	return at, s.rings[at.ring()].value(at.position(), key)
-}
-
-// bucketOf returns nil before the stripe's first entry.
-func (s *stripe) bucketOf(h hash) *bucket {
-	if s.buckets == nil {
-		return nil
-	}
-	return &s.buckets[h.bucket(len(s.buckets))]
-}
-
-func (s *stripe) slotOf(h hash) *slot {
-	b := s.bucketOf(h)
-	if b == nil {
-		return nil
-	}
+	b := &s.buckets[h.bucket(len(s.buckets))]
 	for i, found := range b {
 		if found.tag() == h.tag() {
-			return &b[i]
+			return &b[i], s.rings[found.ring()].value(found.position(), key)
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // put appends an entry to a ring, and points a slot at it.
@@ -119,7 +103,7 @@ func (s *stripe) allocate() {
 
 // leastUseful returns the slot that a new key should take.
 func (s *stripe) leastUseful(h hash) *slot {
-	b := s.bucketOf(h)
+	b := &s.buckets[h.bucket(len(s.buckets))]
 	oldest, greatestAge := 0, 0.0
 	for i, taken := range b {
 		age := s.rings[taken.ring()].age(taken.position())

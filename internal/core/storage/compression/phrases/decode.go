@@ -3,8 +3,6 @@ package phrases
 import (
 	"encoding/binary"
 	"slices"
-
-	"tidewell.dev/homeport/internal/core/storage/cpucache"
 )
 
 // block is how much text is copied at once, and so how far Decode may write past the end of a document.
@@ -63,28 +61,19 @@ func (t *Table) Decode(to, code []byte, size int) []byte {
 	return out[:end]
 }
 
-// Most documents need only so many of the first phrases, and of the first stored bytes.
-const usualPhrases, usualBytes = 96, 1536
-
 // prefetch reads from each cache line of the phrases that save most, which come first. A tenant's table is seldom in the
 // processor's cache, and these reads overlap, where decoding's own would each wait for the one before.
 //
 //go:noinline
 func (t *Table) prefetch() (sum uint8) {
-	const lineBytes, phrasesInLine = 64, 8
-	for i := 0; i < min(len(t.phrases), usualPhrases); i += phrasesInLine {
+	const lineBytes, phrasesInLine, lines = 64, 8, 24
+	for i := 0; i < min(len(t.phrases), lines/2*phrasesInLine); i += phrasesInLine {
 		sum += t.phrases[i].length
 	}
-	for i := 0; i < min(len(t.stored), usualBytes); i += lineBytes {
+	for i := 0; i < min(len(t.stored), lines*lineBytes); i += lineBytes {
 		sum += t.stored[i]
 	}
 	return sum
-}
-
-// Scout adds what most documents need of the table.
-func (t *Table) Scout(lines *cpucache.Lines) {
-	cpucache.WantAll(lines, t.phrases[:min(len(t.phrases), usualPhrases)])
-	cpucache.WantAll(lines, t.stored[:min(len(t.stored), usualBytes)])
 }
 
 func fieldLength(held uint64, usual int) (length int, width uint) {
