@@ -63,14 +63,12 @@ type exchange struct {
 	open         int // requests whose answers have not been sent
 	working      int // batches whose first reads have yet to be made
 	lastSent     machine.Instant
-	// nextBatchBy is when a busy client's next batch of reads should have come. Late answers wait to ride with that.
-	nextBatchBy machine.Instant
-	attended    bool // the goroutine that receives is about to send what is queued
-	roundEnding bool // the backend is about to call endRound
-	pinged      bool // a ping waits for its turn
-	ponged      bool // a ping awaits its answer
-	closing     bool // end once nothing is open
-	ended       bool
+	attended     bool // the goroutine that receives is about to send what is queued
+	roundEnding  bool // the backend is about to call endRound
+	pinged       bool // a ping waits for its turn
+	ponged       bool // a ping awaits its answer
+	closing      bool // end once nothing is open
+	ended        bool
 }
 
 // exchange serves a stream until it ends. Its caller must then end the wire, which unblocks the calls on that.

@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // When answers leave a stream. Those that a batch has at once, such as local reads, leave together as soon as it
 // is done: one packet in, one packet out. Those to the writes of one round of Raft leave together when the last has
 // been given. The rest, such as reads that waited for a token, ride with the next such packet, or leave when sendGap
-// has passed since the last and no other is expected.
+// has passed since the last.
 const (
 	sendGap = time.Millisecond
 	// A message takes no further answer once it has this much, well under gRPC's usual limit.
@@ -101,7 +100,9 @@ func (e *exchange) submit(batches []*batch) {
 		e.server.writers.noteBatch(&e.writeBatches, arrived)
 	}
 	if _, plain := e.wire.(*frameWire); plain && onlyReads {
-		e.attend(arrived)
+		e.mu.Lock()
+		e.attended = true
+		e.mu.Unlock()
 		defer e.sendAttended()
 	}
 	began := e.server.now()
@@ -116,16 +117,6 @@ func (e *exchange) submit(batches []*batch) {
 	}
 	if now.Sub(began) > slowBatch {
 		e.slowUntil = now.Add(slowFactor * now.Sub(began))
-	}
-}
-
-// attend has the goroutine that receives send the answers to a batch of reads.
-func (e *exchange) attend(arrived machine.Instant) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.attended = true
-	if e.readBatches.count >= busyBatches && e.server.config.Upstream == nil {
-		e.nextBatchBy = arrived.Add(2 * e.server.readers.asked())
 	}
 }
 
@@ -189,7 +180,7 @@ func (e *exchange) timeout() time.Duration {
 	case e.working > 0:
 		return sendGap
 	}
-	return max(e.lastSent.Add(sendGap), e.nextBatchBy).Sub(e.server.now())
+	return sendGap - e.server.now().Sub(e.lastSent)
 }
 
 // sendMessage sends the head of the queue. It returns io.EOF once the stream has nothing more to do.
