@@ -28,9 +28,9 @@ const (
 )
 
 const (
-	// pacerRate is the most reads that one goroutine is asked to send in a second, which takes a
-	// quarter of a core. A write is as much work as writeCost reads.
-	pacerRate = 100_000
+	// pacerRate is the most reads that one goroutine is asked to send in a second, which takes half
+	// a core of a slow virtual machine. A write is as much work as writeCost reads.
+	pacerRate = 50_000
 	writeCost = 3
 	// shortestNap gathers a busy pacer's arrivals. It adds half of itself to the mean latency.
 	shortestNap = 150 * time.Microsecond
