@@ -28,6 +28,8 @@ index says where dead values lie, so that is the shard's whole store: once on ea
 
 ## Wrong guesses
 
+- That `done` could be said as soon as every member had applied the purge. A process that has just lost its name to a copy
+  serves reads for 3 s more, while the copy answers for it (seed 4500000118). `done` now always waits those seconds out.
 - That dropped keys leave no trace in the index. A page's bound is the start of a key, and outlived the key. Searching the files found it.
 - That a refused write is in no file. Commits are judged in the Raft log, so a client that went on writing put its
   documents back after the purge. The simulator's search found it in 5 of 160 seeds. The leader now proposes only the

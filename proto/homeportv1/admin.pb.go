@@ -1262,7 +1262,7 @@ func (x *DeletionStep) GetStrandedWrites() uint64 {
 type DeletionQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Step  *DeletionStep          `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
-	// It asks whether the members' files still hold the tenant, and not whether their replicas still show it.
+	// It also asks whether the members' files still hold the tenant.
 	Files bool `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
 	// The region's last answer, if that said deleted.
 	Earlier       *DeletionProgress `protobuf:"bytes,3,opt,name=earlier,proto3" json:"earlier,omitempty"`

@@ -20,7 +20,8 @@ var deletionMutants = []mutant{
 	oneEdit("purge a tenant before both regions have its deletion",
 		"shard/purge.go", " && delivered >= p.Awaits", "", deletedInACut),
 	oneEdit("write to a tenant that is deleted",
-		"shard/commit.go", "c.state.HasDeletions && c.current(r.Tenant).deleted", "false", deletedInACut),
+		"shard/commit.go", "c.state.HasDeletions && c.current(r.Tenant).deleted", "false",
+		catcher{"internal/core/shard", "TestACommitThatFollowsATombstoneInTheLogIsRefused"}),
 	oneEdit("answer a creation with a tenant that is being deleted",
 		"shard/handover.go", "c.beingDeleted(r.Tenant)", "false", deletedInACut),
 	oneEdit("show a deleted tenant's writes in the logs",
@@ -55,8 +56,10 @@ var deletionMutants = []mutant{
 		"shard/owed.go", "		a.scanPastDamage(schema.Condemned, a.auditCondemned)\n", "", lostDeletion),
 	oneEdit("say purged while the store's old segments are there",
 		"raft/replica/purge.go", "		pu.repairer.savedKeys().Purge()\n", "", deletedWhole),
-	oneEdit("say purged while the Raft log has the writes",
-		"raft/replica/purge.go", "gone = storeGone && logGone", "gone = storeGone || logGone", deletedWhole),
+	{"say purged while the Raft log has the writes", []edit{
+		{"raft/replica/purge.go", "pu.logThrough = pu.host.purgeLog()", "pu.logThrough = 1"},
+		{"raft/replica/purge.go", "gone = storeGone && logGone", "gone = storeGone || logGone"},
+	}, deletedWhole},
 	oneEdit("log the documents that are sent to a deleted tenant",
 		"shard/compress.go", "!t.takesCommits(p.Scope)", "false",
 		catcher{deletionStories, "TestWritesToADeletedTenantReachNoFile"}),
@@ -70,7 +73,7 @@ var deletionMutants = []mutant{
 		"frontdoor/router/deletion.go", `{Obstacle: "does not answer"}`, "{}",
 		catcher{deletionStories, "TestAMemberThatIsDownPutsOffOnlyThePurge"}),
 	oneEdit("say done while a replica that lags still shows the tenant",
-		"frontdoor/router/deletion.go", `report("has yet to apply the deletion")`, `report("")`,
+		"region/failover/deletion.go", " && now.Sub(d.deletedSince) >= surelyStaleAfter", "",
 		catcher{deletionStories, "TestADeletionIsNotDoneWhileAReplicaShowsTheTenant"}),
 }
 

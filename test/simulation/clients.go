@@ -210,8 +210,10 @@ func (c *clients) writeEach(tenants []*pb.Tenant, through func(*pb.Tenant) pb.Re
 		c.lastWrites++
 		op := &pb.Op{Key: "last", Value: fmt.Appendf(nil, `{"last":%d}`, c.lastWrites)}
 		commit := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant.Name, Ops: []*pb.Op{op}}}}
-		if err := refusal(c.record(c.ask(through(tenant), commit))); err != nil {
-			return err
+		call := c.record(c.ask(through(tenant), commit))
+		deleted := market.IsLeaver(tenant.Name) && call.Response.GetError().GetCode() == pb.Code_CODE_TENANT_NOT_FOUND
+		if !call.OK() && !deleted {
+			return refusal(call)
 		}
 	}
 	return nil

@@ -14,7 +14,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/history"
-	"tidewell.dev/homeport/test/history/market"
 )
 
 // Faults that are drawn at random seldom fall on the step of the protocol at which they would matter. And while they
@@ -217,7 +216,7 @@ func (f *fault) hiccupInCut() {
 		f.failf("listing the tenants: %w", err)
 	}
 	for _, tenant := range tenants {
-		settled[tenant.Name] = !market.IsLeaver(tenant.Name) // Its owner may have deleted it across the cut.
+		settled[tenant.Name] = true
 	}
 	f.impairUntilCalm(impairment{on: bothWays(fromSite(machine.East, machine.West)), loss: 1})
 	f.world.Run(between(f.rand, 0, 6*time.Second))

@@ -80,6 +80,18 @@ func TestAPurgeLeavesNothingUnderTheNameButTheDeletion(t *testing.T) {
 	}
 }
 
+func TestACommitThatFollowsATombstoneInTheLogIsRefused(t *testing.T) {
+	east, _ := peerShards(t)
+	east.condemnAcme()
+	late := &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "late"}}}
+	var answer *pb.Response
+	east.Propose(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: late}}, func(r Result) { answer = r.Response })
+	east.world.Run(time.Second)
+	if answer.GetError().GetCode() != pb.Code_CODE_TENANT_NOT_FOUND {
+		t.Fatalf("the answer is %v", answer)
+	}
+}
+
 func TestADayOfLogsIsTrimmedHalfAnHourAfterAPurge(t *testing.T) {
 	east, west := peerShards(t)
 	east.write("gone")

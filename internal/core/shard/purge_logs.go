@@ -81,12 +81,6 @@ func (r *reading) deletionProgress(q *pb.DeletionQuery) *pb.Response {
 	return &pb.Response{Body: &pb.Response_DeletionProgress{DeletionProgress: progress}}
 }
 
-// HasDeleted reports whether this replica has a deletion of which its leader has said so much.
-func (s *Shard) HasDeleted(p *pb.DeletionProgress) bool {
-	ends := logEnds{s.ShardState().Log(pb.East).End, s.ShardState().Log(pb.West).End}
-	return ends.reach(logEnds{p.GetEastOffset(), p.GetWestOffset()})
-}
-
 // MarkCovers reports whether files that were purged for a PurgeMark are rid of such a deletion's tenant.
 func (s *Shard) MarkCovers(mark []byte, p *pb.DeletionProgress) bool {
 	purged := &shardpb.LogPurge{}

@@ -112,6 +112,7 @@ func TestATenantIsDeletedFromEitherRegion(t *testing.T) {
 			for i := range 200 { // so that some pages of the index begin with its keys
 				c.Must(East, secretPut("acme", fmt.Sprint(i)))
 			}
+			c.Must(East, Put("acme2", "b", Noise(1, 250_000), "")) // so that there is too little garbage to compact
 			c.Checkpoint()
 			c.Must(East, secretPut("acme", "recent"))
 			Equal(c, "whether a file has the secret", c.OnAnyDisk(secret), true)

@@ -10,7 +10,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// deletionProgress asks a deleted tenant's shard, and once that has done its part, every member. Any may have had a
+// deletionProgress asks a deleted tenant's shard. About files, it then asks every member. Any may have had a
 // replica once, and a member that is down still has its files.
 func (g *gatherer) deletionProgress(actor string, request *pb.Request, reply func(*pb.Response)) {
 	id, files := g.local.shardOf(request.Tenant()), request.GetDeletionQuery().GetFiles()
@@ -19,10 +19,10 @@ func (g *gatherer) deletionProgress(actor string, request *pb.Request, reply fun
 		switch {
 		case progress != nil && response.Unconfirmed:
 			reply(g.fence.errFenced().Response())
-		case progress == nil || progress.Obstacle != "":
+		case progress == nil || progress.Obstacle != "" || !files:
 			reply(response)
 		default:
-			g.surveys.askAboutDeletion(id, &pb.DeletionQuery{Files: files, Earlier: progress}, reply)
+			g.surveys.askAboutDeletion(id, &pb.DeletionQuery{Earlier: progress}, reply)
 		}
 	})
 }
@@ -60,15 +60,8 @@ func (v *surveys) reportDeletion(id uint32, query *pb.DeletionQuery, answer func
 		answer(&routerpb.Answer{Response: progressResponse(&pb.DeletionProgress{Obstacle: obstacle})})
 	}
 	s := v.local.shards[id].Load()
-	switch {
-	case query.Files:
-		covers := func(mark []byte) bool { return s != nil && s.MarkCovers(mark, query.Earlier) }
-		v.host.CheckPurged(replica.GroupID(id), covers, report)
-	case s != nil && s.Current(v.m.Now()) && !s.HasDeleted(query.Earlier):
-		report("has yet to apply the deletion")
-	default:
-		report("")
-	}
+	covers := func(mark []byte) bool { return s != nil && s.MarkCovers(mark, query.Earlier) }
+	v.host.CheckPurged(replica.GroupID(id), covers, report)
 }
 
 func progressResponse(progress *pb.DeletionProgress) *pb.Response {

@@ -20,7 +20,8 @@ const (
 	// The pause between two questions is an eighth of the time that the answer has been no, up to these.
 	longestPauseWhileDeleting = time.Second
 	longestPauseWhilePurging  = 15 * time.Second
-	// surelyStaleAfter is how long after its leader a replica that does not answer may still show a tenant.
+	// surelyStaleAfter is how long after its leader a replica may still show a tenant. Asking the members would be
+	// quicker, but a process that has just lost its name to another serves on, and cannot be asked.
 	surelyStaleAfter = limits.StaleAfter * 5 / 4
 )
 
@@ -223,14 +224,16 @@ func (j *job) noteDeletion(now machine.Instant, obstacle string) {
 	}
 	noneCanShowIt := d.deletedSince != 0 && now.Sub(d.deletedSince) >= surelyStaleAfter
 	switch {
-	case j.running() && (obstacle == "" || noneCanShowIt):
-		o.Done = o.Total
-		j.end(stateDone, "")
-	case obstacle == "":
+	case obstacle != "":
+		j.wait(obstacle)
+	case !j.running():
 		o.Purged = new(true)
 		j.end(stateDone, "")
+	case noneCanShowIt:
+		o.Done = o.Total
+		j.end(stateDone, "")
 	default:
-		j.wait(obstacle)
+		j.wait("a replica that lags may show the tenant for a few seconds more")
 	}
 	longest := longestPauseWhilePurging
 	if j.running() {
