@@ -184,6 +184,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What stays undefended, and why](findings/loose-ends-door.md): the limits of the front door that were looked at again
 - [Figures from before the dictionaries returned](findings/figures-before-the-dictionaries-returned.md)
 - [The peak on small machines, with dictionaries back](findings/the-peak-on-small-machines.md)
+- [The worst day at full size](findings/the-worst-day-at-full-size.md)
 - [What stays undefended, and why](findings/loose-ends-door.md)
 - [Loose ends about moves and rival takeovers](findings/loose-ends-moves.md): which of the undone answers no design avoids
 
