@@ -177,6 +177,10 @@ func (s *stream) keep(appended [][]byte) {
 	for s.tailSize > tailBytes {
 		s.dropTail(1)
 	}
+	// In a cut the tails would be half of the node's objects, and double the time of each garbage collection.
+	if max(s.next, s.delivered)+shortBacklog+uint64(len(s.tail)) <= s.shard.ShardState().Outbox.End {
+		s.tail, s.tailSize = nil, 0
+	}
 }
 
 func (s *stream) dropTail(n int) {
