@@ -3,7 +3,9 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"sync"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -24,6 +26,18 @@ type inboxWriter struct {
 	// These are each batch's in turn, which spares their allocations.
 	filed filing
 	entry shardpb.Entry
+}
+
+// batchRoom holds an encoded batch of the link's usual size.
+type batchRoom [32 << 10]byte
+
+var batchRooms = sync.Pool{New: func() any { return new(batchRoom) }}
+
+// replicateBatch does not hurry: the batch has been on the link for far longer than it will wait here.
+func (s *Shard) replicateBatch(c *shardpb.Command) error {
+	room := batchRooms.Get().(*batchRoom)
+	defer batchRooms.Put(room)
+	return s.group.ProposeUnhurried(codec.Append(room[:0], c))
 }
 
 // receive applies a batch of the other region's log. The inbox's position is the key of its last

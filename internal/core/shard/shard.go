@@ -226,11 +226,10 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 
 // replicate hands a command to the group, which copies it.
 func (s *Shard) replicate(c *shardpb.Command, rest []byte) error {
-	encoded := codec.Append(s.proposalRoom[:0], c)
-	if c.GetBatch() != nil { // It has been on the link for far longer than it will wait here.
-		return s.group.ProposeUnhurried(encoded)
+	if c.GetBatch() != nil {
+		return s.replicateBatch(c)
 	}
-	return s.group.Propose(encoded, rest)
+	return s.group.Propose(codec.Append(s.proposalRoom[:0], c), rest)
 }
 
 func refused(e *pb.Error) Result { return Result{Response: e.Response()} }
