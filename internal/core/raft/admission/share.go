@@ -9,9 +9,9 @@ const (
 	// The share is what the node applies in shareTime. The least is one batch of the link.
 	shareTime                  = 2500 * time.Microsecond
 	leastShare, mostShare Cost = 64, 512
-	// While clients write, it is also no more than fastestDrain a second, at the time that their rounds take. Their wait follows
-	// the drain's rate, through its checkpoints. This rate drains a cut of 20 minutes at the peak in about two.
-	fastestDrain = 45_000
+	// While clients write, it also keeps to fastestDrain a second. Their wait follows the drain's rate, through its
+	// checkpoints and its garbage. This rate drains a cut of 20 minutes at the peak in about two.
+	fastestDrain = 40_000
 	// remoteShares is for a node whose clients are all in the other region, as in one that has just returned. They
 	// wait behind none of its work, but their own nodes read and send the backlog, and answer what is passed on.
 	remoteShares = 2
@@ -29,11 +29,16 @@ func (c *Control) appliedIn(d time.Duration) Cost { return max(leastShare, Cost(
 // share goes by the speed of what can wait, where that is higher. A client's write reads the record that it replaces, perhaps from
 // the disk, and an entry of a backlog reads nothing. By the node's average, a drain would get least just where its entries are cheapest.
 func (c *Control) share() Cost {
-	share := min(max(c.appliedIn(shareTime), c.Spare.speed.appliedIn(shareTime)), mostShare)
-	if round := c.writes.roundTime.mean; round > 0 && c.clientsWrite() {
-		return min(share, max(leastShare, Cost(fastestDrain*round.Seconds())))
+	return min(max(c.appliedIn(shareTime), c.Spare.speed.appliedIn(shareTime)), mostShare)
+}
+
+// space follows the start of a piece of work, and puts off the next by the time that it is worth. Time that was lost in
+// waiting for a round may be made up.
+func (l *TurnQueue) space(cost Cost) {
+	if c := l.control; c.clientsWrite() {
+		due := max(l.notBefore, l.began.Add(-max(c.writes.roundTime.mean, shareTime)))
+		l.notBefore = due.Add(min(time.Duration(cost)*time.Second/fastestDrain, longestRest))
 	}
-	return share
 }
 
 // speed is how fast a turn queue's own work has lately been applied. Both sums forget a little with each piece.

@@ -33,7 +33,13 @@ func (l *TurnQueue) awaitAs(credential quota.Account, turn func()) {
 }
 
 // Begin counts work as under way, until End is called with the same cost.
-func (l *TurnQueue) Begin(cost Cost) { l.flying, l.began = l.flying+cost, l.control.m.Now() }
+func (l *TurnQueue) Begin(cost Cost) {
+	l.flying += cost
+	l.began = l.control.m.Now()
+	if l.yields {
+		l.space(cost)
+	}
+}
 
 // End is called once the work is applied, or given up.
 func (l *TurnQueue) End(cost Cost) {
