@@ -61,6 +61,24 @@ func TestOrderHoldsWhenTheKernelHasNoRoom(t *testing.T) {
 	}
 }
 
+// A small message leaves at once, a large one is queued, and one to the process itself waits for the loop.
+func TestASenderOfCopiesMayUseItsMemoryAgain(t *testing.T) {
+	a, b := start(t, "east-0", machine.East), start(t, "east-1", machine.East)
+	a.reach(t, b, machine.TopicRaft)
+	for _, to := range []*subject{a, b} {
+		for _, size := range []int{5, 2 * readAheadBytes} {
+			a.Call(func() {
+				body := bytes.Repeat([]byte{1}, size)
+				a.SendCopy(to.self.Peer, machine.TopicRaft, body)
+				clear(body)
+			})
+			if intact := bytes.Count(to.next(t).body, []byte{1}); intact != size {
+				t.Errorf("%s got %d of %d bytes as they were sent", to.self.Name, intact, size)
+			}
+		}
+	}
+}
+
 func TestSendingToOneself(t *testing.T) {
 	a := start(t, "east-0", machine.East)
 	a.send(a.self.Peer, machine.TopicCall, "hello")

@@ -115,6 +115,30 @@ func TestOneBadRequestDoesNotSpoilItsBatch(t *testing.T) {
 	}
 }
 
+func TestOnlyACommitThatHasExpiredIsRefusedUnread(t *testing.T) {
+	backend := answering(func(*pb.Request) *pb.Response { return record([]byte("1")) })
+	s, _ := start(t, backend)
+	commit := func(id uint64, expiry int64) *pb.Request {
+		r := &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}
+		return &pb.Request{Id: id, Expiry: expiry, Body: &pb.Request_Commit{Commit: r}}
+	}
+	read := get(4, "acme")
+	read.Expiry = 1
+	stream := exchangeOn(t, s, tenantToken, commit(1, 1), commit(2, 1<<62), commit(3, 0), read)
+	_ = stream.CloseSend()
+	for batch, err := stream.Recv(); !errors.Is(err, io.EOF); batch, err = stream.Recv() {
+		for _, response := range must(batch, err).Responses {
+			e := response.GetError()
+			if refused := e.GetCode() == pb.Code_CODE_UNAVAILABLE && !e.OutcomeUnknown; refused != (response.Id == 1) {
+				t.Errorf("got %v", response)
+			}
+		}
+	}
+	if backend.submitted.Load() != 3 {
+		t.Errorf("the backend was given %d requests", backend.submitted.Load())
+	}
+}
+
 // holding returns a backend that leaves each reply to the test.
 func holding() (*script, chan func(*pb.Response)) {
 	held := make(chan func(*pb.Response), 1000)
