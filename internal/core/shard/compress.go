@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"slices"
+	"sync"
+
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -60,27 +63,51 @@ func (s *Shard) compressFor(t *row, current *compression.Dictionary, r *pb.Commi
 	if t.dictionary.shared(s.region, s.behind.Load().delivered) {
 		shared = current
 	}
-	commit := pb.CommitRequest{Tenant: r.Tenant, IdempotencyKey: r.IdempotencyKey, Epoch: r.Epoch, Resolves: r.Resolves}
-	commit.Ops = compressOps(shared, r.Ops)
-	command := shardpb.Command{
-		Body:        &shardpb.Command_Commit{Commit: &commit},
-		Fingerprint: fingerprint(r.Ops, r.Resolves...),
-		MayCondense: mayCondense(r.Ops),
-	}
+	room := commitRooms.Get().(*commitRoom)
+	defer room.release()
+	commit, command := &room.commit, &room.command
+	*commit = pb.CommitRequest{Tenant: r.Tenant, IdempotencyKey: r.IdempotencyKey, Epoch: r.Epoch, Resolves: r.Resolves}
+	commit.Ops = room.compressOps(shared, r.Ops)
+	room.body.Commit = commit
+	command.Body = &room.body
+	command.Fingerprint = fingerprint(r.Ops, r.Resolves...)
+	command.MayCondense = mayCondense(r.Ops)
 	if d := s.worthOffering(t, current, shared, r.Ops, commit.Ops); d != nil {
-		commit.Ops = compressOps(d, r.Ops)
+		commit.Ops = room.compressOps(d, r.Ops)
 		command.Offered = &shardpb.TenantDictionary{Stored: d.Bytes()}
 	}
-	return &CompressedCommit{request: r, encoded: codec.Encode(&command)}
+	return &CompressedCommit{request: r, encoded: codec.Encode(command)}
 }
 
-func compressOps(d *compression.Dictionary, plain []*pb.Op) []*pb.Op {
-	ops, compressed := make([]pb.Op, len(plain)), make([]*pb.Op, len(plain))
+// commitRoom has all the parts of a small commit's command, which are needed only until that is encoded.
+type commitRoom struct {
+	command   shardpb.Command
+	body      shardpb.Command_Commit
+	commit    pb.CommitRequest
+	ops       []pb.Op
+	listed    []*pb.Op
+	firstRoom [compression.LargeBytes]byte // for the first document
+}
+
+var commitRooms = sync.Pool{New: func() any { return new(commitRoom) }}
+
+func (room *commitRoom) release() {
+	room.command, room.commit = shardpb.Command{}, pb.CommitRequest{}
+	room.ops, room.listed = emptied(room.ops), emptied(room.listed)
+	commitRooms.Put(room)
+}
+
+// compressOps replaces those of an earlier call.
+func (room *commitRoom) compressOps(d *compression.Dictionary, plain []*pb.Op) []*pb.Op {
+	room.ops, room.listed = slices.Grow(room.ops[:0], len(plain))[:len(plain)], room.listed[:0]
+	spare := room.firstRoom[:]
 	for i, op := range plain {
-		ops[i] = pb.Op{Key: op.Key, Value: compression.Compress(d, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
-		compressed[i] = &ops[i]
+		value := compression.CompressIn(spare, d, op.Value)
+		spare = nil
+		room.ops[i] = pb.Op{Key: op.Key, Value: value, IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
+		room.listed = append(room.listed, &room.ops[i])
 	}
-	return compressed
+	return room.listed
 }
 
 // trainingGap has only one in so many of a tenant's large commits train, after its first few. Some tenants' documents

@@ -60,14 +60,18 @@ func (c *candidate) Admit(pass admission.Pass) {
 	}
 	w.m.Observe(machine.StageAdmission, w.m.Now().Sub(j.began))
 	c.request, c.pass = j.GetRequest(), pass
-	c.tookRoom = w.takeRoom(c.request, c.shard, c.mayRead)
+	if !j.roomy {
+		c.tookRoom = w.takeRoom(c.request, c.shard, c.mayRead)
+	}
 	w.propose(j, c.shard, c.settle)
 }
 
 // settle charges for a write that has been applied or given up, and ends its pass.
 func (c *candidate) settle(result shard.Result) {
 	w := c.writer
-	c.tookRoom(result)
+	if c.tookRoom != nil {
+		c.tookRoom(result)
+	}
 	if commit := c.request.GetCommit(); commit != nil {
 		c.shard.NoteWritten(commit.Tenant, result)
 	}

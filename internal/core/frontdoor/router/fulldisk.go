@@ -26,6 +26,7 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 		return nil, false
 	}
 	space := s.Space()
+	j.roomy = !space.Full
 	switch needs := int64(replica.DiskCopies * j.size); {
 	case !space.Full && space.Room.Writes >= needs:
 	case !request.GetCommit().OnlyDeletes():
@@ -45,11 +46,11 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 }
 
 // takeRoom charges a write that is being proposed for the most that it can replace, if the disk is full. The
-// function that it returns corrects that, once the write has been applied.
+// function that it then returns corrects that, once the write has been applied.
 func (w *writer) takeRoom(request *pb.Request, s *shard.Shard, mayReplace int) (applied func(shard.Result)) {
 	space := s.Space()
 	if !space.Full {
-		return func(shard.Result) {}
+		return nil
 	}
 	timeFor := func(bytes int) time.Duration {
 		return time.Duration(float64(roomLasts) * min(float64(bytes)/float64(max(space.Measured.Deletes, 1)), 1))

@@ -82,6 +82,8 @@ type job struct {
 	inquired bool
 	// queued says that it has had to wait behind other writes, here, at a node that it was passed to, or on its way to the owner.
 	queued bool
+	// roomy says that the fence last found no disk full.
+	roomy bool
 	// counted says that it is one of the dispatcher's openChanges.
 	counted bool
 }

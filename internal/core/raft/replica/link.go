@@ -130,8 +130,9 @@ func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 		return
 	}
 	p.hear()
+	var message raftpb.Message
 	for len(d.rest) > 0 {
-		e := d.envelope()
+		e := d.envelope(&message)
 		switch g := h.groups[e.group]; {
 		case d.bad:
 			h.m.Log().Warn("dropped a malformed batch of Raft messages", "from", from.Name)

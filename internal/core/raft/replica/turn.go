@@ -51,7 +51,7 @@ func (h *Host) turn() {
 		h.touched[i].pipeline.collect()
 	}
 	groups := h.touched
-	h.touched, h.steppedBytes = nil, 0
+	h.touched, h.steppedBytes = make([]*Group, 0, len(groups)), 0
 	for _, g := range groups {
 		g.pipeline.touched = false
 	}

@@ -12,7 +12,7 @@ import (
 // envelope is one item of a batch: a report, or else a Raft message with its sender's standing.
 //
 // A batch is the receiver's boot followed by envelopes. Raft's messages are encoded by hand, since
-// this is the hottest path: it takes one allocation a message, and entries are not copied.
+// this is the hottest path: it takes one small allocation a message, and entries are not copied.
 type envelope struct {
 	group  GroupID
 	report *replicapb.Report
@@ -68,7 +68,8 @@ func appendEnvelope(b []byte, e envelope) []byte {
 	return b
 }
 
-func (d *decoder) envelope() envelope {
+// envelope puts its message, if it has one, in m.
+func (d *decoder) envelope(m *raftpb.Message) envelope {
 	e := envelope{group: GroupID(d.number())}
 	flags := d.number()
 	if flags&flagReport != 0 {
@@ -82,27 +83,29 @@ func (d *decoder) envelope() envelope {
 	e.suspectedLoss.presumed = flags&flagPresumed != 0
 	e.suspectedLoss.partial = flags&flagPartial != 0
 
+	// Raft keeps no message that travels, but its answers may point to these.
 	v := &struct {
-		raftpb.Message
 		kind                               raftpb.MessageType
-		term, logTerm, index, commit, hint uint64
 		reject                             bool
+		term, logTerm, index, commit, hint uint64
 	}{
 		kind: raftpb.MessageType(d.number()), reject: flags&flagReject != 0,
 		term: d.number(), logTerm: d.number(), index: d.number(), commit: d.number(), hint: d.number(),
 	}
-	v.Type, v.Reject = &v.kind, &v.reject
-	v.Term, v.LogTerm, v.Index, v.Commit, v.RejectHint = &v.term, &v.logTerm, &v.index, &v.commit, &v.hint
+	*m = raftpb.Message{
+		Type: &v.kind, Reject: &v.reject,
+		Term: &v.term, LogTerm: &v.logTerm, Index: &v.index, Commit: &v.commit, RejectHint: &v.hint,
+	}
 	count := d.number()
-	v.Context = d.bytes()
+	m.Context = d.bytes()
 	d.require(travels(v.kind) && v.term != 0)
 	if v.kind == raftpb.MsgHeartbeat || v.kind == raftpb.MsgHeartbeatResp {
-		d.require(len(v.Context) == 0 || len(v.Context) == 8) // Raft reads a uint64 there, without looking at its length.
+		d.require(len(m.Context) == 0 || len(m.Context) == 8) // Raft reads a uint64 there, without looking at its length.
 	}
 	for i := uint64(1); i <= count && !d.bad; i++ {
-		v.Entries = append(v.Entries, d.entry(v.index+i))
+		m.Entries = append(m.Entries, d.entry(v.index+i))
 	}
-	e.message = &v.Message
+	e.message = m
 	return e
 }
 

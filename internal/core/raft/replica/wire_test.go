@@ -20,7 +20,7 @@ func FuzzEnvelope(f *testing.F) {
 	}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		d := decoder{rest: data}
-		e := d.envelope()
+		e := d.envelope(&raftpb.Message{})
 		if d.bad {
 			return
 		}
@@ -29,7 +29,7 @@ func FuzzEnvelope(f *testing.F) {
 		}
 		once := appendEnvelope(nil, e)
 		d = decoder{rest: once}
-		if twice := appendEnvelope(nil, d.envelope()); d.bad || len(d.rest) != 0 || !bytes.Equal(once, twice) {
+		if twice := appendEnvelope(nil, d.envelope(&raftpb.Message{})); d.bad || len(d.rest) != 0 || !bytes.Equal(once, twice) {
 			t.Fatalf("%x came back as %x", once, twice)
 		}
 	})
@@ -68,7 +68,7 @@ func TestAHeartbeatWhoseContextRaftCannotReadIsRefused(t *testing.T) {
 		for length := range 10 {
 			message := &raftpb.Message{Type: &kind, Term: new(uint64(1)), Context: make([]byte, length)}
 			d := decoder{rest: appendEnvelope(nil, envelope{message: message})}
-			d.envelope()
+			d.envelope(&raftpb.Message{})
 			if d.bad == (length == 0 || length == 8) {
 				t.Errorf("%v with a context of %d bytes: refused is %v", kind, length, d.bad)
 			}

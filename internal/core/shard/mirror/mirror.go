@@ -71,6 +71,8 @@ type Mirror struct {
 	// Rescuing returns the groups of which this node has writes that are yet to be filed in the ledger.
 	Rescuing func() []replica.GroupID
 
+	envelopeRoom [envelopeBytes / 2]byte // in which the usual envelope is encoded
+
 	lagProbesAsked machine.Instant
 	replicas       map[uint32]*lagProbes // of the shards on this node
 	streams        []*stream             // by shard number

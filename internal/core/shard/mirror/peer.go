@@ -130,7 +130,12 @@ func (p *peer) send(topic machine.Topic, e *mirrorpb.Envelope) {
 	now := m.Now()
 	e.Clock, e.YourClock, e.YourBootId = int64(now), int64(p.clock.AtLeast(now)), p.clock.BootID
 	e.Echo = p.newest
-	m.Send(p.address, topic, codec.Encode(e))
+	room := p.mirror.envelopeRoom[:]
+	if encoded := codec.Append(room[:0], e); len(encoded) <= len(room) {
+		m.SendCopy(p.address, topic, encoded)
+	} else {
+		m.Send(p.address, topic, encoded)
+	}
 }
 
 func (mr *Mirror) receive(from machine.Sender, body []byte) {

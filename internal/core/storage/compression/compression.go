@@ -54,9 +54,12 @@ var (
 )
 
 // Compress returns a document's compressed form, which may be the document itself. d may be nil.
-func Compress(d *Dictionary, document []byte) []byte {
+func Compress(d *Dictionary, document []byte) []byte { return CompressIn(nil, d, document) }
+
+// CompressIn is Compress in the caller's memory, if that has room.
+func CompressIn(room []byte, d *Dictionary, document []byte) []byte {
 	start := func(tag byte) []byte {
-		return binary.AppendUvarint(append(make([]byte, 0, 16+len(document)/2), tag), uint64(len(document)))
+		return binary.AppendUvarint(append(slices.Grow(room[:0], 16+len(document)/2), tag), uint64(len(document)))
 	}
 	var compressed []byte
 	switch {
