@@ -111,10 +111,17 @@ func (c *consumer) checkRecords(name string) {
 	}
 }
 
+func (c *checker) mayBeLostWhole(name string) bool {
+	known := c.tenants[name] != nil || c.reused[name]
+	exists := slices.ContainsFunc(c.final[0].tenants, func(t *pb.Tenant) bool { return t.Name == name })
+	t := &tenant{checker: c, name: name}
+	return known && !exists && (t.lossListed(pb.East) || t.lossListed(pb.West))
+}
+
 func (c *consumer) checkEnd() {
 	for _, name := range slices.Sorted(maps.Keys(c.replica)) {
 		// Nothing can name a tenant of which every trace was lost with the disks.
-		if t := c.tenants[name]; t != nil && t.info == nil && (t.lossListed(pb.East) || t.lossListed(pb.West)) {
+		if c.mayBeLostWhole(name) {
 			delete(c.replica, name)
 		} else if w := c.undone[name]; w != nil {
 			c.violate(ruleFeedFinal, "a write in the feed was undone, and no reset followed", c.q, w)

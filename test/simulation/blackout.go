@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history/market"
 )
 
 // This file has the faults after which a machine is missing.
@@ -128,7 +129,8 @@ func (f *fault) returnAndBeVouchedFor() {
 	if err != nil {
 		f.failf("listing the tenants: %w", err)
 	}
-	own = slices.DeleteFunc(own, func(tenant *pb.Tenant) bool { return tenant.Owner != f.region })
+	// A leaver's name may be the other region's by the time of the vouch.
+	own = slices.DeleteFunc(own, func(t *pb.Tenant) bool { return t.Owner != f.region || market.IsLeaver(t.Name) })
 	f.clients.start()
 	f.world.Run(between(f.rand, time.Second, 3*time.Second))
 	f.cutAllPower()
