@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3/tracker"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -209,7 +209,7 @@ func (sn *snapshotter) readChunk(chunk *replicapb.Chunk, view *storage.Snapshot,
 		}
 		return true
 	})
-	chunk.Pairs = snappy.Encode(nil, pairs)
+	chunk.Pairs = s2.EncodeSnappy(nil, pairs) // The quickest encoder will do, since documents are compressed already.
 	return next, err
 }
 
