@@ -12,6 +12,9 @@ import (
 // handoverPace is how many leaderships one amendment moves.
 const handoverPace = 16
 
+// handoverWait is how long a move waits for its next leader to lead. One that has a handicap never will.
+const handoverWait = 4 * time.Second
+
 // calm is how long the members must stay the same before rebalancing begins, so that nodes added
 // together are planned for together.
 const calm = 2 * time.Second
@@ -21,6 +24,8 @@ type goal struct {
 	nodes  []placement.Node
 	groups [][]string // in the cluster map's order
 	since  machine.Instant
+	// handedOverAt is when each group was last told to change its leader in the middle of a move.
+	handedOverAt map[uint32]machine.Instant
 }
 
 func (st *controller) aim() {
@@ -34,7 +39,7 @@ func (st *controller) aim() {
 	if slices.Equal(nodes, g.nodes) {
 		return
 	}
-	*g = goal{nodes: nodes, since: st.m.Now()}
+	*g = goal{nodes: nodes, since: st.m.Now(), handedOverAt: map[uint32]machine.Instant{}}
 	var groups [][]string
 	for _, present := range c.Groups {
 		groups = append(groups, present.Nodes)
@@ -102,6 +107,9 @@ func (st *controller) step(g *group, target []string, repairing bool, busy copyi
 	if len(staying) >= len(target) {
 		return staying
 	}
+	if !repairing && st.handsOverFirst(g, target[0]) {
+		return st.handOver(g, target[0])
+	}
 	free := func(name string) bool { return st.hasRoom(name, g, busy) && busy[name].allowAnother(repairing) }
 	coming := st.newcomer(staying, target, repairing, free)
 	if coming == "" || !busy[s.node].allowAnother(repairing) {
@@ -116,6 +124,24 @@ func (st *controller) step(g *group, target []string, repairing bool, busy copyi
 		staying = withFirst(staying, target[0])
 	}
 	return append(staying, coming)
+}
+
+// handsOverFirst reports whether a shard's next leader should lead before the move goes on. That node then sends the
+// remaining replicas, which spares the busy one two thirds of the copying.
+func (st *controller) handsOverFirst(g *group, next string) bool {
+	if g.Id == uint32(replica.DirectoryGroup) || st.sighting(g.Id).node == next || !slices.Contains(g.Nodes, next) {
+		return false
+	}
+	return g.Nodes[0] != next || st.m.Now().Sub(st.goal.handedOverAt[g.Id]) < handoverWait
+}
+
+// handOver returns the group's nodes with the next leader first, or nil if they have been told that.
+func (st *controller) handOver(g *group, next string) []string {
+	if g.Nodes[0] == next {
+		return nil
+	}
+	st.goal.handedOverAt[g.Id] = st.m.Now()
+	return withFirst(g.Nodes, next)
 }
 
 // SetMaySit gives the test of whether the directory can move to some addresses without costing the region its lease.
@@ -158,6 +184,9 @@ func (st *controller) newcomer(staying, target []string, repairing bool, free fu
 		return slices.ContainsFunc(staying, func(other string) bool { return zone(other) == zone(name) })
 	}); len(apart) > 0 {
 		candidates = apart
+	}
+	if !repairing && candidates[0] == target[0] && st.up(target[0]) {
+		candidates = candidates[:1] // The next leader comes first, so that leadership moves only once.
 	}
 	for _, name := range candidates {
 		if c := st.reporting(name); c != nil && free(name) && !c.report.DiskFull && (repairing || !c.report.Strained) {
