@@ -2,6 +2,7 @@ package members
 
 import (
 	"encoding/json"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -48,5 +49,11 @@ func TestTheNodeCommands(t *testing.T) {
 	if len(nodes) != 3 || nodes[2].Name != "east-3" || nodes[2].Replicas != shards {
 		t.Errorf("%+v", nodes)
 	}
+
+	output, err := harness.Run(t, "local", "add", "east", "1", "--dir", filepath.Dir(r.LayoutPath()))
+	if err != nil || !strings.Contains(output, "east-4 is a member") {
+		t.Fatalf("local add: %v\n%s", err, output)
+	}
+	r.holding(9, 9, 9, 9)
 	r.finish()
 }
