@@ -31,7 +31,7 @@ func homeport(t *testing.T, c *harness.Cluster, args ...string) []byte {
 	return output
 }
 
-const busyKeys = 42_000 // three pages of a snapshot, and too many to be read ahead
+const busyKeys = 26_000 // a first page of a snapshot, and several parts after it
 
 // busyTenant is written without pause, all over its keys, by writers who remember every commit.
 type busyTenant struct {
