@@ -15,6 +15,11 @@ import (
 var stories = flag.String("stories", "Replay|Epoch|PutBack|FormerDisks",
 	`the previous release's stories whose logs are applied again; "." for all`)
 
+// forgingStories make up a shard-wide dictionary. No binary that writes disk format 16 ever proposed one.
+const forgingStories = "ReseedForgetsTheDictionaries|WhatADocumentTakes|CompressedWritesAreStranded|" +
+	"HaltedShardThatIsBehind|LeftOutReplica.*(File|Damage)|DictionaryOfAnUnsentWrite|DecompressedWithADictionary|" +
+	"RuinedReplicaThatWasRebuiltElsewhere|FoundWithTheDictionary"
+
 // A start applies the Raft log again from the last checkpoint, which is at another place on each replica. A command
 // that now had another outcome would undo an acknowledged write, and make the replicas differ.
 func TestThePreviousReleasesLogsApplyAsTheyDid(t *testing.T) {
@@ -31,7 +36,7 @@ func TestThePreviousReleasesLogsApplyAsTheyDid(t *testing.T) {
 	apply := filepath.Join(recording, shard, "apply.go")
 	rewrite(t, apply, apply, `^(func \(s \*Shard\)) Apply\(`, "$1 applyUnrecorded(")
 	runIn(t, recording, "env", logs, "go", "test", "./internal/core",
-		"-trimpath", "-count=1", "-timeout=0", "-run", *stories)
+		"-trimpath", "-count=1", "-timeout=0", "-run", *stories, "-skip", forgingStories)
 
 	was := reapply(old, "-trimpath")
 	is := reapply("../..", "-vet=off", overlay(t, shard+"/reapply_test.go", "testdata/reapply_test.go"))
