@@ -137,11 +137,17 @@ func (r *run) checkFences() {
 	}
 	for _, ack := range r.firstHand {
 		call := ack.Call
-		t := takeover{call.Region, strandedIn[call.Response.GetCommit().GetToken()]}
+		t := takeover{originOf(call), strandedIn[call.Response.GetCommit().GetToken()]}
 		if oldLeaseExpired := r.oldLeaseExpired[t]; oldLeaseExpired != 0 && call.End > oldLeaseExpired && !r.excused(call.End) && !r.byLaterRival(call, oldLeaseExpired) && !r.byLaterRound(ack, t) {
 			r.failf("a write was acknowledged after the takeover that stranded it, which took effect at %v: %v", oldLeaseExpired, call)
 		}
 	}
+}
+
+// originOf returns the region that made an acknowledged write. The other may have answered a repeat of it.
+func originOf(call *history.Call) pb.Region {
+	at, _ := ownership.ParseToken(call.Request.GetCommit().GetTenant(), call.Response.GetCommit().GetToken())
+	return cmp.Or(at.Origin, call.Region)
 }
 
 // byLaterRound reports whether a write that the ledger lists under a takeover's term was stranded not by that

@@ -54,3 +54,25 @@ func TestOnlyALaterRoundExplainsAWriteThatIsStrandedInItsOwnTerm(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatIsJudgedByTheTakeoverFromTheRegionThatMadeTheWrite(t *testing.T) {
+	const s = time.Second
+	token := ownership.Position{Origin: pb.East, Incarnation: 1, Offset: 1, Term: ownership.FirstTerm}.Token("shop")
+	answer := &history.Call{
+		Start: 29 * s, End: 30 * s, Region: pb.West,
+		Request:  &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "shop"}}},
+		Response: &pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{Token: token}}},
+	}
+	ledger := &pb.ListStrandedResponse{Items: []*pb.StrandedWrite{{Token: token, Term: 2}}}
+	listing := &history.Call{Response: &pb.Response{Body: &pb.Response_ListStranded{ListStranded: ledger}}}
+	for deposed, wrong := range map[pb.Region]bool{pb.East: true, pb.West: false} {
+		r := &run{world: sim.NewWorld(1), history: &history.History{}, truth: newTruth()}
+		r.history.Calls = []*history.Call{answer, listing}
+		r.oldLeaseExpired = map[takeover]time.Duration{{deposed, 2}: 10 * s}
+		r.firstHand = []acknowledgement{{Call: answer}}
+		r.checkFences()
+		if (len(r.errs) > 0) != wrong {
+			t.Errorf("after a takeover from %s, the check found %v", deposed.Name(), r.errs)
+		}
+	}
+}
