@@ -41,4 +41,8 @@ We guessed that the API's accounting was the fat. It is about a tenth. The rest 
 **A second design** sent each shard's reads to one follower, so that each had half the tenants, dictionaries and records to cache (`cdbc4df0`). It lost: 15.6, 16.2 and 15.9 µs against 14.9, 15.1 and 14.7, in turn on eight crowded cores
 at 150,000 gets a second. It sends twice the packets. It may yet win where the records do not fit in memory, which was not tried.
 
-**Not tried:** walking a batch's lookups side by side, so that their misses overlap. The leader also served a quarter of the gets at these rates. Not counting unsent calls against a follower changed nothing that a crowded machine could show.
+**A third design** walked a batch's lookups side by side, 24 at a time, so that their misses overlapped (`a23f8c01`). With a switch inside one run, the reading itself fell from 12.7 to 11.3 µs a get on crowded cores.
+On two-core machines at the peak, four followers took 11.0, 13.8, 13.0 and 12.6 µs against 11.4, 14.9, 13.0 and 13.2. That is under 2% of a node, for 450 lines, so it was not kept.
+We had expected three times as much. But a batch begins with cold caches, its code's included, and `pread`, unpacking and lists, which are two fifths of the reading, gain little.
+
+Two searches were a tenth of the reading there: for a key's page, and for the end of a list in the memtable. Both now look at less memory (`39fb5e4f`). That was not timed apart.

@@ -28,7 +28,7 @@ We did not try `io_uring`, which containers forbid. A mapped read takes 0.45 µs
 - **A prefetch is only a hint** ([prefetch.go](../../internal/core/storage/segments/prefetch.go)). It locates the values of a batch, reads them together, checks them, and puts them in
   [the cache of values](the-stores-share.md). The reads then run as they always did. So nothing about damage, tokens or moments is written twice.
 - It serves a caller's batch, the reads that the router queues, and the old records of the commits that a worker is about to apply. Those last go first at the disk.
-- **It is skipped** once 256 reads in a row have found their page, so data that fits pays nothing.
+- **It is skipped** while fewer than one read in 16 misses its page, so data that fits pays nothing.
 - **One goroutine reads for the whole process,** in rounds of 0.5 ms ([queue_linux.go](../../internal/system/pagecache/queue_linux.go)). So callers that send one request at a time are batched too.
   `cachestat` says whether the kernel has a page without having it read. Before Linux 6.5 the batch goes through the kernel's cache instead.
 - **A batch waits outside the gate.** Beyond 1,024 waiting reads it waits inside, so that the gate shares a saturated disk between callers as it does a processor.
@@ -51,11 +51,13 @@ That is 2.1 million records, 2,000 writes and 24,000 reads a second, and no skew
 In a profile, half of the difference was `io_submit`. At this rate a round has only six reads, so a busier node should do better for each.
 
 **The index was in memory in these runs.** It takes about 22 bytes a record, a twelfth of the store, and its cache has about a sixteenth of a machine by default.
-At ten times memory most of it must therefore come from the kernel's cache, 12 KB for each get. That costs more, and smaller pages are the thing to try.
+At ten times memory most of it must therefore come from the kernel's cache, 12 KB for each get. `MEMORY=256MiB MACHINE_MIB=260` makes that case.
+On five crowded cores `3329e33a` took 2.55 cores there, against 1.65 from memory and 2.01 with only the records on the disk, and refused 0.6%. **That is 1.55 times, and misses the target.** Loading blocks was 14% of the profile, and collecting them 6%.
+Pages of 6 KB in place of 18 were tried, but the crowding hid any effect: two runs of each took from 1.7 to 2.6 cores, and refused from none to 32%.
 
 ## What went wrong
 
-- **Reads around the kernel's cache never filled it.** At full size, nodes had 1.5 GB cached and 5 GB free after the load, and went on reading the disk. While an eighth of the memory is free, a miss now has its whole file read in the background
+- **Reads around the kernel's cache never filled it.** At full size, nodes had 1.5 GB cached and 5 GB free after the load, and went on reading the disk. While an eighth of the memory is free, a hundred misses now have their whole file read in the background
   ([warm.go](../../internal/system/pagecache/warm.go)): 104 MB of records were back within 5 s. That is not done in a container with a limit of its own, and the results above are from before it.
   We did not find why so little was cached. In a small load no record was evicted; those hosts reclaim idle pages.
 - **Half of a load's log stayed cached,** and on the disk after it was trimmed, since a checkpoint's few dictionaries shared its segment. In a large checkpoint the log now begins its own.
