@@ -45,3 +45,11 @@ func TestAClientThatWroteToADeletedTenantReadsTheNextOfItsName(t *testing.T) {
 		t.Fatalf("the first client reads %v, %v", record, err)
 	}
 }
+
+func TestADeletionStaysInItsRegion(t *testing.T) {
+	east, west := stage(t, refusing(pb.Code_CODE_FENCED)), stage(t, echo)
+	_, err := connect(t, east, west).DeleteTenant(t.Context(), "acme")
+	if !errors.Is(err, client.ErrFenced) || len(seen(west...)) > 0 {
+		t.Fatalf("it gave %v, and West saw %v", err, seen(west...))
+	}
+}

@@ -17,8 +17,6 @@ type traits struct {
 	appliedOnce bool
 	// roams: it means the same in either region.
 	roams bool
-	// keyedByRegion: only the region that carried it out knows its idempotency key.
-	keyedByRegion bool
 	// patient: it waits out a fence or a cut. An operator's order is refused at once instead.
 	patient bool
 	// prompt: a replica answers it at once, so its wait is a measure of the node.
@@ -36,8 +34,6 @@ func traitsOf(r *pb.Request) traits {
 		*pb.Request_SummarizeStranded, *pb.Request_ReplayStranded, *pb.Request_Changes,
 		*pb.Request_ListTakeovers, *pb.Request_Status, *pb.Request_WhoAmI:
 		t.roams = true
-	case *pb.Request_DeleteTenant:
-		t.roams, t.keyedByRegion = true, true
 	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch, *pb.Request_ChangeNode:
 		t.repeatable = false
 	}
@@ -53,9 +49,6 @@ const keyProtects = 55 * time.Minute
 // refused ends an attempt that failed, and either makes another or ends the call.
 func (k *call) refused(refusal *pb.Error) {
 	k.unknown = k.unknown || k.traits.writes && refusal.OutcomeUnknown
-	if k.unknown && k.traits.keyedByRegion {
-		k.traits.roams = false
-	}
 	if last := k.started.Add(keyProtects); k.unknown && k.expiry.After(last) {
 		k.expiry = last
 	}
