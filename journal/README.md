@@ -433,6 +433,8 @@ what that cost, which test shows it and who found it.
 - [312. A lost dictionary hid the whole ledger](bugs/312-a-lost-dictionary-hid-the-ledger.md)
 - [313. A witness on an old disk hides a successor](bugs/313-a-witness-on-an-old-disk-hid-a-successor.md)
 - [320. `recover` asked its question from an incomplete status](bugs/320-recover-asked-from-an-incomplete-status.md)
+- [340. A stranded write was replayed into another tenant of its name](bugs/340-a-stranded-write-entered-a-namesake.md)
+- [341. Writes to a revived tenant outlive its deletion (open)](bugs/341-writes-to-a-revived-tenant-outlive-its-deletion.md)
 
 ## Old words and new
 

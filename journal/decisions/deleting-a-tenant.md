@@ -26,6 +26,19 @@ index says where dead values lie, so that is the shard's whole store: once on ea
 | Who says `purged`? | Every member, also one with no replica now | The shard's replicas alone: a drained node still has the writes in its Raft log |
 | How does `restore` know? | The backup's epoch is at most the deleted tenant's last | Comparing times: a wrong calendar would bring a tenant back |
 
+## Measured
+
+One run: six nodes with one shard, on four shared cores of a busy machine, 70 ms between the regions, `--log-retention 2s`.
+The tenant had 1,000,000 records of about 200 bytes, and a neighbour 200,000. One client wrote to the neighbour throughout, and nothing was refused.
+
+| | After the request | The neighbour's writes until then: p50, p99, worst |
+|---|---|---|
+| Before it | | 4, 12, 18 ms |
+| `done` | 4.3 s | 4, 11, 13 ms |
+| `purged` | 10.4 s | 5, 15, 19 ms |
+
+The cluster's folder fell from 2,176 to 595 MiB, and `grep` found a word of the tenant's keys and documents in no file. A shard of many GiB has not been tried.
+
 ## Wrong guesses
 
 - That `done` could be said as soon as every member had applied the purge. A process that has just lost its name to a copy
@@ -35,3 +48,4 @@ index says where dead values lie, so that is the shard's whole store: once on ea
   documents back after the purge. The simulator's search found it in 5 of 160 seeds. The leader now proposes only the
   tenant's name for such a commit.
 - That a Raft log file is gone once it is retired. It is kept as a spare, and keeps its tail when it is used again.
+- That the client should take a deletion to the other region if its own is unfit. A gateway then answered with an operation that could not be followed there.

@@ -43,13 +43,16 @@ func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *
 	}
 }
 
-// isStray reports whether a rescued write may be of another tenant than the one that has its name, and no forced creation says that the two are one.
+// isStray reports whether a write may be of another tenant than the one that has its name, and no forced creation says that the two are one.
 // Force on the write itself cannot say that, since every rescued write needs it. If damage has hidden whose the write is, it is taken
 // for the present tenant's only if that has had the write's epoch, or the ledger has its creation from before.
 func (s *source) isStray(write *shardpb.Item, watch *shardpb.Watch, tenant *row) bool {
 	name, to := write.Write.Tenant, writtenTo(write)
-	if !isRescued(write) || !tenant.exists() || to == tenant.identity() {
+	if !tenant.exists() || to == tenant.identity() {
 		return false
+	}
+	if !isRescued(write) {
+		return s.isOfEarlierTenant(write, tenant)
 	}
 	unknown, joined, rival := to == identity{}, false, false
 	isJoined := func(creation *shardpb.Item) bool {
@@ -66,6 +69,23 @@ func (s *source) isStray(write *shardpb.Item, watch *shardpb.Watch, tenant *row)
 	}
 	s.creationsOf(name, visit) // The watch forgets them once all its items are closed.
 	return rival || !joined && !(unknown && s.hasHadEpoch(name, tenant, write.WrittenEpoch))
+}
+
+// isOfEarlierTenant is for a write that was stranded apart from its tenant's creation, as when that was lost with a
+// region's disks, and the write was made under a takeover whose rival won. Only the epochs then tell whose it is.
+func (s *source) isOfEarlierTenant(write *shardpb.Item, tenant *row) bool {
+	if write.Write.Epoch >= tenant.firstEpoch {
+		return false
+	}
+	var last *shardpb.Item
+	strandedTogether := false
+	s.creationsOf(write.Write.Tenant, func(creation *shardpb.Item) {
+		strandedTogether = strandedTogether || follows(write, creation)
+		if beganAt(creation) <= write.Write.Epoch && (last == nil || beganAt(last) <= beganAt(creation)) {
+			last = creation
+		}
+	})
+	return !strandedTogether && last != nil && last.State != replayed && identityOf(last.Write) != tenant.identity()
 }
 
 // mayHaveHad reports whether a creation's tenant may have had an epoch, which is zero if unknown. One that a takeover undid got no further than its first.

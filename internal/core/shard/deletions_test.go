@@ -115,3 +115,26 @@ func TestADayOfLogsIsTrimmedHalfAnHourAfterAPurge(t *testing.T) {
 		t.Fatalf("the outbox is trimmed through %d, want %d", trimmed, purgedThrough)
 	}
 }
+
+// Bug 340.
+func TestAWriteStrandedApartFromItsCreationDoesNotEnterANamesake(t *testing.T) {
+	east, west := peerShards(t)
+	east.createNewco(&shardpb.Create{Home: pb.East, Creation: 1})
+	west.takeOver()
+	east.rejoin(west)
+	exchange(east, west)
+	west.createNewco(&shardpb.Create{Home: pb.West, Creation: 3, AboveStranded: true})
+
+	s, visited := west.source(west.group.Store()), false
+	s.creationsOf("newco", func(creation *shardpb.Item) {
+		visited = true
+		e := &shardpb.Entry{Tenant: "newco", Epoch: beganAt(creation), Seq: 1, Term: creation.Write.Term + 1}
+		write := &shardpb.Item{Write: e, Origin: pb.West, StrandedBy: creation.StrandedBy}
+		if conflict := s.judgeTenant(write, s.watchOf("newco"), west.rowOf("newco")); conflict != conflictTenant {
+			t.Errorf("its conflict is %v", conflict)
+		}
+	})
+	if !visited || !west.rowOf("newco").exists() {
+		t.Fatal("the name has not had two tenants")
+	}
+}
