@@ -8,4 +8,4 @@ nothing known keeps them from being replayed into the next tenant of the name. I
 
 **Remedy, not yet made.** The region that files a stranded write should put its tenant's identity in the item, as a rescue does. Until then, discard such items.
 
-**Found by** the simulator: two seeds in 5,000, both with copies of machines and lost disks. No test reproduces it yet.
+**Found by** the simulator: two seeds in 5,000, both with copies of machines and lost disks. `TestWritesToARevivedTenantGoWithItsDeletion` is expected to fail.

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -182,4 +183,25 @@ func TestASurvivorOnOldDisksDeletesTheTenantAgainAndKeepsItsSuccessor(t *testing
 	Equal(c, "the replays that are refused", c.ReplayAll(West), "")
 	c.Converge()
 	c.ReadsTenant("acme", "new", "1")
+}
+
+// West goes on from disks that have acme, and writes it. Then East, which has deleted it, takes over in turn.
+func TestWritesToARevivedTenantGoWithItsDeletion(t *testing.T) {
+	knownissue.Expect(t, 341, "the open items is 1")
+	c := withAcme(t, TwoSites, longLogs)
+	old := c.Disks(West)
+	deleteAcme(c, East)
+	c.Kill(East)
+	c.RestartWith(West, old)
+	c.TakeOverWithTheDisksThatAreLeft(West)
+	c.EpochOfAWrite(West, "acme")
+	c.Kill(West)
+	c.StartRegion(East)
+	c.TakeOverWithTheDisksThatAreLeft(East)
+	c.Attend()
+	c.StartRegion(West)
+	c.Run(20 * time.Second)
+	c.Converge()
+	wantGone(c)
+	wantEmptyLedger(c)
 }
