@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -80,7 +81,7 @@ func (h *Host) startApplying() {
 			shared = append(shared, job)
 			sharedTime += g.applier.lastJobTook
 		}
-		full := sharedTime >= followerSharedTime || sharedTime >= leaderSharedTime && g.lead != nil
+		full := sharedTime >= limits.Switch('f', time.Microsecond, followerSharedTime) || sharedTime >= limits.Switch('s', time.Microsecond, leaderSharedTime) && g.lead != nil
 		if full && h.m.Cores() > 2 {
 			h.runJobs(shared)
 			shared, sharedTime = nil, 0

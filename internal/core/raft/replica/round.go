@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -25,7 +26,7 @@ const (
 )
 
 func (h *Host) roundTime() time.Duration {
-	return min(max(shortestRound, h.commitTime*3/4), longestRound)
+	return min(max(shortestRound, h.commitTime*limits.Switch[time.Duration]('r', 1, 75)/100), longestRound)
 }
 
 // noteCommitTime keeps a moving average, which a stall does not throw far off.
