@@ -55,7 +55,6 @@ func start(dir string, threads int) error {
 	if *memory != "" {
 		up.Args = append(up.Args, "--memory", *memory)
 	}
-	up.Args = append(up.Args, "--nodes", strconv.Itoa(3**cells))
 	if *shards > 0 {
 		up.Args = append(up.Args, "--shards", strconv.Itoa(*shards))
 	}

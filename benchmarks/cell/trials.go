@@ -15,15 +15,6 @@ var trials = map[string]func(context.Context) (string, error){
 	"list":    lists.cost,
 	"threads": scaleThreads,
 
-	"vary": peak.compare,
-	"ramp": func(ctx context.Context) (finding string, err error) {
-		err = withCluster(ctx, *threads, func(c *cluster) error {
-			most, last, err := c.ramp(ctx, updates)
-			finding = fmt.Sprintf("%.0f writes a second, and %.0f in overload", most, last)
-			return err
-		})
-		return finding, err
-	},
 	"parts":       hold(peak, peakWrites, peakReads),
 	"peak-writes": hold(peakWrites),
 

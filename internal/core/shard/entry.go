@@ -5,7 +5,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -31,13 +30,6 @@ func (l *logStore) extend(c *change, origin pb.Region, e *shardpb.Entry, raw []b
 	}
 	if c.hasSeq(e) {
 		log.LastRequest = requestOf(e)
-	}
-	if limits.Switch('o', 1, 0) != 0 && len(e.Ops) > 0 { // What logs that only referred to the records would save.
-		bare := e.CloneVT()
-		for _, op := range bare.Ops {
-			op.Value = nil
-		}
-		raw, _ = bare.MarshalVT()
 	}
 	if origin == c.here {
 		l.add(c, &l.tails.outbox, log.End, raw)

@@ -4,7 +4,6 @@ import (
 	"math"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
@@ -31,30 +30,26 @@ const callersTime = 2 * time.Millisecond
 type loop struct {
 	mutex    sync.Mutex
 	arrived  []event
-	claimed  bool // some worker takes turns, or is about to
+	asleep   bool
 	stopping bool
-	// aside is the job that the present event has begun last. It starts when that event ends.
-	aside atomic.Pointer[job]
 
 	precedence
-	workers *workers
+	wake    chan struct{}
 	stopped chan struct{}
 	metrics *metrics
 
-	// The rest belongs to the worker that has claimed the loop.
+	// The rest belongs to the loop's goroutine.
 	receivers [math.MaxUint8 + 1]func(machine.Sender, []byte)
 	timers    timers
-	events    []event // of this turn
 	backlog   []event // of callers' events
 	alarm     *clock.Alarm
 	alarmAt   machine.Instant
 }
 
 func newLoop(metrics *metrics) (l *loop, err error) {
-	l = &loop{stopped: make(chan struct{}), metrics: metrics}
-	l.workers = &workers{loop: l, jobs: make(chan *job)}
+	l = &loop{wake: make(chan struct{}, 1), stopped: make(chan struct{}), metrics: metrics}
 	l.expectAt(never)
-	l.alarm, err = clock.NewAlarm(l.wake)
+	l.alarm, err = clock.NewAlarm(func() { signal(l.wake) })
 	return l, err
 }
 
@@ -95,36 +90,14 @@ func (l *loop) call(f func(), forCallers bool) {
 	}
 }
 
-func (l *loop) wake() { l.Soon(func() {}) }
-
 func (l *loop) post(e event) {
-	if l.offer(e) {
-		l.workers.start(takeTurns)
-	}
-}
-
-// offer queues an event. If it reports true, the caller must see that the loop runs.
-func (l *loop) offer(e event) (claimed bool) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.arrived = append(l.arrived, e)
-	claimed = !l.claimed
-	l.claimed = true
-	return claimed
-}
-
-// setAside reports whether the loop will see to a job.
-func (l *loop) setAside(j *job) bool {
-	l.startAside()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.claimed && !l.stopping && len(l.arrived) == 0 && l.aside.CompareAndSwap(nil, j)
-}
-
-// startAside gives that job to another worker, since the loop has more to do.
-func (l *loop) startAside() {
-	if j := l.aside.Swap(nil); j != nil {
-		l.workers.start(j)
+	asleep := l.asleep
+	l.asleep = false
+	l.mutex.Unlock()
+	if asleep {
+		signal(l.wake)
 	}
 }
 
@@ -134,50 +107,41 @@ func (l *loop) Handle(topic machine.Topic, receive func(machine.Sender, []byte))
 
 func (l *loop) After(d time.Duration, f func()) { l.timers.add(clock.Now().Add(max(d, 0)), f) }
 
-// run takes turns until there is nothing to do, and returns the job that was set aside, if any.
-// A loop that has ended stays claimed.
-func (l *loop) run() (aside *job) {
-	rested := false
-	defer func() {
-		if !rested {
-			l.end()
+func (l *loop) run() {
+	defer close(l.stopped)
+	defer l.alarm.Close()
+	defer l.expectAt(never)
+	var events []event
+	for {
+		began := clock.Now()
+		l.mutex.Lock()
+		events, l.arrived = l.arrived, events[:0]
+		l.asleep = false
+		stopping := l.stopping
+		l.mutex.Unlock()
+		if stopping {
+			return
 		}
-	}()
-	for !rested && l.takeArrivals() {
-		aside, rested = l.rest(l.turn())
-	}
-	return aside
-}
 
-// takeArrivals reports whether the loop goes on.
-func (l *loop) takeArrivals() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.events, l.arrived = l.arrived, l.events[:0]
-	return !l.stopping
-}
-
-// turn returns when it ended.
-func (l *loop) turn() machine.Instant {
-	began := clock.Now()
-	for _, e := range l.events {
-		if e.forCallers {
-			l.backlog = append(l.backlog, e)
-		} else {
-			l.deliver(e)
+		for _, e := range events {
+			if e.forCallers {
+				l.backlog = append(l.backlog, e)
+			} else {
+				l.deliver(e)
+			}
 		}
+		clear(events)
+		for l.timers.next() <= began {
+			l.timers.take()()
+		}
+		now := l.serveCallers(began)
+
+		l.metrics.turns.Observe(now.Sub(began).Seconds())
+		l.rest(now)
 	}
-	clear(l.events)
-	for l.timers.next() <= began {
-		l.deliver(event{run: l.timers.take()})
-	}
-	now := l.serveCallers(began)
-	l.metrics.turns.Observe(now.Sub(began).Seconds())
-	return now
 }
 
 func (l *loop) deliver(e event) {
-	l.startAside()
 	if e.run != nil {
 		e.run()
 	} else if receive := l.receivers[e.topic]; receive != nil {
@@ -200,51 +164,30 @@ func (l *loop) serveCallers(began machine.Instant) machine.Instant {
 	return now
 }
 
-// rest gives up the loop, unless it has more to do.
-func (l *loop) rest(now machine.Instant) (aside *job, rested bool) {
+// rest returns once there may be something to do.
+func (l *loop) rest(now machine.Instant) {
 	due := min(l.timers.next(), now.Add(longestRest))
-	if len(l.backlog) > 0 || due <= now || l.hasArrivals() {
+	l.mutex.Lock()
+	idle := len(l.arrived)+len(l.backlog) == 0 && due > now && !l.stopping
+	l.asleep = idle
+	l.mutex.Unlock()
+	if !idle {
 		l.expectAt(now)
-		return nil, false
+		return
 	}
+	l.expectAt(due)
 	// Setting the alarm is a system call, so one that will ring in time is left alone.
 	if l.alarmAt <= now || due < l.alarmAt {
 		l.alarmAt = due
 		l.alarm.Set(due)
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.arrived) > 0 {
-		l.expectAt(now)
-		return nil, false
-	}
-	l.expectAt(due)
-	l.claimed = false
-	return l.aside.Swap(nil), true
-}
-
-func (l *loop) hasArrivals() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return len(l.arrived) > 0
+	<-l.wake
 }
 
 func (l *loop) stop() {
-	l.beginStopping()
-	l.wake()
-	<-l.stopped
-}
-
-func (l *loop) beginStopping() {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.stopping = true
-}
-
-func (l *loop) end() {
-	defer close(l.stopped)
-	defer l.alarm.Close()
-	l.beginStopping()
-	l.startAside()
-	l.expectAt(never)
+	l.mutex.Unlock()
+	signal(l.wake)
+	<-l.stopped
 }

@@ -62,9 +62,9 @@ func Start(c Config) (*Process, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.Listener.Close())
 	}
-	p := &Process{loop: l, workers: l.workers, transport: newTransport(c, l, metrics)}
+	p := &Process{loop: l, workers: newWorkers(l), transport: newTransport(c, l, metrics)}
 	p.cores = runtime.GOMAXPROCS(0)
-	l.wake()
+	go l.run()
 	p.running.Go(p.accept)
 	p.running.Go(p.closeIdle)
 	return p, nil

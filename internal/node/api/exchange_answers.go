@@ -105,9 +105,6 @@ func (e *exchange) submit(batches []*batch) {
 		e.mu.Unlock()
 		defer e.sendAttended()
 	}
-	if onlyReads && len(batches[0].passes) >= limits.Switch('w', 1, 1<<30) {
-		go func() {}() // so that another thread watches the network meanwhile
-	}
 	began := e.server.now()
 	now := began
 	for _, b := range batches {

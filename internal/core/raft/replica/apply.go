@@ -9,7 +9,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage"
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -81,7 +80,7 @@ func (h *Host) startApplying() {
 			shared = append(shared, job)
 			sharedTime += g.applier.lastJobTook
 		}
-		full := sharedTime >= limits.Switch('f', time.Microsecond, followerSharedTime) || sharedTime >= limits.Switch('s', time.Microsecond, leaderSharedTime) && g.lead != nil
+		full := sharedTime >= followerSharedTime || sharedTime >= leaderSharedTime && g.lead != nil
 		if full && h.m.Cores() > 2 {
 			h.runJobs(shared)
 			shared, sharedTime = nil, 0

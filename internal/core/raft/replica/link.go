@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -33,10 +32,10 @@ type link struct {
 	batch []byte // goes at the end of this turn
 	// news has the appends with no entries, which mostly tell of a commit. They ride with the next batch, unless a
 	// later append of their group says it all. If no batch comes, they go once they are due.
-	news           []envelope
-	newsOf         map[GroupID]int
-	due, flushedAt machine.Instant
-	timerAt        machine.Instant // of the earliest timer that is set, or zero
+	news    []envelope
+	newsOf  map[GroupID]int
+	due     machine.Instant
+	timerAt machine.Instant // of the earliest timer that is set, or zero
 }
 
 func (p *peer) send(e envelope) {
@@ -92,11 +91,7 @@ func (p *peer) takeNews(id GroupID) (e envelope) {
 
 // flushWhenDue runs at the end of each turn.
 func (p *peer) flushWhenDue() {
-	hold := limits.Switch('q', time.Millisecond, 0) // The leader's second follower gets several rounds at once.
-	spare := hold > 0 && len(p.batch) > 0 && p != p.host.peerList[0] && p.host.sorted[0].lead != nil
-	if spare {
-		p.due = p.flushedAt.Add(hold)
-	} else if len(p.batch) > 0 || len(p.news) == 0 {
+	if len(p.batch) > 0 || len(p.news) == 0 {
 		p.flush()
 		return
 	}
@@ -125,7 +120,6 @@ func (p *peer) flush() {
 	if len(p.batch) > 0 {
 		p.host.m.SendCopy(p.address, machine.TopicRaft, p.batch)
 		p.batch = emptied(p.batch)
-		p.flushedAt = p.host.m.Now()
 	}
 }
 

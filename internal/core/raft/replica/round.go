@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -26,7 +25,7 @@ const (
 )
 
 func (h *Host) roundTime() time.Duration {
-	return min(max(shortestRound, h.commitTime*limits.Switch[time.Duration]('r', 1, 75)/100), longestRound)
+	return min(max(shortestRound, h.commitTime*3/4), longestRound)
 }
 
 // noteCommitTime keeps a moving average, which a stall does not throw far off.

@@ -76,7 +76,6 @@ func (p *peer) sendHellos() {
 }
 
 func (p *peer) sendData() {
-	p.data.Gap = limits.Switch('e', time.Millisecond, envelopeGap)
 	envelope, size := &mirrorpb.Envelope{}, 0
 	for _, s := range p.streams {
 		if !s.granted() {
