@@ -13,6 +13,10 @@ import (
 const (
 	// envelopeGap is what the link may add to lag under load, to save packets and commits.
 	envelopeGap = 10 * time.Millisecond
+	// However small a batch is, it costs the loop that serves the other region's writes a proposal. So the gap after an
+	// envelope is this much for each of its small batches, up to longestEnvelopeGap.
+	gapPerSmallBatch   = 2 * time.Millisecond
+	longestEnvelopeGap = 2 * envelopeGap
 	// envelopeBytes is small enough that even on a slow link the receiver sees envelopes keep arriving.
 	envelopeBytes = 128 << 10
 	// beatSlack is how long heartbeats may ride only with data before one goes by the control lane.
@@ -77,6 +81,7 @@ func (p *peer) sendHellos() {
 
 func (p *peer) sendData() {
 	envelope, size := &mirrorpb.Envelope{}, 0
+	var gap time.Duration
 	for _, s := range p.streams {
 		if !s.granted() {
 			continue
@@ -92,9 +97,15 @@ func (p *peer) sendData() {
 				beat = s.beat()
 				envelope, size = &mirrorpb.Envelope{Beats: []*mirrorpb.Beat{beat}}, 0
 			}
-			beat.Batches, size = append(beat.Batches, batch), size+batch.SizeVT()
+			beat.Batches = append(beat.Batches, batch)
+			bytes := batch.SizeVT()
+			size += bytes
+			if bytes < batchBytes {
+				gap += gapPerSmallBatch
+			}
 		}
 	}
+	p.data.Gap = min(max(gap, envelopeGap), longestEnvelopeGap)
 	if len(envelope.Beats) > 0 {
 		p.send(machine.TopicMirror, envelope)
 	}
