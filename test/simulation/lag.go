@@ -142,7 +142,10 @@ func (r *run) oldestLacked(region pb.Region, replicas []*shard.Shard) []*history
 				log := s.ShardState().Log(origin)
 				return s.ID == id && (log.Has(w.Incarnation, w.Offset) || log.StrandingOf(w.Incarnation, w.Offset) != nil)
 			}
-			if w.by.Start > r.truth.disksLost[origin] && !slices.ContainsFunc(replicas, holds) {
+			// A repeat may be answered after a loss of disks that took its write. That is the dearest to ask, so it is last.
+			lostAt := r.truth.disksLost[origin]
+			lacked := w.by.Start > lostAt && !slices.ContainsFunc(replicas, holds)
+			if lacked && (lostAt == 0 || r.firstSent(w.by) > lostAt) {
 				oldest[id] = w.by
 				break
 			}
