@@ -81,12 +81,15 @@ func (c *Cluster) AwaitHaltInWest() {
 
 // ShareLink has the connections from West to East that have something to send share so many bytes a second evenly, as TCP would.
 // A message keeps the share that it had when it was sent, so the link is slower to recover than a real one.
+// A lone small packet takes no share: a heartbeat that is gone in a millisecond would halve the link for a second.
 func (c *Cluster) ShareLink(bytesPerSecond int) {
+	const smallBytes = 512
 	type connection struct {
 		from, to machine.Peer
 		lane     machine.Lane
 	}
 	busyUntil, usual := map[connection]time.Duration{}, c.Delay
+	takesShare := map[connection]bool{}
 	var queued time.Duration
 	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
 		if queued = 0; from.Site != machine.West || to.Site != machine.East {
@@ -94,10 +97,11 @@ func (c *Cluster) ShareLink(bytesPerSecond int) {
 		}
 		on, sharers := connection{from.Peer, to, topic.Lane()}, 1
 		for other, until := range busyUntil {
-			if other != on && until > c.Now() {
+			if other != on && until > c.Now() && takesShare[other] {
 				sharers++
 			}
 		}
+		takesShare[on] = len(body) > smallBytes || busyUntil[on] > c.Now()
 		busyUntil[on] = max(busyUntil[on], c.Now()) + time.Duration(sharers*len(body))*time.Second/time.Duration(bytesPerSecond)
 		queued = busyUntil[on] - c.Now()
 	}
