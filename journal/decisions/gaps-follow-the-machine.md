@@ -27,11 +27,11 @@ On a machine that is so full, each hand-over between threads waits for a core. A
 |---|---|
 | **A busy tenant's window follows the time of a round** (`546f78cb`) | In simulated time, with rounds of 80 ms and 5,000 writes a second, its p99 had been 1,994 ms beside the others' 120. It is now under twice theirs |
 | **The gap between reads grows as the machine's idle time shrinks** (`c8daa683`) | A follower's packets fell from 7,600 to 3,300-3,600, and its idle time rose from 32 to 56-65% of a core. Read p99 was 33 and 33 ms against 50 and 34. **The median rose from 6 to 10 ms** |
-| **The node asks for a gap between writes too** (`c8daa683`, `81c4b540`) | A leader's packets fell from 7,900-8,800 to 6,600-7,100. With 10 ms in place of about 5, write p99 was 48 to 86 ms against 66 to 145, in five phases each |
+| **The node asks for a gap between writes too** (`c8daa683`, `81c4b540`) | A leader's packets fell from 7,900-8,800 to 6,600-7,100. With 10 ms in place of about 5, write p99 was 48 to 86 ms in five phases, against 54 to 145 in ten |
 | Rounds of up to 5 ms, in place of 3 (`81c4b540`) | 4.9 and 4.9 cores against 5.6 and 5.1, and write p99 of 65 and 44 ms against 52 and 123. Rounds of 8 ms did no better |
 | A follower is chosen for each batch, and the leader is spared (`0d4568b8`) | Not timed apart. A leader served 140 to 420 gets a second, where one had served 1,560 |
 | Prefetching and warming wait for many misses (`589af5c1`) | Not timed apart. Prefetching had been 8% of a follower's profile and 6% of a leader's, though some of that only moves to the reads |
-| 5 ms between calls to the other region (`81c4b540`) | Not timed apart. The link had been a fifth of a leader's packets |
+| 5 ms between calls to the other region (`81c4b540`) | Not timed apart. The link had been a sixth of a leader's packets |
 | Twice the room for garbage, in a budget of 4 GiB (`a751f3bc`) | Not timed apart. Collections took 1.3 to 2.2% of a leader's time, and doubled a write's wait. It costs 0.5 GiB of the kernel's cache |
 
 With the gaps, the cell also served 1.7 times that traffic and refused nothing, but write p99 was 285 and 360 ms.

@@ -43,3 +43,4 @@ What takes a node's other core: packets, their bytes, wake-ups or the disk? And 
 One cell a region answers that, if it has the busiest cell's traffic and as many clients as the whole cluster has.
 It is packets. So which gaps are best there, and do they hold the busiest cell's traffic?
 And what is under way during the slowest writes: a collection, a checkpoint, or the host's other guests?
+Do all four cells now hold the peak, and twice that, beside `ddda5ad`? That takes the 24 machines.
