@@ -81,9 +81,13 @@ func (c *Cluster) AwaitHaltInWest() {
 
 // ShareLink has the connections from West to East that have something to send share so many bytes a second evenly, as TCP would.
 // A message keeps the share that it had when it was sent, so the link is slower to recover than a real one.
-// A lone small packet takes no share: a heartbeat that is gone in a millisecond would halve the link for a second.
-func (c *Cluster) ShareLink(bytesPerSecond int) {
-	const smallBytes = 512
+func (c *Cluster) ShareLink(bytesPerSecond int) { c.shareLink(bytesPerSecond, 0) }
+
+// ShareLinkButForHeartbeats gives a lone small packet no share. It is for a story in which a backlog must get the whole
+// link: a heartbeat that is gone in a millisecond would otherwise halve that for as long as an envelope takes.
+func (c *Cluster) ShareLinkButForHeartbeats(bytesPerSecond int) { c.shareLink(bytesPerSecond, 512) }
+
+func (c *Cluster) shareLink(bytesPerSecond, leastBytes int) {
 	type connection struct {
 		from, to machine.Peer
 		lane     machine.Lane
@@ -101,7 +105,7 @@ func (c *Cluster) ShareLink(bytesPerSecond int) {
 				sharers++
 			}
 		}
-		takesShare[on] = len(body) > smallBytes || busyUntil[on] > c.Now()
+		takesShare[on] = len(body) >= leastBytes || busyUntil[on] > c.Now()
 		busyUntil[on] = max(busyUntil[on], c.Now()) + time.Duration(sharers*len(body))*time.Second/time.Duration(bytesPerSecond)
 		queued = busyUntil[on] - c.Now()
 	}

@@ -154,7 +154,7 @@ func TestReadsArePassedOnWhileTheyDoNotHoldUpTheBacklog(t *testing.T) {
 	})
 	t.Run("it drains slowly after a cut", func(t *testing.T) {
 		l := newTokenLoad(t, 100)
-		l.ShareLink(192 << 10)
+		l.ShareLinkButForHeartbeats(192 << 10)
 		l.Cut()
 		l.run(23*time.Second, nil)
 		l.Heal()
