@@ -72,6 +72,7 @@ func TestTheWritesThatWereLeftOutForADeletionCountAsUndoneWithIt(t *testing.T) {
 	k := followAll(c)
 	c.Must(East, Put("acme", "a", "1", ""))
 	c.Must(East, Put("bolt", "b", "1", ""))
+	c.Must(East, Put("bolt", "b", "2", ""))
 	c.Converge()
 	east, west := c.Disks(East), c.Disks(West)
 	c.Ended(East, beginDeletion(c, East, "acme"), "done")
