@@ -35,6 +35,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [A replay undoes nothing](decisions/a-replay-undoes-nothing.md): telling a later write from equal bytes, stranded tenants, and items too large to show
 - [The owner works changes out](decisions/the-owner-works-changes-out.md): adds and merges on a document's text, conflicts by field, and an order from both coasts
 - [One write, one fate](decisions/one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
+- [The change feed](decisions/the-change-feed.md): a cursor of two offsets a shard, and resets that wait for the logs
 - [Reconciling in bulk](decisions/reconciling-in-bulk.md): steps that judge as one replay does, and a summary by trial
 - [Deleting a tenant](decisions/deleting-a-tenant.md): an order that nothing undoes, a tombstone that can be, and a purge that waits for both regions
 - [Old and empty disks](decisions/old-and-empty-disks.md): one way back into a Raft group, for any disk (*partly superseded*)

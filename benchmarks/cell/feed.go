@@ -48,9 +48,11 @@ type feedPage struct {
 func followPeak(ctx context.Context) (finding string, err error) {
 	err = withCluster(ctx, *threads, func(c *cluster) error {
 		var cores, p99s []float64
+		var missed float64
 		hold := func() error {
 			p, err := c.measure(ctx, peak, *scale*peakRate)
 			cores, p99s = append(cores, p.ServerCoresBusy), append(p99s, p.WriteMs.P99)
+			missed = max(missed, p.FailedShare)
 			return err
 		}
 		if err := hold(); err != nil {
@@ -61,8 +63,9 @@ func followPeak(ctx context.Context) (finding string, err error) {
 			return err
 		}
 		err = hold()
-		finding = fmt.Sprintf("%s; without, with and without it: write p99 %.1f ms, %.2f server cores; ratio %.3f",
-			followed, p99s, cores, 2*cores[1]/(cores[0]+cores[2]))
+		finding = fmt.Sprintf("%s; missed at most %.4f%%; "+
+			"without, with and without it: write p99 %.1f ms, %.2f server cores; ratio %.3f",
+			followed, 100*missed, p99s, cores, 2*cores[1]/(cores[0]+cores[2]))
 		return err
 	})
 	return finding, err

@@ -12,7 +12,7 @@ import os
 import sqlite3
 import urllib.parse
 
-from order import Homeport
+from order import Homeport, Refused
 
 SCHEMA = """
     CREATE TABLE IF NOT EXISTS records (tenant TEXT, key TEXT, value TEXT, PRIMARY KEY (tenant, key));
@@ -29,6 +29,17 @@ def apply(db, item):
             db.execute("REPLACE INTO records VALUES (?, ?, ?)", [tenant, op["put"], json.dumps(op["value"])])
         else:
             db.execute("DELETE FROM records WHERE tenant = ? AND key = ?", [tenant, op["delete"]])
+
+
+def drop_lost_tenants(homeport, db):
+    """After a loss of disks, no item can name a tenant of which nothing is left."""
+    for [tenant] in db.execute("SELECT DISTINCT tenant FROM records").fetchall():
+        try:
+            homeport.send("GET", f"/v1/tenants/{tenant}")
+        except Refused as refusal:
+            if refusal.code != "tenant_not_found":
+                raise
+            apply(db, {"kind": "deleted", "tenant": tenant})
 
 
 def announce(item):
@@ -48,6 +59,8 @@ def follow(homeport, db, tenant, once):
         with db:
             for item in page["items"]:
                 apply(db, item)
+            if page["undone"]:
+                drop_lost_tenants(homeport, db)
             db.execute("REPLACE INTO cursors VALUES (?, ?)", [tenant, cursor])
         for item in page["items"]:
             announce(item)

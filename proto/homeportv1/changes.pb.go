@@ -178,7 +178,10 @@ type ChangesResponse struct {
 	// The replicas that answered have nothing further, not even a write that has yet to cross the link.
 	CaughtUp bool `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// There is a backlog, a reset is unfinished, or a shard did not answer. A consumer that keeps up under load has neither flag.
-	Behind        bool `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind bool `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
+	// An override or lost disks have undone some of what the consumer was given. Its resets have come, but none can
+	// name a tenant that was lost with every disk that knew it. So drop the tenants that the cluster no longer has.
+	Undone        bool `protobuf:"varint,5,opt,name=undone,proto3" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +240,13 @@ func (x *ChangesResponse) GetCaughtUp() bool {
 func (x *ChangesResponse) GetBehind() bool {
 	if x != nil {
 		return x.Behind
+	}
+	return false
+}
+
+func (x *ChangesResponse) GetUndone() bool {
+	if x != nil {
+		return x.Undone
 	}
 	return false
 }
@@ -460,8 +470,10 @@ type ShardChanges struct {
 	Items []*Change              `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	Place *FeedPlace             `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
 	// What the items take of the page.
-	Bytes         uint32   `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Stop          FeedStop `protobuf:"varint,4,opt,name=stop,proto3,enum=homeport.v1.FeedStop" json:"stop,omitempty"`
+	Bytes uint32   `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Stop  FeedStop `protobuf:"varint,4,opt,name=stop,proto3,enum=homeport.v1.FeedStop" json:"stop,omitempty"`
+	// As in ChangesResponse.
+	Undone        bool `protobuf:"varint,5,opt,name=undone,proto3" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +534,13 @@ func (x *ShardChanges) GetStop() FeedStop {
 		return x.Stop
 	}
 	return FeedStop_FEED_STOP_CAUGHT_UP
+}
+
+func (x *ShardChanges) GetUndone() bool {
+	if x != nil {
+		return x.Undone
+	}
+	return false
 }
 
 // FeedPlace is a cursor's part for one shard.
@@ -794,12 +813,13 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"partitions\x18\x04 \x01(\rR\n" +
 	"partitions\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"\x85\x01\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\"\x9d\x01\n" +
 	"\x0fChangesResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.ChangeR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
-	"\x06behind\x18\x04 \x01(\bR\x06behind\"\x95\x01\n" +
+	"\x06behind\x18\x04 \x01(\bR\x06behind\x12\x16\n" +
+	"\x06undone\x18\x05 \x01(\bR\x06undone\"\x95\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -820,12 +840,13 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"\x05first\x18\b \x01(\bR\x05first\x12\x19\n" +
 	"\bmay_walk\x18\t \x01(\bR\amayWalk\x12\x1c\n" +
 	"\timpatient\x18\n" +
-	" \x01(\bR\timpatient\"\xa8\x01\n" +
+	" \x01(\bR\timpatient\"\xc0\x01\n" +
 	"\fShardChanges\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.ChangeR\x05items\x12,\n" +
 	"\x05place\x18\x02 \x01(\v2\x16.homeport.v1.FeedPlaceR\x05place\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12)\n" +
-	"\x04stop\x18\x04 \x01(\x0e2\x15.homeport.v1.FeedStopR\x04stop\"\xf3\x01\n" +
+	"\x04stop\x18\x04 \x01(\x0e2\x15.homeport.v1.FeedStopR\x04stop\x12\x16\n" +
+	"\x06undone\x18\x05 \x01(\bR\x06undone\"\xf3\x01\n" +
 	"\tFeedPlace\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.homeport.v1.LogOffsetsR\x02at\x124\n" +
 	"\trelies_on\x18\x02 \x01(\v2\x17.homeport.v1.LogOffsetsR\breliesOn\x12\x14\n" +

@@ -21,6 +21,8 @@ type consumer struct {
 	resets map[string]*Call
 	// undone has a write that did not survive, for each tenant that has had no reset since.
 	undone map[string]*write
+	// doubted has the tenants that have had no item since a page said that something was undone.
+	doubted Replica
 }
 
 func (c *checker) checkFeed() {
@@ -31,7 +33,10 @@ func (c *checker) checkFeed() {
 		}
 		id := call.Request.Id
 		if consumers[id] == nil {
-			consumers[id] = &consumer{c, call.Request.GetChanges(), Replica{}, map[string]*Call{}, map[string]*write{}}
+			consumers[id] = &consumer{
+				checker: c, q: call.Request.GetChanges(),
+				replica: Replica{}, resets: map[string]*Call{}, undone: map[string]*write{},
+			}
 		}
 		consumers[id].take(call)
 	}
@@ -50,7 +55,7 @@ func (c *consumer) take(call *Call) {
 		c.violate(ruleFeed, "a page is over its limit, or has no cursor", call)
 	}
 	for _, item := range page.Items {
-		c.Changes++
+		delete(c.doubted, item.Tenant)
 		if !c.follows(item.Tenant) {
 			c.violate(ruleFeed, "a consumer was given a tenant that it does not follow", call, item)
 		}
@@ -68,6 +73,9 @@ func (c *consumer) take(call *Call) {
 		if err := c.replica.Apply(item); err != nil {
 			c.violate(ruleFeed, err.Error(), call)
 		}
+	}
+	if page.Undone {
+		c.doubted = maps.Clone(c.replica)
 	}
 }
 
@@ -111,6 +119,7 @@ func (c *consumer) checkRecords(name string) {
 	}
 }
 
+// mayBeLostWhole reports whether a tenant is gone, and its shard admits a loss. No item could then name it.
 func (c *checker) mayBeLostWhole(name string) bool {
 	known := c.tenants[name] != nil || c.reused[name]
 	exists := slices.ContainsFunc(c.final[0].tenants, func(t *pb.Tenant) bool { return t.Name == name })
@@ -120,8 +129,7 @@ func (c *checker) mayBeLostWhole(name string) bool {
 
 func (c *consumer) checkEnd() {
 	for _, name := range slices.Sorted(maps.Keys(c.replica)) {
-		// Nothing can name a tenant of which every trace was lost with the disks.
-		if c.mayBeLostWhole(name) {
+		if c.doubted[name] != nil && c.mayBeLostWhole(name) {
 			delete(c.replica, name)
 		} else if w := c.undone[name]; w != nil {
 			c.violate(ruleFeedFinal, "a write in the feed was undone, and no reset followed", c.q, w)

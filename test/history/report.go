@@ -66,8 +66,6 @@ type Report struct {
 	WorkedOut, WorkedOutAgain int
 	// Acknowledged and Unknown count attempts at writes; Reads counts those that were served.
 	Acknowledged, Unknown, Reads int
-	// Changes counts the items that consumers of the change feed were given.
-	Changes int
 	// Survived, Stranded and Lost count writes by their fate. Lost are acknowledged ones only.
 	Survived, Stranded, Lost int
 	// Unlogged counts surviving writes that had left the logs, and were judged by other evidence.

@@ -102,6 +102,7 @@ func (f *feeding) walkOn() bool {
 	name, found := f.nextName()
 	switch {
 	case !found:
+		f.part.Undone = f.part.Undone || p.Undone
 		p.Undone = p.Undone && !w.OfLedger && f.q.Tenant == ""
 		p.Walk = nil
 		f.beginWalkIfDue()

@@ -90,6 +90,21 @@ func TestAResetFollowsWhatOldDisksLost(t *testing.T) {
 	}
 }
 
+func TestAPageSaysUndoneIfATenantWasLostWithEveryDiskThatKnewIt(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	east, west := c.Disks(East), c.Disks(West)
+	c.Create("lost", East)
+	k, alone := followAll(c), follow(c, &pb.ChangesRequest{Tenant: "lost"})
+	Equal(c, "undone, before the loss", alone.page(East).Undone || k.page(East).Undone, false)
+	c.Kill(West)
+	c.RestartWith(East, east)
+	c.RestartWith(West, west)
+	c.Recover()
+	c.Converge()
+	Equal(c, "undone, after it", k.page(East).Undone, true)
+	alone.gets(East, "deleted lost")
+}
+
 func TestNoResetFollowsTheReseedOfOneRegion(t *testing.T) {
 	c := NewCluster(t)
 	c.Attend()

@@ -44,6 +44,7 @@ type feedPage struct {
 	room        feedRoom // less what the shards that are being asked may take
 	bytes       int      // of the items
 	unconfirmed bool
+	undone      bool
 
 	feedRound
 }
@@ -179,6 +180,7 @@ func (p *feedPage) take(q *pb.ShardChangesRequest, response *pb.Response) {
 	p.bytes += int(part.Bytes)
 	p.spareBytes -= int(part.Bytes)
 	p.cursor.places[place] = part.Place
+	p.undone = p.undone || part.Undone
 	p.unconfirmed = p.unconfirmed || response.Unconfirmed
 	switch {
 	case part.Stop == pb.FeedStop_FEED_STOP_FULL && !q.First && (p.alone || len(part.Items) == 0):
@@ -218,7 +220,7 @@ func (p *feedPage) respond() {
 	}
 	behind := len(p.queue) > 0 || p.refusal != nil || slices.ContainsFunc(p.cursor.places, resets)
 	p.cursor.drained = !behind && len(p.items) > 0
-	page := &pb.ChangesResponse{Items: p.items, Next: p.cursor.spell(p.q), Behind: behind}
+	page := &pb.ChangesResponse{Items: p.items, Next: p.cursor.spell(p.q), Behind: behind, Undone: p.undone}
 	page.CaughtUp = !behind && !p.expecting
 	p.reply(&pb.Response{Unconfirmed: p.unconfirmed, Body: &pb.Response_Changes{Changes: page}})
 }
