@@ -156,7 +156,7 @@ func (t *tenant) takerLostDisks(w *write, by time.Duration) bool {
 }
 
 // revivedThenLost reports whether a write's region was at that time the last to have taken over from its rival,
-// which put the write in force again, and later lost its disks or gave way to an abandoned log.
+// which put the write in force again, and later lost its disks, or gave way to another rival or to an abandoned log.
 func (t *tenant) revivedThenLost(w *write, at time.Duration) bool {
 	writer := writerOf(w.epoch)
 	var last *Fault
@@ -165,7 +165,9 @@ func (t *tenant) revivedThenLost(w *write, at time.Duration) bool {
 			last = f
 		}
 	}
-	lostLater := func(f *Fault) bool { return f.Kind == LostDisks && f.Target == writer.Name() && f.Start >= at }
+	lostLater := func(f *Fault) bool {
+		return (f.Kind == LostDisks || f.Kind == Rivals) && f.Target == writer.Name() && f.Start >= at
+	}
 	return last != nil && last.Target == writer.Other().Name() && (slices.ContainsFunc(t.faults, lostLater) || t.yetToGiveWay(last, at))
 }
 

@@ -122,6 +122,11 @@ func TestAllowed(t *testing.T) {
 			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 			s.fault(LostDisks, "east")
 		},
+		"a repeat by a rival that is then taken over in turn": func(s *story) {
+			s.fault(Rivals, "west")
+			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+			s.fault(Rivals, "east")
+		},
 		"a repeat by a rival that then gives way to an abandoned log": func(s *story) {
 			s.fault(Rivals, "west")
 			s.fault(AbandonedLog, "west")

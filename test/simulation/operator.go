@@ -170,9 +170,15 @@ func (r *run) take(step recovery.Step, done func()) {
 	}
 	if f.region.Valid() {
 		f.keepDown(false, give)
-	} else {
-		give(func(*history.Call) {})
+		return
 	}
+	survivor := step.Orders[0].Region
+	rivals := !r.reinstated(survivor)
+	give(func(answer *history.Call) {
+		if rivals && answer.Request.GetFailover().GetConfirmDown() && !answer.NotApplied() {
+			f.noteLasting(history.Rivals, survivor.Other()) // as in keepDown, though only former machines are down
+		}
+	})
 }
 
 // needsDown returns the region that a step says is down, if any.
