@@ -1193,7 +1193,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a paused rival's word that it leads",
-		[]edit{{"raft/replica/report.go", "(!vf.historian.mayBeRival(from.name) || vf.historian.outvoted(r.Term))", "from != nil"}},
+		[]edit{{"raft/replica/report.go", "(!vf.historian.mayBeRival(from.name) || vf.historian.outvoted(r))", "from != nil"}},
 		catcher{"internal/core/raft/replica", "TestARivalsWordThatItLeadsErasesNobodyUntilMostVotersFollowIt"},
 	},
 	{

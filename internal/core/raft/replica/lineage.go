@@ -162,8 +162,19 @@ func (hs *historian) mayBeRival(node string) bool {
 
 // outvoted reports whether most voters have reached a term without this replica's last Restart. A rival's word that it
 // leads does not show that, since it may only have been paused.
-func (hs *historian) outvoted(term uint64) bool {
-	voters, against := hs.membership().GetVoters(), 0
+//
+// Old disks may have restarted the group among voters that it had left, and that will never report a term again. If no
+// majority of those is placed here, and none of them leads, it is the leader's voters that count.
+func (hs *historian) outvoted(leader *replicapb.Report) bool {
+	voters := hs.membership().GetVoters()
+	if hs.leader == nil && hs.placement != nil && 2*len(without(voters, hs.placement...)) >= len(voters) {
+		return hs.outvotedAmong(voters, leader.Term) || hs.outvotedAmong(leader.Membership.GetVoters(), leader.Term)
+	}
+	return hs.outvotedAmong(voters, leader.Term)
+}
+
+func (hs *historian) outvotedAmong(voters []string, term uint64) bool {
+	against := 0
 	for _, node := range voters {
 		if r := hs.verifier.answer(node); r != nil && r.Term >= term && !holdsRestartID(r, lastRestartID(hs.applied.Lineage)) {
 			against++

@@ -133,3 +133,36 @@ func TestARivalsEntriesAreRescuedThoughTheGroupHasUsedTheirTerms(t *testing.T) {
 		})
 	}
 }
+
+// a's own voters have left the group, so they can never outvote it.
+func TestARivalWhoseVotersHaveLeftGivesWayToTheGroup(t *testing.T) {
+	c := newCluster(t, 1, 5, 1)
+	a, b, third, d, e := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3], c.nodes[4]
+	c.place(0, "a", "b", "c")
+	c.start(c.nodes...)
+	c.write(3)
+	c.settle()
+	oldA, oldThird := a.copyOfDisk(), third.copyOfDisk()
+	c.place(0, "d", "a", "e")
+	c.settle()
+	for range 3 { // so that the group's term is the higher
+		c.killProcess(a, d, e)
+		c.start(a, d, e)
+		c.write(1)
+		c.settle()
+	}
+
+	c.kill(a, third)
+	c.mayForget = true
+	a.disk, third.disk = oldA, oldThird
+	for _, former := range []*node{a, b, third} {
+		c.cut(former, d)
+		c.cut(former, e)
+	}
+	c.placements[0] = []string{"a", "b", "c"} // as the two had last heard
+	c.start(a, third)
+	c.await("a rival history", time.Minute, func() bool { return len(a.lists[0].group.Lineage()) == 2 })
+	c.heal()
+	c.place(0, "d", "a", "e")
+	c.settle()
+}

@@ -118,7 +118,7 @@ func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
 	switch {
 	case isMember(r.Membership, vf.host.name):
-		if vf.compared && r.Term >= vf.term() && !holdsRestartID(r, lastRestartID(vf.applied.Lineage)) && (!vf.historian.mayBeRival(from.name) || vf.historian.outvoted(r.Term)) {
+		if vf.compared && r.Term >= vf.term() && !holdsRestartID(r, lastRestartID(vf.applied.Lineage)) && (!vf.historian.mayBeRival(from.name) || vf.historian.outvoted(r)) {
 			vf.historian.noteFork(r)
 			vf.eraser.erase("its leader has another history")
 		} else if from == vf.leader && vf.historian.mayBeRival(from.name) {
