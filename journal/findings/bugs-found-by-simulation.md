@@ -274,3 +274,8 @@ These were fresh seeds, on a succession of commits that have all five rules, up 
 | Plain | 300 | 0 | |
 | Damaged disks | 70 | 0 | |
 | Stories | 48 | **1** | The simulator gave a new machine stale addresses |
+
+## A false alarm of the checker that remains
+
+Seed 6112 fails P2 on `39fb5e4f`. On false words both regions take over in one term, and West loses, though its epoch is the higher. A minute later East answers repeats of its own writes, which are still in force.
+East then loses its disks, and another false word sends every write to the ledger. `checkFencing` takes the highest epoch for the one in force, and so holds the repeats to be stale.

@@ -3,6 +3,11 @@ package mutants
 // repairMutants each break the rule that repair never destroys.
 var repairMutants = []mutant{
 	{
+		"repair: name a reassembly's entries by an outdated state",
+		[]edit{{"shard/reassembled.go", "return misnames &&", "return false && misnames &&"}},
+		catcher{"test/stories/damage", "TestAReassemblyWithAnOutdatedStateFilesNoWriteThatIsInForce"},
+	},
+	{
 		"repair: take a value that is not the one that was lost",
 		[]edit{{"storage/segments/damage.go", "still.Checksum == engine.ChecksumOf(values[i])", "values[i] != nil"}},
 		storeFaults,

@@ -30,6 +30,7 @@ func (rc *recovery) beginReplay(c *change, stateLost bool) {
 	a := c.shardState
 	a.Entrusted = &ownership.Entrusted{}
 	c.check(a.Entrusted.UnmarshalVT(c.holes.Entrusted))
+	stateLost = stateLost || c.hasOutdatedState()
 	if stateLost {
 		c.state.SecondBank = secondBankInUse(c.prefix, a.Entrusted.SecondBank, c.hasKeys)
 		rc.banks.openBank(c)
@@ -45,6 +46,15 @@ func (rc *recovery) beginReplay(c *change, stateLost bool) {
 	if stateLost || c.holes.Everywhere || slices.ContainsFunc(c.holes.Ranges, func(hole engine.Range) bool { return rc.swaysOutcomes(c, hole) }) {
 		c.stopReplay(a.Outbox.End)
 	}
+}
+
+// hasOutdatedState reports whether the state fills a hole, and misnames an entry that the other region is known to have.
+// It is then from a much older replica, and is no better than none: writes that are in force would pass for a branch.
+func (c *change) hasOutdatedState() bool {
+	a, key := c.shardState, c.stateKey()
+	misnames := a.Outbox.SpanAt(a.Entrusted.OutboxOffset).Incarnation != a.Entrusted.OutboxIncarnation ||
+		a.Inbox.SpanAt(a.Entrusted.InboxOffset).Incarnation != a.Entrusted.InboxIncarnation
+	return misnames && slices.ContainsFunc(c.holes.Ranges, func(hole engine.Range) bool { return hole.Contains(key) })
 }
 
 // secondBankInUse is for a shard that has lost its state. A re-seed leaves no tenants in the old bank, and brings them nearly last. But the
