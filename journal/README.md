@@ -78,7 +78,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [A dictionary for each tenant](decisions/a-dictionary-for-each-tenant.md): five ways to compress so that tenants share nothing, and how often a document is written
 - [Cells of three](decisions/placement-in-cells.md): placing shards so that a node has two peers (*partly superseded*)
 - [Following the load](decisions/following-the-load.md): leaderships that come to rest, and which shard leaves a busy cell (*superseded*)
-- [Who leads a shard](decisions/who-leads.md): one policy in place of five rules, and why nothing moves for load
+- [Who leads a shard](decisions/who-leads.md): one policy in place of five rules, and why the first balancer went (*partly superseded*)
+- [Lasting imbalance](decisions/lasting-imbalance.md): shards move for load and size again, copies go side by side, and a rebuild fills no disk
 - [A full disk, and a small budget](decisions/a-full-disk-and-a-small-budget.md): a reserve to start in, and where 128 MiB went (*partly superseded*)
 - [Shedding load](decisions/shedding-load.md): refusing early, at the expense of whoever floods (*superseded*)
 - [Charging callers](decisions/charging-callers.md): attacks on a node; shares of memory and time; telling a burst from an overload (*partly superseded*)
@@ -113,7 +114,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Serving the fleet](decisions/serving-the-fleet.md): hundreds of quiet processes, with gateways and without
 - [Signing tokens](decisions/signing-tokens.md): a key that travels in the log, and the token that nobody can judge
 - [The console](decisions/the-console.md): showing the other region without needing it, and no framework
-- [Backups from outside](decisions/backups-from-outside.md): a tenant at one moment, with nothing held open for it
+- [Backups from outside](decisions/backups-from-outside.md): a tenant at one moment, with nothing held open for it (*partly superseded*)
+- [A moment that a replica holds](decisions/a-moment-that-a-replica-holds.md): streaming a large, busy tenant, for backups and for the feed
 - [A cluster on one machine](decisions/local-cluster.md): a link that can be cut without root, and no process left behind
 - [Feature levels and rolling upgrades](decisions/feature-levels.md): one number for the wire and the disk, raised by an operator in two steps
 - [Upgrading from the first release](decisions/upgrading-from-the-first-release.md): both regions stop, and nothing is rewritten

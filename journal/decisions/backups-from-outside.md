@@ -2,6 +2,8 @@
 
 2027-01-04
 
+> Partly superseded by [A moment that a replica holds](a-moment-that-a-replica-holds.md).
+
 A backup must show each tenant as it was after one write, while that tenant is being written. A list gives at most 1,000 records
 at one moment, and the usual tenant has 1,500.
 

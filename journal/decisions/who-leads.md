@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> Partly superseded by [Lasting imbalance](lasting-imbalance.md): shards move for their load again, though leadership does not.
+
 **The problem.** Five rules could move a shard's leadership, and each had its own timers and its own exceptions for the others.
 A [slow node](../findings/the-slowest-percent.md) gave its groups away. A [handicap](handing-over.md) moved them for a full disk. Unanswered probes and
 stalled streams moved them for a bad link. And the controller [dealt them out](imports-and-the-loop.md) when a leader's loop was full.
