@@ -122,7 +122,7 @@ const dyingSeconds = 2
 
 // death returns the time of the event that led to a takeover. If that was someone else's doing, it
 // returns when the survivor last had news of the other region; or, if that region served on through a
-// cut and then fell silent, when it last served.
+// cut or its drain and then fell silent, when it last served.
 func (r *Raw) death(before []Status, decided Status) float64 {
 	heard := decided.At
 	var served, answered, latest Status // of the deposed region
@@ -142,7 +142,8 @@ func (r *Raw) death(before []Status, decided Status) float64 {
 		}
 	}
 	died := heard
-	if fellSilent := latest.State == "" && answered.At-served.At <= dyingSeconds; fellSilent && !served.LinkUp {
+	fellSilent := latest.State == "" && answered.At-served.At <= dyingSeconds
+	if fellSilent && (!served.LinkUp || served.At-heard > dyingSeconds) {
 		died = max(heard, served.At)
 	}
 	return r.lastEvent(min(heard, decided.At)-noticeSeconds, decided.At, func(e workload.Event) bool {

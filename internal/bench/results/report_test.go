@@ -82,18 +82,20 @@ func TestADeathIsTimedFromStatusesAlone(t *testing.T) {
 	for name, c := range map[string]struct {
 		servesUntil, answersUntil float64 // in between it is fenced
 		died                      float64
+		linkedUntil               float64
 	}{
-		"killed":                                 {10, 10, 10},
-		"killed in a cut":                        {40, 40, 40},
-		"killed in a cut, and fenced as it died": {40, 40.5, 40},
-		"isolated and alive":                     {15, 60, 10},
-		"isolated, and killed later":             {15, 30, 10},
+		"killed":                                 {10, 10, 10, 11.5},
+		"killed in a cut":                        {40, 40, 40, 11.5},
+		"killed in a cut, and fenced as it died": {40, 40.5, 40, 11.5},
+		"killed in a drain":                      {40, 40, 40, 41.5},
+		"isolated and alive":                     {15, 60, 10, 11.5},
+		"isolated, and killed later":             {15, 30, 10, 11.5},
 	} {
 		r := minute(t, 0)
 		r.Events, r.Statuses = nil, nil
 		for at := 0.0; at < 60; at += 0.5 {
 			east := Status{At: at, Region: "east", State: "serving"}
-			west := Status{At: at, Region: "west", State: "serving", LinkUp: at < 11.5, LagSeconds: max(0, at-10)}
+			west := Status{At: at, Region: "west", State: "serving", LinkUp: at < c.linkedUntil, LagSeconds: max(0, at-10)}
 			if at > c.answersUntil {
 				east.State = ""
 			} else if at > c.servesUntil {
