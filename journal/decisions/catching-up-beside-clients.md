@@ -48,6 +48,6 @@ Three things held a drain far below that on small machines.
 | 640 (`2167e963`) | 182, 81, 174 | 35, 88, 34 | 12.6, 21.1, 14.2 |
 
 So with rounds of 2 ms, 256 is twice as fast as is needed, and clients pay for that. With the 10 ms of small machines it is too slow. The share now follows the time of a round, for 45,000 a second, up to 512.
-That has run only in the simulator.
+That has since been [replaced by even spacing](../findings/the-worst-day-at-full-size.md#the-tail-of-a-drain).
 
 **The target of 1.5 times the steady p99 was missed** on that machine, by both shares. Not tried: slowing a drain as soon as checkpoints have to hurry.

@@ -3,3 +3,49 @@
 **The question.** Do 30 million events drain, and ten million stranded writes reach both ledgers and replay, while the peak goes on?
 One machine of 32 cores cannot hold six copies of 60 million orders and make that load too. It also hides what a real network and a full page cache cost a node of two cores.
 The busiest of four cells decides, so this takes all 24 machines.
+
+**The answer: rightly, but too slowly.** [performance.md](../../docs/performance.md#the-worst-day) has the figures of the one run.
+
+## Why it is slow
+
+Means over 8 s, at one of West's leaders:
+
+| | Idle; taken by the host | Replication; waiting for a worker, ms | Applying the other region's log, share of the process |
+|---|---|---|---|
+| Steady | 16%; 8% | 9; 6 | |
+| Draining | 10%; 12% | 17; 7 | 7% |
+| Alone, and filing stranded writes | 4%; 14% | 30; 25 | 2% |
+
+Catching up gets one share for each round, and a share is what a node applies in 2.5 ms. Rounds of 25 to 60 ms therefore leave it a tenth to a twenty-fourth of one thread:
+about 11,000 events a second into each cell in the drain, and 3,000 stranded writes. The targets need 25,000 and 18,000. That is the yielding which was designed, on machines with nothing to spare.
+Once the load stopped, West filed 130,000 a second, and the last shards 33,000. East, which had no clients, undid its 12.3 million in 190 s.
+
+**A larger share was not tried here.** Filing costs a replica about 20 µs, so 18,000 a second is a third of a core, and West was already refusing 1.5% of requests.
+On one machine, [640 entries a round](../decisions/catching-up-beside-clients.md#how-fast-to-drain) raised write p99 in each of three runs. The peak has to get cheaper first.
+
+## The tail of a drain
+
+One cell a region, two cores a node, a quarter of the peak, and 585,000 events. These are single runs of `74795834` with switches, two at a time on 32 cores.
+Steady write p99 was 4 to 17 ms, so only large differences mean anything. The host was busy in the first row, which overstates the gain of the second.
+
+| | Thousands of events a second, both ways | Write p99, ms: on a disk | With the files in memory |
+|---|---|---|---|
+| A share that follows the time of a round | 82 to 99 | 28 | 176 |
+| Batches spaced evenly, at 30,000 a second each way | 51 | 9.8 | 11 |
+| The same, always on three threads | 50 | 12 | 18 |
+| The same, with no garbage collection | 52 | | 4.8 |
+| At 15,000 | about 30 | | 4.6 |
+
+**On idle cores the tail looks like the garbage collector's,** where we had blamed checkpoints. A leader allocated 3.2 KB for each event that it sent and received, and a follower 1.9 KB.
+Three changes followed. They were not timed by themselves, nor together at the rate that was kept.
+
+- Batches are spaced evenly, at 40,000 a second. The busiest cell needs about that to drain in 150 s. It also bounds a cell's replays, to 20,000 a second while clients write.
+- A stream that is far behind keeps no tail. After a cut the tails were 87,000 of a leader's 208,000 objects, and marking took 82 ms of processor time with them and 26 without.
+- A received batch is encoded into memory that is used again. That was 7% of what a leader allocated.
+
+**Not built:** using a memtable's chunks again, which are a third of what a follower allocates. Readers hold them with no lock.
+
+## Found on the way
+
+- The audit took 3 to 4.5 minutes in seven parts, and 11.5 in the eighth. That part had the busiest tenant, whose ledger is listed one page after another.
+- The report dated East's death by West's lag, which in a drain is as old as the cut. It now takes the time at which East last served.
