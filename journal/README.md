@@ -68,6 +68,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Callers cannot touch the lease](decisions/callers-cannot-touch-the-lease.md): where a heartbeat waited, and precedence in a language with no priorities
 - [What it costs to wake up](decisions/waking-up.md): fewer threads, and a log write that none waits for
 - [The write path](decisions/the-write-path.md): commits by the batch, waits in proportion, and why writes still do not scale with threads
+- [What is left in a write](decisions/what-is-left-in-a-write.md): less garbage, fewer batches on the link, and the designs that saved cores only by making writes wait
 - [The Raft log](decisions/raft-log.md): in Pebble, or on its own (*partly superseded*)
 - [A store without a memtable](decisions/no-memtable.md): recent changes in a hash table, and whole tables for Pebble (*partly superseded*)
 - [The store](decisions/the-store.md): Pebble, bbolt and our own, alone and on a cluster
