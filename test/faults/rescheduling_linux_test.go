@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -49,6 +50,12 @@ func testRescheduling(t *testing.T, survivor, copies bool) {
 	if survivor {
 		c.Must(c.Kill("west"))
 		outlastLease()
+		harness.Eventually(t, "East has taken over", func() error {
+			if status := c.Do("east-0", http.MethodGet, "/v1/status", ""); !strings.Contains(status.Body, `"deposed":"west"`) {
+				return errors.New(status.Body)
+			}
+			return nil
+		})
 	}
 
 	former := []string{"east-0", "east-1"}
