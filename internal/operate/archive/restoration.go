@@ -96,7 +96,7 @@ func (t *restoration) begin(ctx context.Context) error {
 }
 
 // freeRoom goes through the records that the tenant has in a slice's range, and makes the changes that shrink it.
-// It returns what is then there, which is no more than the slice has.
+// It returns what is then there, which is no more than the slice and a page.
 func (t *restoration) freeRoom(ctx context.Context, s *slice) (kept map[string][]byte, _ error) {
 	kept = map[string][]byte{}
 	request := &pb.ListRequest{Tenant: t.own.Tenant, Start: s.start, End: s.end, Limit: limits.PageItems}
@@ -118,6 +118,13 @@ func (t *restoration) freeRoom(ctx context.Context, s *slice) (kept map[string][
 				larger[record.Key] = record.Value
 			default:
 				larger[record.Key], smaller[strings.Clone(record.Key)] = record.Value, wanted
+			}
+		}
+		if page.Next == "" && len(larger) > 0 && !t.onlyFreeing {
+			present := maps.Clone(kept)
+			maps.Copy(present, larger)
+			if len(differences(present, s.records)) == 1 { // One commit needs no room made, and shows no state in between.
+				return present, nil
 			}
 		}
 		if err := t.change(ctx, larger, smaller); err != nil {
