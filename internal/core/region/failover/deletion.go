@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/region/failover/failoverpb"
@@ -23,6 +24,8 @@ const (
 	// surelyStaleAfter is how long after its leader a replica may still show a tenant. Asking the members would be
 	// quicker, but a process that has just lost its name to another serves on, and cannot be asked.
 	surelyStaleAfter = limits.StaleAfter * 5 / 4
+	// mostDeletionKeys bounds the record of a deletion that is ordered again and again while it runs.
+	mostDeletionKeys = 64
 )
 
 // deleting is a leader's memory of a deletion. The next leader does without it.
@@ -60,19 +63,43 @@ func (l *leadership) deleteTenant(actor string, r *pb.DeleteTenantRequest, reply
 				reply(refusal.Response())
 				return
 			}
-			j = l.beginDeletion(actor, r.IdempotencyKey, tenant)
+			j = l.beginDeletion(actor, tenant)
 		}
-		// Once the caller has heard, its next request should find the tenant gone. If this try fails, others follow.
-		j.callers = append(j.callers, func(accepted *pb.Response) {
-			if accepted.GetError() != nil {
-				reply(accepted)
-			} else {
-				l.condemn(j, func() { reply(accepted) })
-			}
-		})
-		j.dirty = true
-		l.save(j)
+		if refusal := j.noteKey(r.IdempotencyKey); refusal != nil {
+			reply(refusal.Response())
+			return
+		}
+		l.acceptDeletion(j, r, reply)
 	})
+}
+
+// noteKey is also for a request that joins a deletion, whose repeat would else delete the next tenant of the name.
+func (j *job) noteKey(key string) *pb.Error {
+	keys := j.record.IdempotencyKeys
+	if key == "" || slices.Contains(keys, key) {
+		return nil
+	}
+	if len(keys) >= mostDeletionKeys {
+		return pb.Errorf(pb.Code_CODE_OVERLOADED, "operation %s is deleting the tenant; follow that", j.record.Operation.Id)
+	}
+	j.record.IdempotencyKeys = append(keys, strings.Clone(key))
+	return nil
+}
+
+// acceptDeletion answers once the operation is stored with the request's key.
+func (l *leadership) acceptDeletion(j *job, r *pb.DeleteTenantRequest, reply func(*pb.Response)) {
+	j.callers = append(j.callers, func(accepted *pb.Response) {
+		switch {
+		case accepted.GetError() != nil:
+			reply(accepted)
+		case r.IdempotencyKey != "" && l.storedDeletion(r) == nil: // That save had begun before the request came.
+			l.acceptDeletion(j, r, reply)
+		default: // The caller's next request should find the tenant gone. If this try fails, others follow.
+			l.condemn(j, func() { reply(accepted) })
+		}
+	})
+	j.dirty = true
+	l.save(j)
 }
 
 // lookUp also asks the other region, which may have created the tenant a moment ago.
@@ -108,14 +135,14 @@ func (l *leadership) ask(actor string, request *pb.Request, answered func(*pb.Re
 	})
 }
 
-// storedDeletion returns the operation that a request's key has begun, or nil.
+// storedDeletion returns the operation that a request's key has begun or joined, or nil.
 func (l *leadership) storedDeletion(r *pb.DeleteTenantRequest) *pb.Operation {
 	if r.IdempotencyKey == "" {
 		return nil
 	}
 	for _, name := range l.directory.Documents(recordPrefix) {
 		record := l.load(name)
-		if record.IdempotencyKey == r.IdempotencyKey && record.Deletion.GetTenant() == r.Tenant {
+		if slices.Contains(record.IdempotencyKeys, r.IdempotencyKey) && record.Deletion.GetTenant() == r.Tenant {
 			return record.Operation
 		}
 	}
@@ -150,14 +177,13 @@ func (l *leadership) refusalToDelete(tenant *pb.Tenant) *pb.Error {
 	}
 }
 
-func (l *leadership) beginDeletion(actor, key string, tenant *pb.Tenant) *job {
+func (l *leadership) beginDeletion(actor string, tenant *pb.Tenant) *job {
 	record := &failoverpb.Record{
 		Operation: &pb.Operation{
 			Kind: kindDelete, Tenant: tenant.Name, Creation: tenant.Creation, Total: 1, Purged: new(false),
 		},
-		Deletion:       &pb.DeletionStep{Tenant: tenant.Name, FirstHome: tenant.FirstHome, Creation: tenant.Creation},
-		Actor:          actor,
-		IdempotencyKey: key,
+		Deletion: &pb.DeletionStep{Tenant: tenant.Name, FirstHome: tenant.FirstHome, Creation: tenant.Creation},
+		Actor:    actor,
 	}
 	j := l.begin(record, nil)
 	l.directory.Audit(actor, "delete_tenant", fmt.Sprintf("%s, as operation %s", tenant.Name, record.Operation.Id))

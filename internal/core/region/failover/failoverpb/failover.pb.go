@@ -43,11 +43,11 @@ type Record struct {
 	// Of a replay, which also has an order: who asked for it, and how far each of its shards has got.
 	Actor string       `protobuf:"bytes,10,opt,name=actor,proto3" json:"actor,omitempty"`
 	Runs  []*ReplayRun `protobuf:"bytes,11,rep,name=runs,proto3" json:"runs,omitempty"`
-	// Of a deletion, which also has an actor: which tenant it is of, and the key of its request.
-	Deletion       *homeportv1.DeletionStep `protobuf:"bytes,20,opt,name=deletion,proto3" json:"deletion,omitempty"`
-	IdempotencyKey string                   `protobuf:"bytes,21,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of a deletion, which also has an actor: which tenant it is of, and the keys of the requests that it answers.
+	Deletion        *homeportv1.DeletionStep `protobuf:"bytes,20,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	IdempotencyKeys []string                 `protobuf:"bytes,21,rep,name=idempotency_keys,json=idempotencyKeys,proto3" json:"idempotency_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -164,11 +164,11 @@ func (x *Record) GetDeletion() *homeportv1.DeletionStep {
 	return nil
 }
 
-func (x *Record) GetIdempotencyKey() string {
+func (x *Record) GetIdempotencyKeys() []string {
 	if x != nil {
-		return x.IdempotencyKey
+		return x.IdempotencyKeys
 	}
-	return ""
+	return nil
 }
 
 // ReplayRun is one pass through a shard's ledger.
@@ -293,7 +293,7 @@ var File_internal_core_region_failover_failoverpb_failover_proto protoreflect.Fi
 
 const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xc9\x03\n" +
+	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xcb\x03\n" +
 	"\x06Record\x124\n" +
 	"\toperation\x18\x01 \x01(\v2\x16.homeport.v1.OperationR\toperation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -309,8 +309,8 @@ const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" 
 	"\x05actor\x18\n" +
 	" \x01(\tR\x05actor\x120\n" +
 	"\x04runs\x18\v \x03(\v2\x1c.homeport.failover.ReplayRunR\x04runs\x125\n" +
-	"\bdeletion\x18\x14 \x01(\v2\x19.homeport.v1.DeletionStepR\bdeletion\x12'\n" +
-	"\x0fidempotency_key\x18\x15 \x01(\tR\x0eidempotencyKey\"\x8e\x01\n" +
+	"\bdeletion\x18\x14 \x01(\v2\x19.homeport.v1.DeletionStepR\bdeletion\x12)\n" +
+	"\x10idempotency_keys\x18\x15 \x03(\tR\x0fidempotencyKeys\"\x8e\x01\n" +
 	"\tReplayRun\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x06so_far\x18\x02 \x01(\v2\x19.homeport.v1.ReplayedStepR\x05soFar\x12\x18\n" +

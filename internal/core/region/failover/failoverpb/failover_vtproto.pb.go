@@ -32,7 +32,6 @@ func (m *Record) CloneVT() *Record {
 	r.Refusal = m.Refusal
 	r.Forgotten = m.Forgotten
 	r.Actor = m.Actor
-	r.IdempotencyKey = m.IdempotencyKey
 	if rhs := m.Operation; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Operation }); ok {
 			r.Operation = vtpb.CloneVT()
@@ -70,6 +69,11 @@ func (m *Record) CloneVT() *Record {
 		} else {
 			r.Deletion = proto.Clone(rhs).(*homeportv1.DeletionStep)
 		}
+	}
+	if rhs := m.IdempotencyKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IdempotencyKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -161,14 +165,16 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xaa
+	if len(m.IdempotencyKeys) > 0 {
+		for iNdEx := len(m.IdempotencyKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IdempotencyKeys[iNdEx])
+			copy(dAtA[i:], m.IdempotencyKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if m.Deletion != nil {
 		if vtmsg, ok := interface{}(m.Deletion).(interface {
@@ -500,9 +506,11 @@ func (m *Record) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.IdempotencyKeys) > 0 {
+		for _, s := range m.IdempotencyKeys {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1064,7 +1072,7 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 21:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyKey", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyKeys", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -1092,7 +1100,7 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKeys = append(m.IdempotencyKeys, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
