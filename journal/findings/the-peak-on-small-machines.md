@@ -4,7 +4,7 @@
 nor where the cycles and the tail go on two cores with a real network. One cell a region, at a quarter of the peak, is the smallest cluster that can.
 Whether the busiest of four cells holds the whole peak then takes all 24 machines.
 
-**The answer: not yet.** Every row is one run, on shared virtual machines whose network is a tunnel that takes their own cores. No answer was wrong.
+**The first answer was no.** [It has since been held](#with-gaps-that-follow-the-machine). Every row is one run, on shared virtual machines whose network is a tunnel that takes their own cores. No answer was wrong.
 
 | 90 s of the peak | Missed | Write p50; p99, ms | Read p50; p99 | Cores | Missed at twice the peak | Loading; a node's folder then |
 |---|---|---|---|---|---|---|
@@ -44,3 +44,27 @@ One cell a region answers that, if it has the busiest cell's traffic and as many
 It is packets. So which gaps are best there, and do they hold the busiest cell's traffic?
 And what is under way during the slowest writes: a collection, a checkpoint, or the host's other guests?
 Do all four cells now hold the peak, and twice that, beside `ddda5ad`? That takes the 24 machines.
+
+## With gaps that follow the machine
+
+Two causes were found: clients' packets filled the machines, and a fixed window capped the busiest tenant when rounds were slow. [Their entry](../decisions/gaps-follow-the-machine.md) has each change.
+Both commits then ran once on one set of machines, just loaded. No answer was wrong.
+
+| | Missed | Write p50; p99, ms | Read p50; p99 | Cores | Twice the peak: missed; write p99; the generators' delay at p99 | Loading; a node's folder then |
+|---|---|---|---|---|---|---|
+| `7df6a1df` | none | 16; 57 | 8.5; 35 | 19.9 | 1.6%; 259; 3 | 149 s; 6.5 GiB |
+| `ddda5ad` | none | 20; 66 | 6.6; 30 | 19.3 | 2.6%; 2,572; 774 | 155 s; 5.7 GiB |
+
+These hosts were quicker than the first ones, by `ddda5ad`'s figures, and the code from before the changes did not run on them. So not all of the gain over the first table is the code's.
+
+**Why the other targets are missed.**
+
+- **The p99s.** The machines are still 56 to 80% busy, so hand-overs between threads wait for a core. Reads also wait for the wider gaps. Longer rounds and other numbers of threads were tried.
+- **The cores.** A read takes 11 to 15 µs there before it is sent, and no part of that is over a sixth. [Overlapping its misses](../decisions/cheaper-reads.md) saved under 2% of a node. One thread saves 15%, but multiplies the write p99.
+- **Twice the peak.** The busiest leaders had 6 and 7% of their time left, while the least busy node had 34%. Only reads were refused, and the conditional writes that needed them were missed.
+- **The first 20 s** refused 0.02%, all reads. On one cell, followers then read the disk 600 to 3,300 times a second, since these machines drop pages that lie idle during a load.
+- **The folder.** By arithmetic, over 2 GiB of it is the load's entries, which the logs may keep in an eighth of the free disk. The index's second copy was 0.4 GiB, and the reserve 0.25.
+  **No second design was built.** A smaller window would shorten what the change feed can replay. Entries that share their records' bytes are the thing to try.
+
+**The other leads.** Nodes wrote 7 to 9 MB a second. On one cell, stretches of 7 s reached 32, but the earlier steady 16 to 32 was not seen again, and stays unexplained.
+The generators had been late because one goroutine sent 81,000 requests a second, which `3329e33a` divides.
