@@ -185,6 +185,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Loose ends of erasing a replica](findings/loose-ends-erasing.md): a rival whose disk is lost, calendars, and every place that deletes durable data
 - [Loose ends of repair](findings/loose-ends-repair.md): suspicions about damage, the stops that we have kept, and the faults that were put back
 - [An outside audit](findings/an-outside-audit.md): a second checker, written from the documents alone, and what it found
+- [The feed and deletion, checked from outside](findings/the-feed-and-deletion-checked.md): a deletion that said `done` and deleted nothing, and operation ids that were used twice
 - [The checker's allowances, looked at again](findings/loose-ends-sweep.md): one that is gone, four that stay and why, and when the simulator's operator may vouch
 - [What stays undefended, and why](findings/loose-ends-door.md): the limits of the front door that were looked at again
 - [Figures from before the dictionaries returned](findings/figures-before-the-dictionaries-returned.md)
