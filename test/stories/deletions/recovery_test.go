@@ -205,3 +205,25 @@ func TestWritesToARevivedTenantGoWithItsDeletion(t *testing.T) {
 	wantGone(c)
 	wantEmptyLedger(c)
 }
+
+// West comes back on disks on which the first acme's deletion still runs.
+func TestADeletionIsNotAnsweredWithThatOfAnEarlierTenant(t *testing.T) {
+	c := withAcme(t)
+	first := c.Begin(West, deletion("acme", "first"))
+	old := c.Disks(West)
+	c.Ended(West, first, "done")
+	c.Must(East, Creation("acme", East))
+	c.Must(East, secretPut("acme", "a"))
+	c.Converge()
+
+	c.Cut()
+	c.RestartWith(West, old)
+	c.Run(3 * time.Second)
+	if answer := c.Do(West, deletion("acme", "second")); answer.GetOperation() != nil {
+		t.Errorf("West cannot tell which acme is meant, and answers %v", answer)
+	}
+	c.Heal()
+	c.Converge()
+	c.Ended(West, c.Begin(West, deletion("acme", "second")), "done")
+	wantGone(c)
+}

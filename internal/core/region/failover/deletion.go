@@ -56,6 +56,10 @@ func (l *leadership) deleteTenant(actor string, r *pb.DeleteTenantRequest, reply
 			reply(operationResponse(first))
 			return
 		}
+		if err != nil && err.Code != pb.Code_CODE_TENANT_NOT_FOUND { // A running deletion may be an earlier tenant's.
+			reply(err.Response())
+			return
+		}
 		j := l.runningDeletion(r.Tenant, tenant)
 		if j == nil {
 			refusal := cmp.Or(err, l.refusalToDelete(tenant))
