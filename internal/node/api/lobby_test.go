@@ -52,12 +52,12 @@ func (d smallDoor) expectAnswer(who string, conn net.Conn) {
 	}
 }
 
-// awaitWaiting returns once the lobby has at least so many newcomers.
+// awaitWaiting returns once the lobby has so many newcomers.
 func (d smallDoor) awaitWaiting(newcomers int) {
 	await(func() bool {
 		d.connections.lobby.mu.Lock()
 		defer d.connections.lobby.mu.Unlock()
-		return len(d.connections.lobby.waiting) >= newcomers
+		return len(d.connections.lobby.waiting) == newcomers
 	})
 }
 
