@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"io"
 	"net"
 	"syscall"
@@ -68,6 +69,10 @@ func awaitBytes(socket syscall.RawConn) {
 }
 
 func notReady(fd uintptr, event int16) bool {
-	ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0)
-	return ready == 0 && err == nil
+	for {
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0)
+		if !errors.Is(err, unix.EINTR) { // On a busy machine, Go's own signals often interrupt it.
+			return ready == 0 && err == nil
+		}
+	}
 }
