@@ -441,6 +441,9 @@ what that cost, which test shows it and who found it.
 - [340. A stranded write was replayed into another tenant of its name](bugs/340-a-stranded-write-entered-a-namesake.md)
 - [341. Writes to a revived tenant outlive its deletion (open)](bugs/341-writes-to-a-revived-tenant-outlive-its-deletion.md)
 - [321. A rival was never outvoted](bugs/321-a-rival-was-never-outvoted.md)
+- [365. A deletion was answered with an earlier one](bugs/365-a-deletion-was-answered-with-an-earlier-one.md)
+- [366. A repeat in the other region deletes the next tenant (open)](bugs/366-a-repeat-in-the-other-region-deletes-the-next-tenant.md)
+- [367. An interrupted poll let silent callers in](bugs/367-an-interrupted-poll-let-silent-callers-in.md)
 - [322. An outdated state filed writes that were in force](bugs/322-an-outdated-state-filed-writes-that-were-in-force.md)
 
 ## Old words and new

@@ -227,3 +227,16 @@ func TestADeletionIsNotAnsweredWithThatOfAnEarlierTenant(t *testing.T) {
 	c.Ended(West, c.Begin(West, deletion("acme", "second")), "done")
 	wantGone(c)
 }
+
+func TestADeletionThatIsRepeatedInTheOtherRegionSparesTheNextTenant(t *testing.T) {
+	knownissue.Expect(t, 366, "the repeat has deleted the next tenant")
+	c := withAcme(t)
+	c.Ended(West, c.Begin(West, deletion("acme", "once")), "done")
+	c.Must(East, Creation("acme", East))
+	c.Must(East, Put("acme", "new", "1", ""))
+	c.Do(East, deletion("acme", "once"))
+	c.Converge()
+	if answer := c.Do(East, Get("acme", "new", "")); answer.GetError() != nil {
+		t.Errorf("the repeat has deleted the next tenant: %v", answer)
+	}
+}
