@@ -77,6 +77,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Reads from the disk](decisions/reads-from-the-disk.md): prefetching by the batch, around the kernel's cache
 - [Compress a document once](decisions/packing-documents.md): dictionaries at the leader, and whether the full size fits its disks (*partly superseded*)
 - [A dictionary for each tenant](decisions/a-dictionary-for-each-tenant.md): five ways to compress so that tenants share nothing, and how often a document is written
+- [Splitting a shard](decisions/splitting-a-shard.md): the child is a clone of its parent (*not shipped*)
 - [Cells of three](decisions/placement-in-cells.md): placing shards so that a node has two peers (*partly superseded*)
 - [Following the load](decisions/following-the-load.md): leaderships that come to rest, and which shard leaves a busy cell (*superseded*)
 - [Who leads a shard](decisions/who-leads.md): one policy in place of five rules, and why the first balancer went (*partly superseded*)
@@ -175,6 +176,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 
 ### What the checks found
 
+- [Tests that failed rarely](findings/tests-that-failed-rarely.md): what repeats on crowded cores showed, and the checker's rules that are now too loose
 - [What the models found](findings/what-the-models-found.md): seven small models, and a mutant for each rule
 - [Bugs found by simulation](findings/bugs-found-by-simulation.md): each with its seed, and those not mended
 - [Doubts from reading](findings/doubts-from-reading.md): six suspicions about restarts and words, the bugs behind them, and two seeds that never recovered
