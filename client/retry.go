@@ -34,7 +34,8 @@ func traitsOf(r *pb.Request) traits {
 		*pb.Request_SummarizeStranded, *pb.Request_ReplayStranded, *pb.Request_Changes,
 		*pb.Request_ListTakeovers, *pb.Request_Status, *pb.Request_WhoAmI:
 		t.roams = true
-	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch, *pb.Request_ChangeNode, *pb.Request_Split:
+	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch, *pb.Request_ChangeNode,
+		*pb.Request_Split:
 		t.repeatable = false
 	}
 	// The other region's other region is this one, and its latest is not this one's.

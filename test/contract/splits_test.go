@@ -30,7 +30,8 @@ func testSplits(t trial) {
 	t.do("east-1", "PUT ~/records/a", "1", "Idempotency-Key", "k").is(200).has("token", first.raw("token"))
 
 	log := "GET /v1/logs/east." + parent + "?after=0"
-	t.until("east-0", log, func(r reply) bool { return r.Code() == "split" }).has("shards", fmt.Sprintf("[%s,%d]", parent, shards))
+	refusal := t.until("east-0", log, func(r reply) bool { return r.Code() == "split" })
+	refusal.has("shards", fmt.Sprintf("[%s,%d]", parent, shards))
 	t.do("east-0", fmt.Sprint(log, "&shard_count=", shards+2), "").is(200)
 	t.converged()
 }

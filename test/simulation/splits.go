@@ -10,7 +10,8 @@ import (
 	"tidewell.dev/homeport/test/history"
 )
 
-// splitsShards reports whether a seed's operator splits shards. Those seeds have a 7 in the place of ten millions, in every range.
+// splitsShards reports whether a seed's operator splits shards. Those seeds have a 7 in the place of ten millions, in
+// every range.
 func splitsShards(seed uint64) bool { return seed/10_000_000%10 == 7 }
 
 // splitsAnOrdeal bounds the splits between one rest and the next, so that some are left for the later ordeals.
@@ -70,7 +71,8 @@ func (s *splitter) order() {
 		split = &pb.SplitRequest{Tenant: fmt.Sprintf("shop-%d", choice.IntN(r.tenants)), ShardCount: count}
 	}
 	r.active++
-	r.clients.record(r.clients.send(pick(s.rand, regions[:]...), &pb.Request{Body: &pb.Request_Split{Split: split}}, func(call *history.Call) {
+	request := &pb.Request{Body: &pb.Request_Split{Split: split}}
+	r.clients.record(r.clients.send(pick(s.rand, regions[:]...), request, func(call *history.Call) {
 		r.log.Warn("ORDER", "call", call)
 		r.active--
 	}))

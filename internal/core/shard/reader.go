@@ -116,7 +116,9 @@ func (r *reading) look(s *Shard, read func(*reading)) bool {
 	r.shard, r.view, r.answer, r.documents = s, s.behind.Load(), Final, r.documents[:0]
 	r.remote = false
 	r.beginRead()
-	r.source = source{keys: r.view.keys, from: s.group.Store(), dictionaries: r.view.dictionaries, descent: r.view.descent}
+	r.source = source{
+		keys: r.view.keys, from: s.group.Store(), dictionaries: r.view.dictionaries, descent: r.view.descent,
+	}
 	if !r.view.ready {
 		return false
 	}

@@ -140,7 +140,8 @@ func (r *reading) decompressRescued(rescue *shardpb.Rescue) (settled bool) {
 	return true
 }
 
-// rescueOwn is Rescue for the shard's own tenants. It files nothing until the shard has all that the other region has of either log.
+// rescueOwn is Rescue for the shard's own tenants. It files nothing until the shard has all that the other region has
+// of either log.
 func (s *Shard) rescueOwn(writes [][]byte, done func(ok, hadFirst bool)) {
 	rescue := &shardpb.Rescue{}
 	var settled, hadFirst, more bool

@@ -134,7 +134,8 @@ func (n *Copy) Scan(done func([]*shardpb.KeyChange)) {
 	})
 }
 
-// read returns about a piece of the child's keys, and the key to go on from. It stops short of a value that awaits repair.
+// read returns about a piece of the child's keys, and the key to go on from. It stops short of a value that awaits
+// repair.
 func (n *Copy) read(from []byte, lost LostValues) (keys []*shardpb.KeyChange, next []byte) {
 	scan := copyScan{child: n.child, lost: lost, room: n.pieceBytes, next: from}
 	_, end := n.child.span()

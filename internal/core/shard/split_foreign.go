@@ -47,7 +47,8 @@ func (s *source) isForeignKey(t schema.Table, rest, value []byte) bool {
 
 // namesTenants reports whether isForeignKey can tell whose a table's keys are.
 func namesTenants(t schema.Table) bool {
-	return t.ByTenant() || slices.Contains([]schema.Table{schema.FiledDeletes, schema.RescuedOps, schema.Lacking, schema.Namesakes}, t)
+	others := []schema.Table{schema.FiledDeletes, schema.RescuedOps, schema.Lacking, schema.Namesakes}
+	return t.ByTenant() || slices.Contains(others, t)
 }
 
 // withoutLeftovers keeps a scan from seeing the keys that are yet to be shed.
@@ -78,7 +79,9 @@ func (s *source) ownPart(e *shardpb.Entry) *shardpb.Entry {
 	own := e.CloneVT()
 	own.Handovers = slices.DeleteFunc(own.Handovers, func(h *shardpb.Handover) bool { return s.isForeign(h.Tenant) })
 	own.Settings = slices.DeleteFunc(own.Settings, func(x *shardpb.Setting) bool { return s.isForeign(x.Tenant) })
-	own.Resolutions = slices.DeleteFunc(own.Resolutions, func(r *shardpb.Resolution) bool { return s.isForeignName(r.Item) })
+	own.Resolutions = slices.DeleteFunc(own.Resolutions, func(r *shardpb.Resolution) bool {
+		return s.isForeignName(r.Item)
+	})
 	own.Rescued = slices.DeleteFunc(own.Rescued, s.isForeignItem)
 	own.Decisions = slices.DeleteFunc(own.Decisions, s.isForeignItem)
 	own.Deferred = slices.DeleteFunc(own.Deferred, s.isForeignItem)
@@ -172,5 +175,6 @@ func (r *reading) missesChild(q *pb.ReadLogRequest, log *ownership.Log) *pb.Erro
 	if log.SpanAt(logCursor(log, q)).ShardCount >= count {
 		return nil
 	}
-	return errSplit(r.descent, "follow the log of each from your offset, and send how many shards you now follow as shard_count")
+	return errSplit(r.descent,
+		"follow the log of each from your offset, and send how many shards you now follow as shard_count")
 }

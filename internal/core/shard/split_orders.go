@@ -6,8 +6,8 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
-// An operation asks both halves of a shard what became of an order that the whole had been given (failover/split.go). Both
-// remember it, and their counts must add up. The parent goes on counting the steps that can no longer be stranded.
+// An operation asks both halves of a shard what became of an order that the whole had been given (failover/split.go).
+// Both remember it, and their counts must add up. The parent goes on counting the steps that can no longer be stranded.
 // A step that is still on its way may be stranded in one half alone, so each half counts its own part of that.
 
 // ownPartOfOrder gives an order's entry the counts of its own part.

@@ -11,7 +11,8 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// shedSeeks is how many keys one step looks for. Each stands for all that its tenant has in its table, if that is one range.
+// shedSeeks is how many keys one step looks for. Each stands for all that its tenant has in its table, if that is one
+// range.
 const shedSeeks = 64
 
 // ShedStep is like UndoStep, for deleting the keys of the tenants that the shard has given up.
@@ -22,13 +23,15 @@ func ShedStep(uint32) *shardpb.Command {
 // Shedding reports whether the shard may store such keys.
 func (s *Shard) Shedding() bool { return s.state.Descent.GetShedFrom() != nil }
 
-// ShedDue reports whether it may also delete them. It waits until it has all that the other region wrote before it divided.
+// ShedDue reports whether it may also delete them. It waits until it has all that the other region wrote before it
+// divided.
 func (s *Shard) ShedDue() bool {
 	a := s.ShardState()
 	return s.Shedding() && a.Readable() && a.Inbox.Head().ShardCount >= a.ShardCount
 }
 
-// shedStep ends by having the logs and the files purged, since another shard may delete one of those tenants (purge_logs.go).
+// shedStep ends by having the logs and the files purged, since another shard may delete one of those tenants
+// (purge_logs.go).
 func (l *logStore) shedStep(c *change) {
 	if c.descent.GetShedFrom() == nil {
 		return
@@ -43,7 +46,8 @@ func (l *logStore) shedStep(c *change) {
 	}
 }
 
-// shedProgress answers a deletion's query that names no tenant. It is about all those that are in the shard's relatives.
+// shedProgress answers a deletion's query that names no tenant. It is about all those that are in the shard's
+// relatives.
 func (r *reading) shedProgress() *pb.Response {
 	state := &shardpb.State{}
 	r.load(r.stateKey(), state)

@@ -93,8 +93,9 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 	} else {
 		v.ShardState = &ownership.ShardState{
 			Region: a.Region, Term: a.Term, ForkOffset: a.ForkOffset, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,
-			ForgottenTerm: a.ForgottenTerm, TakeoverId: a.TakeoverId, Claimant: a.Claimant, ShardCount: a.ShardCount, LayoutId: a.LayoutId,
-			Outbox: endingAt(was.Outbox, a.Outbox.End), Inbox: endingAt(was.Inbox, a.Inbox.End),
+			ForgottenTerm: a.ForgottenTerm, TakeoverId: a.TakeoverId, Claimant: a.Claimant, ShardCount: a.ShardCount,
+			LayoutId: a.LayoutId,
+			Outbox:   endingAt(was.Outbox, a.Outbox.End), Inbox: endingAt(was.Inbox, a.Inbox.End),
 		}
 	}
 	if interrupted || !v.readable() {

@@ -82,7 +82,8 @@ func (m *market) anyReplica(region pb.Region, matches func(*shard.Shard) bool) b
 	})
 }
 
-// divideOnly orders a split, and lets one region divide. Until Heal, the other hears neither that it is ready nor that it has.
+// divideOnly orders a split, and lets one region divide. Until Heal, the other hears neither that it is ready nor that
+// it has.
 func (m *market) divideOnly(region pb.Region) {
 	m.Helper()
 	var dropped bool
@@ -109,7 +110,8 @@ func (m *market) divideOnly(region pb.Region) {
 func (m *market) wantRecord(tenant, key, want string) {
 	m.Helper()
 	for _, region := range regions {
-		Equal(m.Cluster, tenant+"/"+key+" in "+region.Name(), string(m.Must(region, Get(tenant, key, "")).GetGet().Value), want)
+		Equal(m.Cluster, tenant+"/"+key+" in "+region.Name(),
+			string(m.Must(region, Get(tenant, key, "")).GetGet().Value), want)
 	}
 }
 

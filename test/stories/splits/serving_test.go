@@ -31,7 +31,8 @@ func TestTokensETagsAndKeysOutliveASplit(t *testing.T) {
 		Equal(m.Cluster, "its shard", m.Tenant(West, tenant).Shard, layout.ShardOf(tenant))
 		Equal(m.Cluster, "the ETag", m.Must(West, Get(tenant, "a", was.Token)).GetGet().Etag, was.Etag)
 		Equal(m.Cluster, "a repeat's token", m.Must(West, Put(tenant, "a", "1", "once")).GetCommit().Token, was.Token)
-		Equal(m.Cluster, "the next seq", m.Must(East, Conditionally(Put(tenant, "a", "2", ""), was.Etag)).GetCommit().Seq, 2)
+		Equal(m.Cluster, "the next seq",
+			m.Must(East, Conditionally(Put(tenant, "a", "2", ""), was.Etag)).GetCommit().Seq, 2)
 	}
 	Equal(m.Cluster, "the stayer's shard", layout.ShardOf(m.stayer), 0)
 	Equal(m.Cluster, "that the leaver has left", layout.ShardOf(m.leaver) > 0, true)
@@ -216,7 +217,8 @@ func TestAFeedsCursorGoesOnThroughSplitsWithNoReset(t *testing.T) {
 	cursor := ""
 	consume := func() (items []string) {
 		for caughtUp := false; !caughtUp; {
-			page := m.Must(West, &pb.Request{Body: &pb.Request_Changes{Changes: &pb.ChangesRequest{Cursor: cursor}}}).GetChanges()
+			q := &pb.ChangesRequest{Cursor: cursor}
+			page := m.Must(West, &pb.Request{Body: &pb.Request_Changes{Changes: q}}).GetChanges()
 			for _, item := range page.Items {
 				items = append(items, fmt.Sprint(item.Tenant, " ", item.Kind, " ", item.Seq))
 			}
@@ -245,8 +247,11 @@ func TestADeletedTenantLeavesTheFilesOfBothHalves(t *testing.T) {
 	m := newMarket(t, func(config *core.Config) { config.LogRetention = 10 * time.Second })
 	m.put(East, m.leaver, secret, `"`+secret+`"`)
 	m.split(East, halve(0))
-	o := m.Begin(East, &pb.Request{Body: &pb.Request_DeleteTenant{DeleteTenant: &pb.DeleteTenantRequest{Tenant: m.leaver}}})
-	m.Eventually("the operation says purged", func() bool { return m.Do(East, GetOperation(o.Id)).GetOperation().GetPurged() })
+	deletion := &pb.DeleteTenantRequest{Tenant: m.leaver}
+	o := m.Begin(East, &pb.Request{Body: &pb.Request_DeleteTenant{DeleteTenant: deletion}})
+	m.Eventually("the operation says purged", func() bool {
+		return m.Do(East, GetOperation(o.Id)).GetOperation().GetPurged()
+	})
 	Equal(m.Cluster, "whether a file has the secret", m.OnAnyDisk(secret), false)
 }
 

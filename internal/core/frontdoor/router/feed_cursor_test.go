@@ -44,7 +44,8 @@ func TestEveryTenantIsInAShardOfItsPartition(t *testing.T) {
 				tenant := fmt.Sprint("shop-", i)
 				q := &pb.ChangesRequest{Partition: pb.PartitionOf(tenant, partitions), Partitions: partitions}
 				followed := shardsOf(q, &pb.Layout{Founded: uint32(shards)})
-				if shard := pb.ShardOf(tenant, shards); !slices.Contains(followed, shard) || int(slices.Max(followed)) >= shards {
+				shard := pb.ShardOf(tenant, shards)
+				if !slices.Contains(followed, shard) || int(slices.Max(followed)) >= shards {
 					t.Fatalf("%v has %v of %d shards, and %s is in %d", q, followed, shards, tenant, shard)
 				}
 			}

@@ -118,7 +118,8 @@ func (g *gatherer) listTakeovers(actor string, request *pb.Request, reply func(*
 		standing := g.lease.Standing()
 		for _, t := range all {
 			// A shard that has yet to hear of a takeover lists nothing, and so cannot say that it is incomplete.
-			if (standing.Deposed.Valid() || anyUnconfirmed(responses)) && t.Term >= standing.Term && listedBy[t] < g.local.count() {
+			if (standing.Deposed.Valid() || anyUnconfirmed(responses)) && t.Term >= standing.Term &&
+				listedBy[t] < g.local.count() {
 				t.Complete = false
 			}
 		}

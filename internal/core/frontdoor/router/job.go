@@ -170,7 +170,8 @@ type dispatcher struct {
 
 func (d *dispatcher) askShard(actor string, id uint32, request *pb.Request, reply func(*pb.Response)) {
 	if int(id) >= d.local.count() {
-		reply(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %d; this cluster has %d", id, d.local.count()).Response())
+		reply(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %d; this cluster has %d", id,
+			d.local.count()).Response())
 		return
 	}
 	d.askGroup(id, actor, request, reply)

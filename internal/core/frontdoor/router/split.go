@@ -44,7 +44,8 @@ func (r *Router) KnownSplits() (longest []*pb.Split) {
 	return longest
 }
 
-// followSplit takes a job whose shard has given its tenant up to the child, and reports whether it has dealt with the job.
+// followSplit takes a job whose shard has given its tenant up to the child, and reports whether it has dealt with the
+// job.
 func (d *dispatcher) followSplit(j *job, e *pb.Error) bool {
 	if e.GetCode() != pb.Code_CODE_SPLIT || j.answered() || len(e.Shards) == 0 {
 		return false
@@ -105,9 +106,11 @@ func (f *fence) born(s *shard.Shard) bool {
 	return !s.IsChild || s.IsBorn(f.lease.Grant(s.ID, s.History()).Release)
 }
 
-// askListed asks a shard for its part of a list that runs through all those of a layout. It asks again if the replica has
-// yet to divide, and so would list its child's tenants too.
-func (g *gatherer) askListed(actor string, id uint32, layout *pb.Layout, request *pb.Request, reply func(*pb.Response)) {
+// askListed asks a shard for its part of a list that runs through all those of a layout. It asks again if the replica
+// has yet to divide, and so would list its child's tenants too.
+func (g *gatherer) askListed(
+	actor string, id uint32, layout *pb.Layout, request *pb.Request, reply func(*pb.Response),
+) {
 	m := g.jobs.m
 	deadline := m.Now().Add(readWait)
 	var answered func(*pb.Response)

@@ -31,7 +31,8 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		standing := r.lease.Standing()
 		status := &pb.StatusResponse{
 			Region: r.region, Term: standing.Term, Deposed: standing.Deposed, Witness: standing.Witness,
-			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(r.local.count()), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
+			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(r.local.count()), Traffic: s.traffic,
+			NodesSilent: r.silentNodes(s),
 		}
 		status.StrandedComplete, status.CopiesBehind = r.fence.ledgerSettled(), s.replicasBehind
 		status.NodesUnused = r.directory.Near().Unused()

@@ -190,7 +190,8 @@ func (a *agent) takeStock() bool {
 	self := a.config
 	a.holdings = &directorypb.Holdings{
 		Revision: old.GetRevision() + 1, Zone: self.Zone, Grpc: self.GRPC, Http: self.HTTP, Missed: missed,
-		Version: self.Version, NewestLevel: uint32(self.NewestLevel), RecordedLevel: recorded, Disk: a.Disk(), Splits: splits,
+		Version: self.Version, NewestLevel: uint32(self.NewestLevel), RecordedLevel: recorded, Disk: a.Disk(),
+		Splits: splits,
 	}
 	for _, c := range replicas {
 		a.holdings.Replicas = append(a.holdings.Replicas, &directorypb.Replica{

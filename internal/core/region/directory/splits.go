@@ -15,7 +15,8 @@ import (
 // child a group. The shards carry it out (shard/split.go), and no split is ever taken off it.
 //
 // Only East adds to the list, so that the regions cannot give one number to two children. West proposes. Otherwise the
-// longer list wins, whether it is the other region's or a replica's, so a directory that has forgotten splits recalls them.
+// longer list wins, whether it is the other region's or a replica's, so a directory that has forgotten splits recalls
+// them.
 
 type splitPlan = directorypb.SplitPlan
 
@@ -152,8 +153,8 @@ func (st *controller) withPlan(plan *splitPlan) *clusterMap {
 	return change
 }
 
-// placeUnformed takes a node that is down out of a child that has yet to form, since a group forms only on all its nodes.
-// The child then has as many replicas as its parent has left, and is given its third as any group is.
+// placeUnformed takes a node that is down out of a child that has yet to form, since a group forms only on all its
+// nodes. The child then has as many replicas as its parent has left, and is given its third as any group is.
 func (st *controller) placeUnformed() *clusterMap {
 	c, change := st.clusterMap(), &clusterMap{}
 	for i, split := range c.SplitPlan.GetSplits() {
@@ -190,8 +191,8 @@ func (a *agent) unplannedSplits() []*pb.Split {
 	return nil
 }
 
-// GrownTo returns how many nodes may be given replicas, if they are more than the region's founders, and otherwise zero.
-// Safe from any goroutine.
+// GrownTo returns how many nodes may be given replicas, if they are more than the region's founders, and otherwise
+// zero. Safe from any goroutine.
 func (s *Service) GrownTo() (nodes int) {
 	for _, m := range s.view.Load().nearMap.GetMembers() {
 		if eligible(m) {

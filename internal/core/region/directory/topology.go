@@ -21,7 +21,8 @@ type Topology struct {
 	Directory []int
 	// Refounded says that the region's shards are older than its directory, which therefore cannot tell which of them have served.
 	Refounded bool
-	// FinishedShards counts the shards whose splits both regions have carried out. Shards may have one more, or several after a loss.
+	// FinishedShards counts the shards whose splits both regions have carried out. Shards may have one more, or several
+	// after a loss.
 	FinishedShards uint32
 	layout         *pb.Layout
 	digest         uint64

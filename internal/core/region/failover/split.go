@@ -22,7 +22,8 @@ const (
 	growthRetryAfter = 2 * time.Second
 )
 
-// splitWatch is what a leader remembers of splits. Only the cluster map says which are to be made (directory/splits.go).
+// splitWatch is what a leader remembers of splits. Only the cluster map says which are to be made
+// (directory/splits.go).
 type splitWatch struct {
 	// asking says that a survey is out.
 	asking bool
@@ -53,15 +54,18 @@ func (l *leadership) split(actor string, r *pb.SplitRequest, reply func(*pb.Resp
 func askedSplit(layout *pb.Layout, r *pb.SplitRequest) (*pb.Split, *pb.Error) {
 	switch {
 	case r.GetShardCount() != 0 && r.ShardCount != layout.Count():
-		return nil, pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "the cluster has %d shards, not %d", layout.Count(), r.ShardCount)
+		return nil, pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "the cluster has %d shards, not %d", layout.Count(),
+			r.ShardCount)
 	case r.GetTenant() != "":
 		return placement.Isolate(layout, r.Tenant), nil
 	case r.GetShard() >= layout.Count():
-		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %d; this cluster has %d", r.GetShard(), layout.Count())
+		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %d; this cluster has %d", r.GetShard(),
+			layout.Count())
 	}
 	split := placement.Halve(layout, r.GetShard())
 	if split == nil {
-		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "shard %d is for one tenant, and a tenant cannot be split", r.GetShard())
+		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "shard %d is for one tenant, and a tenant cannot be split",
+			r.GetShard())
 	}
 	return split, nil
 }
@@ -75,7 +79,8 @@ func (l *leadership) cannotSplit(shards []*pb.ShardStatus) *pb.Error {
 	down := slices.IndexFunc(holders, func(m directory.Member) bool { return m.Down })
 	switch refusal := l.refusal(l.region.Other()); {
 	case standing.Deposed.Valid():
-		return pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over; split once both regions are serving", standing.Deposed.Name())
+		return pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over; split once both regions are serving",
+			standing.Deposed.Name())
 	case refusal != nil:
 		return refusal
 	case near.Splitting() != nil || slices.ContainsFunc(l.jobs, underWay):
@@ -112,7 +117,8 @@ func describeSplit(s *pb.Split) string {
 	return fmt.Sprintf("shard %d takes half of shard %d", s.Child, s.Parent)
 }
 
-// advanceSplit proposes a split until the cluster map has it or another in its place, and then waits for it to be finished.
+// advanceSplit proposes a split until the cluster map has it or another in its place, and then waits for it to be
+// finished.
 func (l *leadership) advanceSplit(j *job) {
 	near, split := l.directory.Near(), j.record.Split
 	layout := near.PlannedLayout()
@@ -130,7 +136,8 @@ func (l *leadership) advanceSplit(j *job) {
 	}
 }
 
-// watchSplits finishes a split once its child serves in both regions, and begins one if the cluster has outgrown its shards.
+// watchSplits finishes a split once its child serves in both regions, and begins one if the cluster has outgrown its
+// shards.
 func (l *leadership) watchSplits() {
 	w, splitting := &l.splits, l.directory.Near().Splitting()
 	if w.asking || splitting == nil && (!l.outgrown() || l.m.Now() < w.growAt) {

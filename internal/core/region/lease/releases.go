@@ -37,7 +37,8 @@ func (g *grantor) releaseOf(shard uint32) (_ *ownership.Release, released bool) 
 	return nil, true
 }
 
-// newReleases returns those of a claim that its page lacks. It leaves out any split that the directory has yet to recall.
+// newReleases returns those of a claim that its page lacks. It leaves out any split that the directory has yet to
+// recall.
 func (g *grantor) newReleases(claim *leasepb.Claim, p *page) []*ownership.Release {
 	known := len(p.GetReleases())
 	if len(claim.GetReleases()) <= known {

@@ -33,7 +33,8 @@ func TestASplitMovesOnlyItsParentsTenantsAndOnlyToItsChild(t *testing.T) {
 				t.Fatalf("%s is in shard %d, whose extent is %v", tenant, is, e)
 			case layout.AncestorOf(is, before.Count()) != was:
 				t.Fatalf("shard %d does not descend from %d, which had %s", is, was, tenant)
-			case layout.LineageOf(is).ShardOf(tenant) != is || other != is && layout.LineageOf(other).ShardOf(tenant) == other:
+			case layout.LineageOf(is).ShardOf(tenant) != is || other != is &&
+				layout.LineageOf(other).ShardOf(tenant) == other:
 				t.Fatalf("the lineage of shard %d or %d is wrong about %s", is, other, tenant)
 			}
 		}

@@ -73,7 +73,8 @@ func (mr *Mirror) serveParent(_ machine.Sender, q *mirrorpb.ChildQuestion, answe
 	}
 }
 
-// stage proposes a piece of the parent's copy. The bulk of it yields to this node's clients, and leaves them room on the disks.
+// stage proposes a piece of the parent's copy. The bulk of it yields to this node's clients, and leaves them room on
+// the disks.
 func (s *stream) stage(piece *shardpb.CopyPiece, done func(shard.Result)) {
 	command, size := &shardpb.Command{Body: &shardpb.Command_CopyPiece{CopyPiece: piece}}, piece.SizeVT()
 	switch {

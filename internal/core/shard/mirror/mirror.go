@@ -139,7 +139,8 @@ func (mr *Mirror) stream(id uint32) *stream {
 func (mr *Mirror) Opened(sh *shard.Shard) {
 	mr.replicas[sh.ID] = &lagProbes{shard: sh, opened: mr.m.Now(), expected: mr.Expects(sh)}
 	sh.RescueInChild = func(child uint32, writes [][]byte, done func(bool)) {
-		mr.askChild(&mirrorpb.ChildQuestion{Shard: child, Rescued: writes}, func(a *mirrorpb.ChildAnswer) { done(a.GetDone()) })
+		q := &mirrorpb.ChildQuestion{Shard: child, Rescued: writes}
+		mr.askChild(q, func(a *mirrorpb.ChildAnswer) { done(a.GetDone()) })
 	}
 	mr.lease.AskForGrants()
 }

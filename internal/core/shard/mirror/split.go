@@ -28,7 +28,8 @@ const (
 	longestDrain = 500 * time.Millisecond
 	longestSeal  = 400 * time.Millisecond
 	respite      = time.Second
-	// longestForcedSeal allows for slow disks, since a shard that must divide is cut off from its peer shard until it has.
+	// longestForcedSeal allows for slow disks, since a shard that must divide is cut off from its peer shard until it
+	// has.
 	longestForcedSeal = 3 * time.Second
 	// copyGivenUpAfter ends a copy that is not wanted, as in a cut, or that the child does not answer.
 	copyGivenUpAfter = 10 * time.Second
@@ -39,7 +40,8 @@ type splitting struct {
 	// division is nil unless one is under way.
 	division      *division
 	peerReadiness mirrorpb.Readiness
-	// outOfStepAt is when the peer shard last showed other splits than this one's, and peerIsAhead says that they were more.
+	// outOfStepAt is when the peer shard last showed other splits than this one's, and peerIsAhead says that they were
+	// more.
 	outOfStepAt machine.Instant
 	peerIsAhead bool
 	// dividedAt is when this leader last divided the shard, or bore it.
@@ -86,8 +88,8 @@ func (s *stream) forgotDivision() bool {
 
 func (s *stream) mustDivide() bool { return s.forgotDivision() || s.peerIsAhead && s.outOfStep() }
 
-// awaitsSplit reports whether the shard may do nothing but divide or be born. One that has forgotten a division must not
-// be confirmed first: it would then pass for the one that serves, and replace its child.
+// awaitsSplit reports whether the shard may do nothing but divide or be born. One that has forgotten a division must
+// not be confirmed first: it would then pass for the one that serves, and replace its child.
 func (s *stream) awaitsSplit() bool {
 	a := s.shard.ShardState()
 	return !s.shard.IsBorn(s.grant().Release) || a.Waiting && !a.Proved && s.forgotDivision() || s.contradictsPlan()
@@ -331,7 +333,9 @@ func (s *stream) divideWithoutCopy(d *division, child *ownership.ShardState) {
 			s.stepEnded(d, false)
 			return
 		}
-		divide := &shardpb.Divide{Layout: d.layout, Release: d.release, Sealed: s.shard.ShardState().CloneVT(), Child: child}
+		divide := &shardpb.Divide{
+			Layout: d.layout, Release: d.release, Sealed: s.shard.ShardState().CloneVT(), Child: child,
+		}
 		setAside := s.shard.SetAsideForChild(divide)
 		var err error
 		s.m.Go(func() { err = setAside() }, func() {

@@ -15,7 +15,8 @@ import (
 
 var (
 	logParameter        = inPath("name", "The log's name.", &huma.Schema{Type: "string", Pattern: `^(east|west)\.(0|[1-9][0-9]*)$`, Examples: []any{"east.0"}})
-	shardCountParameter = inQuery("shard_count", "How many shards you follow. A reader who would miss a child of this shard is refused as `split`.",
+	shardCountParameter = inQuery("shard_count",
+		"How many shards you follow. A reader who would miss a child of this shard is refused as `split`.",
 		&huma.Schema{Type: "integer", Format: "int32", Minimum: new(0.0)})
 	offsetParameter = inQuery("after", "Read the entries after this offset, and not from the start.", &huma.Schema{Type: "integer", Format: "int64", Minimum: new(0.0)})
 	// A log's cursor is an offset and its mark, since an offset alone is refused once the log may have lost entries.
@@ -37,8 +38,9 @@ func logRoutes() []*route {
 		request: listLogs, answer: answerLogs,
 	}, {
 		method: "GET", path: "/v1/logs/{name}", id: "readLog", summary: "Read a log, waiting for an entry if asked to.",
-		parameters: []*parameter{logParameter, offsetParameter, markParameter, waitParameter, limitParameter, logCursorParameter, shardCountParameter},
-		gives:      ok(withNext(message(&pb.ReadLogResponse{}))), request: readLog, answer: answerLog,
+		parameters: []*parameter{logParameter, offsetParameter, markParameter, waitParameter, limitParameter,
+			logCursorParameter, shardCountParameter},
+		gives: ok(withNext(message(&pb.ReadLogResponse{}))), request: readLog, answer: answerLog,
 	}, changesRoute()}
 }
 
