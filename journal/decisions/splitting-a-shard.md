@@ -87,9 +87,16 @@ a1da30a0. No branch keeps those: A was on main's e0e67321, and B and C on 39fb5e
 | A: 3070001980 | A replica on an old disk never rejoins a group that has moved | Open. The group is a child |
 | B: 3070002955 | A child moves to a node that has just been destroyed, and its old replica stays | Open. The replica is still a voter, so the check may be too strict |
 
+### Two stories fail
+
+`TestAMoveWhoseAnswerWasLostCountsAsRecorded` and `TestALatecomerThatIsStillAwaitedAddsNoDowntime`, in `test/stories/copies`, pass on
+main and fail here. Neither splits a shard. Both pass if the mirror does not open its line to children, which draws one random number as a
+node starts. So they seem to depend on luck, and the second may show a real fault: an epoch bump after a short restart. That draw also
+shifts every kept seed.
+
 ### What is left
 
-1. Trace the seven seeds, and sweep again.
+1. Trace the seven seeds and the two stories, and sweep again.
 2. Run the whole suite. On this branch these have never run to their end: `test/contract` (so its test of splits has never passed), the
    kept seeds, the stories of `damage` and those after `moves` but for `splits`, and every other test on real processes, `test/upgrade`
    included. So it is not shown that a cluster which never splits behaves as before.
