@@ -76,6 +76,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Compress a document once](decisions/packing-documents.md): dictionaries at the leader, and whether the full size fits its disks (*partly superseded*)
 - [A dictionary for each tenant](decisions/a-dictionary-for-each-tenant.md): five ways to compress so that tenants share nothing, and how often a document is written
 - [Cells of three](decisions/placement-in-cells.md): placing shards so that a node has two peers (*partly superseded*)
+- [Splitting a shard](decisions/splitting-a-shard.md): the child is a clone of its parent, and each region makes its own
 - [Following the load](decisions/following-the-load.md): leaderships that come to rest, and which shard leaves a busy cell (*superseded*)
 - [Who leads a shard](decisions/who-leads.md): one policy in place of five rules, and why nothing moves for load
 - [A full disk, and a small budget](decisions/a-full-disk-and-a-small-budget.md): a reserve to start in, and where 128 MiB went (*partly superseded*)
