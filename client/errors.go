@@ -18,6 +18,7 @@ var (
 	ErrConflict            error = pb.Errorf(pb.Code_CODE_CONFLICT, "the present state does not allow it")
 	ErrStranded            error = pb.Errorf(pb.Code_CODE_STRANDED, "a takeover cut the write off")
 	ErrLost                error = pb.Errorf(pb.Code_CODE_LOST, "the write is in a loss window")
+	ErrSplit               error = pb.Errorf(pb.Code_CODE_SPLIT, "the shard has split")
 	ErrTrimmed             error = pb.Errorf(pb.Code_CODE_TRIMMED, "the offset has left the log")
 	ErrPreconditionFailed  error = pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "a condition does not hold")
 	ErrTooLarge            error = pb.Errorf(pb.Code_CODE_TOO_LARGE, "the request is over a limit")

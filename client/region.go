@@ -33,7 +33,8 @@ func (r *region) silence() time.Duration { return clock() - time.Duration(r.hear
 type routes struct {
 	nodes  []*node
 	shards [][]*node // the likely leader first; empty until a node has told
-	copies []int     // by shard, counting those that are down
+	layout *pb.Layout
+	copies []int // by shard, counting those that are down
 	named  map[string]*node
 }
 
@@ -42,7 +43,7 @@ func (r *routes) replicas(tenant string) (_ []*node, shard uint32) {
 	if tenant == "" || len(r.shards) == 0 {
 		return nil, 0
 	}
-	shard = pb.ShardOf(tenant, len(r.shards))
+	shard = r.layout.ShardOf(tenant)
 	return r.shards[shard], shard
 }
 
@@ -158,6 +159,7 @@ func (r *region) adopt(told *pb.RoutesResponse) {
 	for _, address := range r.seeds {
 		keep(address)
 	}
+	next.layout = told.ShardLayout()
 	for _, route := range told.GetShards() {
 		var replicas []*node
 		for _, i := range route.Copies {

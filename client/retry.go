@@ -38,7 +38,7 @@ func traitsOf(r *pb.Request) traits {
 		t.roams = true
 	case *pb.Request_DeleteTenant:
 		t.roams, t.keyedByRegion = true, true
-	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch, *pb.Request_ChangeNode:
+	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch, *pb.Request_ChangeNode, *pb.Request_Split:
 		t.repeatable = false
 	}
 	// The other region's other region is this one, and its latest is not this one's.

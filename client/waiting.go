@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 const (
@@ -46,9 +44,7 @@ type waitingRoom struct {
 // park takes a call that was refused because a region is fenced or out of reach.
 func (w *waitingRooms) park(k *call) {
 	reason := waitReason{region: k.region, traits: k.traits, needsLink: k.needsLink}
-	if shards := len(k.region.routes.Load().shards); shards > 0 {
-		reason.shard = pb.ShardOf(k.tenant, shards)
-	}
+	reason.shard = k.region.routes.Load().layout.ShardOf(k.tenant)
 	w.mu.Lock()
 	room := w.rooms[reason]
 	if room == nil {

@@ -62,6 +62,7 @@ type tail struct {
 	tenants  []string
 	last     uint64
 	follow   bool
+	shards   uint32 // as the command began
 	printing sync.Mutex
 }
 
@@ -73,12 +74,13 @@ func (t *tail) logs(names []string) (logs []*pb.ReadLogRequest, _ error) {
 		}
 		logs = append(logs, &pb.ReadLogRequest{Origin: origin, Shard: shard})
 	}
-	if len(logs) > 0 {
-		return logs, nil
-	}
 	status, err := t.client.Status(t.ctx, &pb.StatusRequest{})
+	t.shards = status.GetShardCount()
+	if len(logs) > 0 {
+		return logs, err
+	}
 	for shard := range status.GetShardCount() {
-		holds := func(tenant string) bool { return pb.ShardOf(tenant, int(status.ShardCount)) == shard }
+		holds := func(tenant string) bool { return status.ShardLayout().ShardOf(tenant) == shard }
 		if len(t.tenants) == 0 || slices.ContainsFunc(t.tenants, holds) {
 			logs = append(logs, &pb.ReadLogRequest{Origin: pb.East, Shard: shard}, &pb.ReadLogRequest{Origin: pb.West, Shard: shard})
 		}
@@ -93,15 +95,39 @@ func (t *tail) read(ctx context.Context, log *pb.ReadLogRequest) error {
 		return err
 	}
 	log.After, log.Limit, log.WaitMs = new(probe.End-min(t.last, probe.End)), limits.PageItems, 5000
-	for first := true; t.follow || log.GetAfter() < probe.End; first = false {
+	log.ShardCount = t.shards
+	return t.readOn(ctx, log, probe.End)
+}
+
+// readHalves goes on from a log's place, in its shard and in each new child of that.
+func (t *tail) readHalves(ctx context.Context, log *pb.ReadLogRequest, shards []uint32, end uint64) error {
+	readers, ctx := errgroup.WithContext(ctx)
+	for _, shard := range shards {
+		half := log.CloneVT()
+		half.Shard, half.ShardCount = shard, slices.Max(shards)+1
+		if shard != log.Shard {
+			half.Mark, half.ShardCount = "", shard+1
+		}
+		if shard == log.Shard || shard >= log.ShardCount {
+			readers.Go(func() error { return t.readOn(ctx, half, end) })
+		}
+	}
+	return readers.Wait()
+}
+
+func (t *tail) readOn(ctx context.Context, log *pb.ReadLogRequest, end uint64) error {
+	for first := true; t.follow || log.GetAfter() < end; first = false {
 		page, err := t.client.ReadLog(ctx, log)
+		if refusal, _ := errors.AsType[*pb.Error](err); refusal.GetCode() == pb.Code_CODE_SPLIT {
+			return t.readHalves(ctx, log, refusal.Shards, end)
+		}
 		if refusal := (*pb.Error)(nil); first && errors.Is(err, client.ErrLost) && errors.As(err, &refusal) {
 			log.Mark = refusal.Token // the offset is from after the loss
 			page, err = t.client.ReadLog(ctx, log)
 		}
 		if first && errors.Is(err, client.ErrTrimmed) {
 			page, err = t.client.ReadLog(ctx, &pb.ReadLogRequest{Origin: log.Origin, Shard: log.Shard})
-			log.After = new(probe.End) // unless it has kept some
+			log.After = new(end) // unless it has kept some
 		}
 		if err != nil {
 			return err

@@ -43,7 +43,7 @@ empty folders. A later node takes the same settings, and joins on "homeport node
 	flags.StringVar(&c.Zone, "zone", "", "its rack or availability zone; a shard's copies go to different ones")
 	flags.StringVar(&c.Data, "data", "", "its data folder")
 	flags.Var(&c.Memory, "memory", "its memory budget, at least 256MiB; by default half of the machine's, up to 8GiB")
-	flags.IntVar(&c.Shards, "shards", limits.DefaultShards, "the cluster's shards, up to 4,096; the same on every node, for ever")
+	flags.IntVar(&c.Shards, "shards", limits.DefaultShards, "the shards that the cluster is founded with, up to 4,096; the same on every node, for ever")
 	flags.StringSliceVar(&c.Founders, "founders", nil,
 		"the nodes that this region is created with, as NAME=PEER-ADDRESS; the same on all its nodes")
 	flags.StringSliceVar(&c.Remote, "far", nil, "the peer addresses of a few nodes of the other region")

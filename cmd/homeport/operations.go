@@ -57,8 +57,12 @@ func follow(s *session, region pb.Region, o *pb.Operation, err error) (*pb.Opera
 
 // unitOf returns what an operation counts.
 func unitOf(o *pb.Operation) string {
-	if o.Kind == "replay" {
+	switch o.Kind {
+	case "replay":
 		return "write"
+	case "split":
+		return "shard"
+	default:
+		return "tenant"
 	}
-	return "tenant"
 }

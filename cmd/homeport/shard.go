@@ -15,7 +15,8 @@ import (
 )
 
 func shardCommand() *cobra.Command {
-	return parent(&cobra.Command{Use: "shard", Short: "See how data and load are spread"}, shardListCommand())
+	return parent(&cobra.Command{Use: "shard", Short: "See how data and load are spread, and split a shard"},
+		shardListCommand(), shardSplitCommand())
 }
 
 func shardListCommand() *cobra.Command {

@@ -19,7 +19,8 @@ func tenantCommand() *cobra.Command {
 		Short: "Create, list, look at and delete tenants, and set their quotas",
 		Long: `A tenant's home is where it belongs, and its owner the region that takes its writes now. Its epoch
 rises with each change of owner, and its seq counts its writes.`,
-	}, tenantCreateCommand(), tenantListCommand(), tenantShowCommand(), tenantQuotaCommand(), tenantDeleteCommand())
+	}, tenantCreateCommand(), tenantListCommand(), tenantShowCommand(), tenantQuotaCommand(), tenantDeleteCommand(),
+		tenantIsolateCommand())
 }
 
 func tenantCreateCommand() *cobra.Command {

@@ -46,6 +46,7 @@ const (
 	DiskFull              Code = "disk_full"
 	NoRoomToRebuild       Code = "no_room_to_rebuild"
 	SettingsDiffer        Code = "settings_differ"
+	SplitsDiffer          Code = "splits_differ"
 	ReleaseMismatch       Code = "release_mismatch"
 )
 

@@ -62,6 +62,7 @@ type Config struct {
 	UndoStepEntries    uint32
 	StepTenants        uint32
 	SnapshotPieceBytes int
+	FixedShards        bool
 
 	Version     string
 	NewestLevel release.Level
@@ -129,6 +130,9 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		RemoteReplicas: link.RemoteReplicas, Recall: shard.Recall, Rebuild: shard.Rebuild, Scavenge: shard.Scavenge, Splice: shard.Splice, Adjoins: shard.Adjoins, Unsent: link.Unsent,
 		Labelled: shard.NeedsLabel, Isolated: l.Isolated, HasWitness: c.Witness != "",
 		NoSuccessorIsHidden: l.NoSuccessorIsHidden,
+		HasNoTenantsYet: func(id replica.GroupID) bool {
+			return id != replica.DirectoryGroup && uint32(id) >= r.Layout().Count()
+		},
 		CanReseed: func(id replica.GroupID, summary []byte) bool {
 			if id == replica.DirectoryGroup {
 				return d.RemoteIsLed()
@@ -147,10 +151,12 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	}
 	link.CallRoll, link.Rescuing = host.CallRoll, host.Rescuing
 	driver := failover.New(m, d, l, r)
+	driver.FixedShards = c.FixedShards
 	r.Start(host, driver)
 	core := &Core{region: m.Self().Site.Region(), host: host, directory: d, lease: l, router: r, driver: driver}
 	d.SetAlone(core.alone)
 	d.SetWorkCounter(r.Work)
+	d.SetKnownSplits(r.KnownSplits)
 	d.Start(host)
 	return core, nil
 }
@@ -223,7 +229,7 @@ func (c *Core) Vitals() Vitals {
 	v := Vitals{Standing: c.lease.Standing(), Pressure: c.host.Pressure(), Replicas: c.host.Replicas(), Repaired: c.host.Repaired()}
 	v.HoldsLease, v.LeaseLapses = c.lease.Holds(v.Standing.Term), c.lease.Lapses()
 	for s := range c.router.Replicas {
-		if s.Status().Leading {
+		if s.Status().Leading && !c.router.Mirror.Expects(s) {
 			v.Led = append(v.Led, c.router.Mirror.Report(s))
 		}
 	}
@@ -232,6 +238,9 @@ func (c *Core) Vitals() Vitals {
 
 // Replicas visits this node's replicas of shards, for a look inside. It runs on the loop.
 func (c *Core) Replicas(visit func(*shard.Shard) bool) { c.router.Replicas(visit) }
+
+// Layout returns the splits that this node routes by, for a look inside. Safe from any goroutine.
+func (c *Core) Layout() *pb.Layout { return c.router.Layout() }
 
 // Operation returns one as this node's replica of the directory has it, or nil, for a look inside. It runs on the loop.
 func (c *Core) Operation(id string) *pb.Operation { return c.driver.Operation(id).GetOperation() }

@@ -65,6 +65,7 @@ const (
 	TopicRemotePage  Topic = 21 // the large answers to those
 	TopicRepair      Topic = 30 // values that a replica cannot read, from either region
 	TopicGap         Topic = 31 // entries that a replica's log has lost to damage
+	TopicChild       Topic = 29 // a shard's keys, for the child that it splits into
 	TopicParcel      Topic = 25 // sealed moves, which the witness passes on during a cut
 	TopicStopping    Topic = 18 // a node's notice to its region that it is about to stop
 	TopicLeaseRaft   Topic = 24 // as TopicRaft, for the directory, on which the lease depends
@@ -97,7 +98,7 @@ func (t Topic) Lane() Lane {
 		return LaneReads
 	case TopicRemotePage:
 		return LanePages
-	case TopicSnapshot, TopicSeed, TopicRemoteBody, TopicTopology, TopicRepair, TopicGap, TopicParcel:
+	case TopicSnapshot, TopicSeed, TopicRemoteBody, TopicTopology, TopicRepair, TopicGap, TopicChild, TopicParcel:
 		return LaneBulk
 	default:
 		return LaneControl

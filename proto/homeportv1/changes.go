@@ -55,3 +55,12 @@ func UndonePlace() *FeedPlace {
 
 // AwaitsWalk reports whether nothing can be given from a place until a walk has begun.
 func (p *FeedPlace) AwaitsWalk() bool { return p.At == nil || p.Stale }
+
+// FallBehind makes a place stale. One whose walk is unfinished goes back to where that began.
+func (p *FeedPlace) FallBehind() {
+	if since := p.Walk.GetSince(); since != nil {
+		p.ReliesOn = &LogOffsets{East: max(p.ReliesOn.GetEast(), p.At.East), West: max(p.ReliesOn.GetWest(), p.At.West)}
+		p.At = since
+	}
+	p.Stale, p.Walk = true, nil
+}

@@ -95,6 +95,8 @@ const (
 	Code_CODE_UNAVAILABLE          Code = 18
 	Code_CODE_DISK_FULL            Code = 19
 	Code_CODE_QUOTA_EXCEEDED       Code = 20
+	// The shard has split. Its tenants are now in the error's shards.
+	Code_CODE_SPLIT Code = 21
 )
 
 // Enum value maps for Code.
@@ -121,6 +123,7 @@ var (
 		18: "CODE_UNAVAILABLE",
 		19: "CODE_DISK_FULL",
 		20: "CODE_QUOTA_EXCEEDED",
+		21: "CODE_SPLIT",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":          0,
@@ -144,6 +147,7 @@ var (
 		"CODE_UNAVAILABLE":          18,
 		"CODE_DISK_FULL":            19,
 		"CODE_QUOTA_EXCEEDED":       20,
+		"CODE_SPLIT":                21,
 	}
 )
 
@@ -198,7 +202,9 @@ type Error struct {
 	// other over. Without it the refusal may end within seconds, so the request is worth holding.
 	LinkCut bool `protobuf:"varint,9,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
 	// With CODE_PRECONDITION_FAILED: each operation that its record does not allow.
-	Failed        []*FailedOp `protobuf:"bytes,10,rep,name=failed,proto3" json:"failed,omitempty"`
+	Failed []*FailedOp `protobuf:"bytes,10,rep,name=failed,proto3" json:"failed,omitempty"`
+	// With split: the shard that was asked for, and the children that it has had.
+	Shards        []uint32 `protobuf:"varint,21,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +305,13 @@ func (x *Error) GetLinkCut() bool {
 func (x *Error) GetFailed() []*FailedOp {
 	if x != nil {
 		return x.Failed
+	}
+	return nil
+}
+
+func (x *Error) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
 	}
 	return nil
 }
@@ -2014,7 +2027,9 @@ type ReadLogRequest struct {
 	WaitMs uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// A page's mark, in place of after. It names the very entry, where an offset may be used again
 	// once disks are lost; so the read fails, as lost or stranded, if the log no longer has that entry.
-	Mark          string `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark string `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
+	// How many shards the reader follows. One that would miss a child of this shard is refused as split.
+	ShardCount    uint32 `protobuf:"varint,7,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2089,6 +2104,13 @@ func (x *ReadLogRequest) GetMark() string {
 		return x.Mark
 	}
 	return ""
+}
+
+func (x *ReadLogRequest) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 type ReadLogResponse struct {
@@ -2338,7 +2360,9 @@ type RoutesResponse struct {
 	// The region is back from an outage and still behind, so it is better to read in the other one.
 	CatchingUp bool `protobuf:"varint,4,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	// A gateway gave this answer. A client that was pointed at it should go on sending everything there.
-	ViaGateway    bool `protobuf:"varint,5,opt,name=via_gateway,json=viaGateway,proto3" json:"via_gateway,omitempty"`
+	ViaGateway bool `protobuf:"varint,5,opt,name=via_gateway,json=viaGateway,proto3" json:"via_gateway,omitempty"`
+	// Set once a shard has split.
+	Layout        *Layout `protobuf:"bytes,6,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2406,6 +2430,13 @@ func (x *RoutesResponse) GetViaGateway() bool {
 		return x.ViaGateway
 	}
 	return false
+}
+
+func (x *RoutesResponse) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
 }
 
 type RouteNode struct {
@@ -2521,11 +2552,136 @@ func (x *Route) GetCopies() []uint32 {
 	return nil
 }
 
+// Layout says which shard has each tenant. A tenant's hash, scaled to the founded shards, gives its first shard.
+// It then follows each split of its shard that takes it, in order.
+type Layout struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Founded       uint32                 `protobuf:"varint,1,opt,name=founded,proto3" json:"founded,omitempty"`
+	Splits        []*Split               `protobuf:"bytes,2,rep,name=splits,proto3" json:"splits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Layout) Reset() {
+	*x = Layout{}
+	mi := &file_proto_homeportv1_data_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Layout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Layout) ProtoMessage() {}
+
+func (x *Layout) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_data_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Layout.ProtoReflect.Descriptor instead.
+func (*Layout) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Layout) GetFounded() uint32 {
+	if x != nil {
+		return x.Founded
+	}
+	return 0
+}
+
+func (x *Layout) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+// Split gives some of a shard's tenants to a new one. The parent keeps its number, and the child takes the next.
+type Split struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Parent uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Child  uint32                 `protobuf:"varint,2,opt,name=child,proto3" json:"child,omitempty"`
+	// The child takes the tenants whose hash is at least this,
+	FromHash uint32 `protobuf:"varint,3,opt,name=from_hash,json=fromHash,proto3" json:"from_hash,omitempty"`
+	// but for this one, if any.
+	Keeps         string `protobuf:"bytes,4,opt,name=keeps,proto3" json:"keeps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_proto_homeportv1_data_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_data_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Split) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Split) GetChild() uint32 {
+	if x != nil {
+		return x.Child
+	}
+	return 0
+}
+
+func (x *Split) GetFromHash() uint32 {
+	if x != nil {
+		return x.FromHash
+	}
+	return 0
+}
+
+func (x *Split) GetKeeps() string {
+	if x != nil {
+		return x.Keeps
+	}
+	return ""
+}
+
 var File_proto_homeportv1_data_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xc4\x02\n" +
+	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xdc\x02\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.homeport.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12'\n" +
@@ -2537,7 +2693,8 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x19\n" +
 	"\blink_cut\x18\t \x01(\bR\alinkCut\x12-\n" +
 	"\x06failed\x18\n" +
-	" \x03(\v2\x15.homeport.v1.FailedOpR\x06failed\"@\n" +
+	" \x03(\v2\x15.homeport.v1.FailedOpR\x06failed\x12\x16\n" +
+	"\x06shards\x18\x15 \x03(\rR\x06shards\"@\n" +
 	"\bFailedOp\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
@@ -2679,14 +2836,16 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\tR\x05token\"\xbb\x01\n" +
+	"\x05token\x18\x05 \x01(\tR\x05token\"\xdc\x01\n" +
 	"\x0eReadLogRequest\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x19\n" +
 	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x12\n" +
-	"\x04mark\x18\x06 \x01(\tR\x04markB\b\n" +
+	"\x04mark\x18\x06 \x01(\tR\x04mark\x12\x1f\n" +
+	"\vshard_count\x18\a \x01(\rR\n" +
+	"shardCountB\b\n" +
 	"\x06_after\"d\n" +
 	"\x0fReadLogResponse\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.LogEntryR\x05items\x12\x10\n" +
@@ -2706,7 +2865,7 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	" \x01(\x04R\x04term\x12\x10\n" +
 	"\x03cut\x18\v \x01(\x04R\x03cut\x12\x16\n" +
 	"\x06erased\x18\f \x01(\bR\x06erased\"\x0f\n" +
-	"\rRoutesRequest\"\xd9\x01\n" +
+	"\rRoutesRequest\"\x86\x02\n" +
 	"\x0eRoutesResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.homeport.v1.RouteNodeR\x05nodes\x12*\n" +
@@ -2714,18 +2873,27 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\vcatching_up\x18\x04 \x01(\bR\n" +
 	"catchingUp\x12\x1f\n" +
 	"\vvia_gateway\x18\x05 \x01(\bR\n" +
-	"viaGateway\"[\n" +
+	"viaGateway\x12+\n" +
+	"\x06layout\x18\x06 \x01(\v2\x13.homeport.v1.LayoutR\x06layout\"[\n" +
 	"\tRouteNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04grpc\x18\x02 \x01(\tR\x04grpc\x12\x12\n" +
 	"\x04http\x18\x03 \x01(\tR\x04http\x12\x12\n" +
 	"\x04down\x18\x04 \x01(\bR\x04down\"\x1f\n" +
 	"\x05Route\x12\x16\n" +
-	"\x06copies\x18\x01 \x03(\rR\x06copies*B\n" +
+	"\x06copies\x18\x01 \x03(\rR\x06copies\"N\n" +
+	"\x06Layout\x12\x18\n" +
+	"\afounded\x18\x01 \x01(\rR\afounded\x12*\n" +
+	"\x06splits\x18\x02 \x03(\v2\x12.homeport.v1.SplitR\x06splits\"h\n" +
+	"\x05Split\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
+	"\x05child\x18\x02 \x01(\rR\x05child\x12\x1b\n" +
+	"\tfrom_hash\x18\x03 \x01(\rR\bfromHash\x12\x14\n" +
+	"\x05keeps\x18\x04 \x01(\tR\x05keeps*B\n" +
 	"\x06Region\x12\x16\n" +
 	"\x12REGION_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREGION_EAST\x10\x01\x12\x0f\n" +
-	"\vREGION_WEST\x10\x02*\xd6\x03\n" +
+	"\vREGION_WEST\x10\x02*\xe6\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x18\n" +
@@ -2748,7 +2916,9 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x12CODE_NOT_CAUGHT_UP\x10\x11\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\x12\x12\x12\n" +
 	"\x0eCODE_DISK_FULL\x10\x13\x12\x17\n" +
-	"\x13CODE_QUOTA_EXCEEDED\x10\x14B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
+	"\x13CODE_QUOTA_EXCEEDED\x10\x14\x12\x0e\n" +
+	"\n" +
+	"CODE_SPLIT\x10\x15B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
 
 var (
 	file_proto_homeportv1_data_proto_rawDescOnce sync.Once
@@ -2763,7 +2933,7 @@ func file_proto_homeportv1_data_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_proto_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_proto_homeportv1_data_proto_goTypes = []any{
 	(Region)(0),                  // 0: homeport.v1.Region
 	(Code)(0),                    // 1: homeport.v1.Code
@@ -2796,6 +2966,8 @@ var file_proto_homeportv1_data_proto_goTypes = []any{
 	(*RoutesResponse)(nil),       // 28: homeport.v1.RoutesResponse
 	(*RouteNode)(nil),            // 29: homeport.v1.RouteNode
 	(*Route)(nil),                // 30: homeport.v1.Route
+	(*Layout)(nil),               // 31: homeport.v1.Layout
+	(*Split)(nil),                // 32: homeport.v1.Split
 }
 var file_proto_homeportv1_data_proto_depIdxs = []int32{
 	1,  // 0: homeport.v1.Error.code:type_name -> homeport.v1.Code
@@ -2822,11 +2994,13 @@ var file_proto_homeportv1_data_proto_depIdxs = []int32{
 	0,  // 21: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
 	29, // 22: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
 	30, // 23: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	31, // 24: homeport.v1.RoutesResponse.layout:type_name -> homeport.v1.Layout
+	32, // 25: homeport.v1.Layout.splits:type_name -> homeport.v1.Split
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_data_proto_init() }
@@ -2845,7 +3019,7 @@ func file_proto_homeportv1_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_data_proto_rawDesc), len(file_proto_homeportv1_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -209,6 +209,7 @@ type Request struct {
 	//	*Request_DeleteTenant
 	//	*Request_DeletionStep
 	//	*Request_DeletionQuery
+	//	*Request_Split
 	//	*Request_ListNodes
 	//	*Request_ChangeNode
 	//	*Request_PutCredential
@@ -598,6 +599,15 @@ func (x *Request) GetDeletionQuery() *DeletionQuery {
 	return nil
 }
 
+func (x *Request) GetSplit() *SplitRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Split); ok {
+			return x.Split
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetListNodes() *ListNodesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ListNodes); ok {
@@ -809,6 +819,10 @@ type Request_DeletionQuery struct {
 	DeletionQuery *DeletionQuery `protobuf:"bytes,46,opt,name=deletion_query,json=deletionQuery,proto3,oneof"`
 }
 
+type Request_Split struct {
+	Split *SplitRequest `protobuf:"bytes,47,opt,name=split,proto3,oneof"`
+}
+
 type Request_ListNodes struct {
 	// Of the directory.
 	ListNodes *ListNodesRequest `protobuf:"bytes,48,opt,name=list_nodes,json=listNodes,proto3,oneof"`
@@ -908,6 +922,8 @@ func (*Request_DeletionStep) isRequest_Body() {}
 
 func (*Request_DeletionQuery) isRequest_Body() {}
 
+func (*Request_Split) isRequest_Body() {}
+
 func (*Request_ListNodes) isRequest_Body() {}
 
 func (*Request_ChangeNode) isRequest_Body() {}
@@ -931,6 +947,8 @@ type Response struct {
 	Unconfirmed bool `protobuf:"varint,14,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Set on a read that the region could not answer, and passed on to this one, which owns the tenant.
 	AnsweredBy Region `protobuf:"varint,13,opt,name=answered_by,json=answeredBy,proto3,enum=homeport.v1.Region" json:"answered_by,omitempty"`
+	// Set by one shard on its part of a list, as in its ShardStatus.
+	ShardCount uint32 `protobuf:"varint,90,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Response_Error
@@ -1018,6 +1036,13 @@ func (x *Response) GetAnsweredBy() Region {
 		return x.AnsweredBy
 	}
 	return Region_REGION_UNSPECIFIED
+}
+
+func (x *Response) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 func (x *Response) GetBody() isResponse_Body {
@@ -1568,7 +1593,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"writeGapUs\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x10R\x05clock\x12+\n" +
-	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\x8c\x16\n" +
+	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\xbf\x16\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
@@ -1612,7 +1637,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\x0freplay_stranded\x18' \x01(\v2\".homeport.v1.ReplayStrandedRequestH\x00R\x0ereplayStranded\x12G\n" +
 	"\rdelete_tenant\x18, \x01(\v2 .homeport.v1.DeleteTenantRequestH\x00R\fdeleteTenant\x12@\n" +
 	"\rdeletion_step\x18- \x01(\v2\x19.homeport.v1.DeletionStepH\x00R\fdeletionStep\x12C\n" +
-	"\x0edeletion_query\x18. \x01(\v2\x1a.homeport.v1.DeletionQueryH\x00R\rdeletionQuery\x12>\n" +
+	"\x0edeletion_query\x18. \x01(\v2\x1a.homeport.v1.DeletionQueryH\x00R\rdeletionQuery\x121\n" +
+	"\x05split\x18/ \x01(\v2\x19.homeport.v1.SplitRequestH\x00R\x05split\x12>\n" +
 	"\n" +
 	"list_nodes\x180 \x01(\v2\x1d.homeport.v1.ListNodesRequestH\x00R\tlistNodes\x12A\n" +
 	"\vchange_node\x181 \x01(\v2\x1e.homeport.v1.ChangeNodeRequestH\x00R\n" +
@@ -1624,12 +1650,14 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAudit\x126\n" +
 	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmI\x12J\n" +
 	"\x0efinish_upgrade\x187 \x01(\v2!.homeport.v1.FinishUpgradeRequestH\x00R\rfinishUpgradeB\x06\n" +
-	"\x04body\"\xfa\x0f\n" +
+	"\x04body\"\x9b\x10\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x124\n" +
 	"\vanswered_by\x18\r \x01(\x0e2\x13.homeport.v1.RegionR\n" +
-	"answeredBy\x12*\n" +
+	"answeredBy\x12\x1f\n" +
+	"\vshard_count\x18Z \x01(\rR\n" +
+	"shardCount\x12*\n" +
 	"\x05error\x18\x0f \x01(\v2\x12.homeport.v1.ErrorH\x00R\x05error\x125\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1b.homeport.v1.CommitResponseH\x00R\x06commit\x12,\n" +
 	"\x03get\x18\x03 \x01(\v2\x18.homeport.v1.GetResponseH\x00R\x03get\x12/\n" +
@@ -1737,45 +1765,46 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*DeleteTenantRequest)(nil),       // 36: homeport.v1.DeleteTenantRequest
 	(*DeletionStep)(nil),              // 37: homeport.v1.DeletionStep
 	(*DeletionQuery)(nil),             // 38: homeport.v1.DeletionQuery
-	(*ListNodesRequest)(nil),          // 39: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),         // 40: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),      // 41: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil),   // 42: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),    // 43: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),          // 44: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),             // 45: homeport.v1.WhoAmIRequest
-	(*FinishUpgradeRequest)(nil),      // 46: homeport.v1.FinishUpgradeRequest
-	(*Error)(nil),                     // 47: homeport.v1.Error
-	(*CommitResponse)(nil),            // 48: homeport.v1.CommitResponse
-	(*GetResponse)(nil),               // 49: homeport.v1.GetResponse
-	(*ListResponse)(nil),              // 50: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),      // 51: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                    // 52: homeport.v1.Tenant
-	(*StrandedWrite)(nil),             // 53: homeport.v1.StrandedWrite
-	(*GetManyResponse)(nil),           // 54: homeport.v1.GetManyResponse
-	(*SnapshotResponse)(nil),          // 55: homeport.v1.SnapshotResponse
-	(*RoutesResponse)(nil),            // 56: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),           // 57: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),       // 58: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),      // 59: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),     // 60: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),            // 61: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),            // 62: homeport.v1.DigestResponse
-	(*SummarizeStrandedResponse)(nil), // 63: homeport.v1.SummarizeStrandedResponse
-	(*ReplayedStep)(nil),              // 64: homeport.v1.ReplayedStep
-	(*ChangesResponse)(nil),           // 65: homeport.v1.ChangesResponse
-	(*ShardChanges)(nil),              // 66: homeport.v1.ShardChanges
-	(*ListLossesResponse)(nil),        // 67: homeport.v1.ListLossesResponse
-	(*Operation)(nil),                 // 68: homeport.v1.Operation
-	(*FailoverPlan)(nil),              // 69: homeport.v1.FailoverPlan
-	(*Done)(nil),                      // 70: homeport.v1.Done
-	(*ListOperationsResponse)(nil),    // 71: homeport.v1.ListOperationsResponse
-	(*InitResponse)(nil),              // 72: homeport.v1.InitResponse
-	(*DeletionProgress)(nil),          // 73: homeport.v1.DeletionProgress
-	(*ListNodesResponse)(nil),         // 74: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil),   // 75: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),         // 76: homeport.v1.ListAuditResponse
-	(*Credential)(nil),                // 77: homeport.v1.Credential
+	(*SplitRequest)(nil),              // 39: homeport.v1.SplitRequest
+	(*ListNodesRequest)(nil),          // 40: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),         // 41: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),      // 42: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil),   // 43: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),    // 44: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),          // 45: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),             // 46: homeport.v1.WhoAmIRequest
+	(*FinishUpgradeRequest)(nil),      // 47: homeport.v1.FinishUpgradeRequest
+	(*Error)(nil),                     // 48: homeport.v1.Error
+	(*CommitResponse)(nil),            // 49: homeport.v1.CommitResponse
+	(*GetResponse)(nil),               // 50: homeport.v1.GetResponse
+	(*ListResponse)(nil),              // 51: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),      // 52: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                    // 53: homeport.v1.Tenant
+	(*StrandedWrite)(nil),             // 54: homeport.v1.StrandedWrite
+	(*GetManyResponse)(nil),           // 55: homeport.v1.GetManyResponse
+	(*SnapshotResponse)(nil),          // 56: homeport.v1.SnapshotResponse
+	(*RoutesResponse)(nil),            // 57: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),           // 58: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),       // 59: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),      // 60: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),     // 61: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),            // 62: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),            // 63: homeport.v1.DigestResponse
+	(*SummarizeStrandedResponse)(nil), // 64: homeport.v1.SummarizeStrandedResponse
+	(*ReplayedStep)(nil),              // 65: homeport.v1.ReplayedStep
+	(*ChangesResponse)(nil),           // 66: homeport.v1.ChangesResponse
+	(*ShardChanges)(nil),              // 67: homeport.v1.ShardChanges
+	(*ListLossesResponse)(nil),        // 68: homeport.v1.ListLossesResponse
+	(*Operation)(nil),                 // 69: homeport.v1.Operation
+	(*FailoverPlan)(nil),              // 70: homeport.v1.FailoverPlan
+	(*Done)(nil),                      // 71: homeport.v1.Done
+	(*ListOperationsResponse)(nil),    // 72: homeport.v1.ListOperationsResponse
+	(*InitResponse)(nil),              // 73: homeport.v1.InitResponse
+	(*DeletionProgress)(nil),          // 74: homeport.v1.DeletionProgress
+	(*ListNodesResponse)(nil),         // 75: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil),   // 76: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),         // 77: homeport.v1.ListAuditResponse
+	(*Credential)(nil),                // 78: homeport.v1.Credential
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1815,78 +1844,79 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	36, // 34: homeport.v1.Request.delete_tenant:type_name -> homeport.v1.DeleteTenantRequest
 	37, // 35: homeport.v1.Request.deletion_step:type_name -> homeport.v1.DeletionStep
 	38, // 36: homeport.v1.Request.deletion_query:type_name -> homeport.v1.DeletionQuery
-	39, // 37: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	40, // 38: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	41, // 39: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	42, // 40: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	43, // 41: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	44, // 42: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	45, // 43: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	46, // 44: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	5,  // 45: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	47, // 46: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	48, // 47: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	49, // 48: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	50, // 49: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	51, // 50: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	52, // 51: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	53, // 52: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	54, // 53: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
-	55, // 54: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
-	56, // 55: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	57, // 56: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	58, // 57: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	59, // 58: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	60, // 59: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	61, // 60: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	62, // 61: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	63, // 62: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
-	64, // 63: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
-	65, // 64: homeport.v1.Response.changes:type_name -> homeport.v1.ChangesResponse
-	66, // 65: homeport.v1.Response.shard_changes:type_name -> homeport.v1.ShardChanges
-	67, // 66: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	68, // 67: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	69, // 68: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	70, // 69: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	71, // 70: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	72, // 71: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
-	73, // 72: homeport.v1.Response.deletion_progress:type_name -> homeport.v1.DeletionProgress
-	74, // 73: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	75, // 74: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	76, // 75: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	77, // 76: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	5,  // 77: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
-	9,  // 78: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	10, // 79: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	36, // 80: homeport.v1.Homeport.DeleteTenant:input_type -> homeport.v1.DeleteTenantRequest
-	32, // 81: homeport.v1.Homeport.GetOperation:input_type -> homeport.v1.GetOperationRequest
-	6,  // 82: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	7,  // 83: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	13, // 84: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
-	8,  // 85: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	16, // 86: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	24, // 87: homeport.v1.Homeport.Changes:input_type -> homeport.v1.ChangesRequest
-	24, // 88: homeport.v1.Homeport.ReadChanges:input_type -> homeport.v1.ChangesRequest
-	15, // 89: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 90: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	51, // 91: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	52, // 92: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	68, // 93: homeport.v1.Homeport.DeleteTenant:output_type -> homeport.v1.Operation
-	68, // 94: homeport.v1.Homeport.GetOperation:output_type -> homeport.v1.Operation
-	48, // 95: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	49, // 96: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	54, // 97: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
-	50, // 98: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	57, // 99: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	65, // 100: homeport.v1.Homeport.Changes:output_type -> homeport.v1.ChangesResponse
-	65, // 101: homeport.v1.Homeport.ReadChanges:output_type -> homeport.v1.ChangesResponse
-	56, // 102: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 103: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	91, // [91:104] is the sub-list for method output_type
-	78, // [78:91] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	39, // 37: homeport.v1.Request.split:type_name -> homeport.v1.SplitRequest
+	40, // 38: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	41, // 39: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	42, // 40: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	43, // 41: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	44, // 42: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	45, // 43: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	46, // 44: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	47, // 45: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	5,  // 46: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	48, // 47: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	49, // 48: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	50, // 49: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	51, // 50: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	52, // 51: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	53, // 52: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	54, // 53: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	55, // 54: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
+	56, // 55: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
+	57, // 56: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	58, // 57: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	59, // 58: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	60, // 59: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	61, // 60: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	62, // 61: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	63, // 62: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	64, // 63: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
+	65, // 64: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
+	66, // 65: homeport.v1.Response.changes:type_name -> homeport.v1.ChangesResponse
+	67, // 66: homeport.v1.Response.shard_changes:type_name -> homeport.v1.ShardChanges
+	68, // 67: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	69, // 68: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	70, // 69: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	71, // 70: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	72, // 71: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	73, // 72: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
+	74, // 73: homeport.v1.Response.deletion_progress:type_name -> homeport.v1.DeletionProgress
+	75, // 74: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	76, // 75: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	77, // 76: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	78, // 77: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	5,  // 78: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	9,  // 79: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	10, // 80: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	36, // 81: homeport.v1.Homeport.DeleteTenant:input_type -> homeport.v1.DeleteTenantRequest
+	32, // 82: homeport.v1.Homeport.GetOperation:input_type -> homeport.v1.GetOperationRequest
+	6,  // 83: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	7,  // 84: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	13, // 85: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
+	8,  // 86: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	16, // 87: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	24, // 88: homeport.v1.Homeport.Changes:input_type -> homeport.v1.ChangesRequest
+	24, // 89: homeport.v1.Homeport.ReadChanges:input_type -> homeport.v1.ChangesRequest
+	15, // 90: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 91: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	52, // 92: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	53, // 93: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	69, // 94: homeport.v1.Homeport.DeleteTenant:output_type -> homeport.v1.Operation
+	69, // 95: homeport.v1.Homeport.GetOperation:output_type -> homeport.v1.Operation
+	49, // 96: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	50, // 97: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	55, // 98: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
+	51, // 99: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	58, // 100: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	66, // 101: homeport.v1.Homeport.Changes:output_type -> homeport.v1.ChangesResponse
+	66, // 102: homeport.v1.Homeport.ReadChanges:output_type -> homeport.v1.ChangesResponse
+	57, // 103: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 104: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	92, // [92:105] is the sub-list for method output_type
+	79, // [79:92] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1931,6 +1961,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_DeleteTenant)(nil),
 		(*Request_DeletionStep)(nil),
 		(*Request_DeletionQuery)(nil),
+		(*Request_Split)(nil),
 		(*Request_ListNodes)(nil),
 		(*Request_ChangeNode)(nil),
 		(*Request_PutCredential)(nil),

@@ -2,10 +2,8 @@ package homeportv1
 
 import (
 	"fmt"
-	"hash/crc32"
 	"strconv"
 	"strings"
-	unsafe "unsafe"
 )
 
 // The two regions.
@@ -51,12 +49,4 @@ func ParseLogName(name string) (origin Region, shard uint32, ok bool) {
 	origin, _ = ParseRegion(region)
 	n, _ := strconv.ParseUint(number, 10, 32)
 	return origin, uint32(n), origin.Valid() && LogName(origin, uint32(n)) == name
-}
-
-// ShardOf returns a tenant's shard, the same in both regions: the CRC-32 (IEEE) of its name, which
-// every language has, mixed by a multiplication and scaled to the number of shards.
-func ShardOf(tenant string, shards int) uint32 {
-	name := unsafe.Slice(unsafe.StringData(tenant), len(tenant)) // A copy would be made on the heap.
-	mixed := crc32.ChecksumIEEE(name) * 0x9e3779b1
-	return uint32(uint64(mixed) * uint64(shards) >> 32)
 }

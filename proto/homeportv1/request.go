@@ -51,7 +51,7 @@ func (r *Request) Writes() bool {
 	switch body := r.Body.(type) {
 	case *Request_Commit, *Request_CreateTenant, *Request_SetQuota, *Request_Resolve, *Request_Move, *Request_Failback,
 		*Request_Vouch, *Request_ClearLosses, *Request_ChangeNode, *Request_PutCredential, *Request_RevokeCredential, *Request_FinishUpgrade,
-		*Request_Init, *Request_ReplayStranded, *Request_ReplayStep, *Request_DeleteTenant, *Request_DeletionStep:
+		*Request_Init, *Request_ReplayStranded, *Request_ReplayStep, *Request_DeleteTenant, *Request_DeletionStep, *Request_Split:
 		return true
 	case *Request_Failover:
 		return !body.Failover.GetDryRun()

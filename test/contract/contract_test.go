@@ -47,6 +47,7 @@ func testContract(t *testing.T, options local.Options) {
 	run("roles", testRoles)
 	run("changes", testChanges)
 	run("readers", testReaders)
+	run("splits", testSplits)
 	if !options.Gateways { // They hold a write until a cut can be told from a death: see test/gateway.
 		run("cut", testCut)
 	}

@@ -44,7 +44,7 @@ func (t *tenant) lossesListed(region pb.Region) []*pb.Loss {
 	})
 }
 
-func (t *tenant) shard() uint32 { return pb.ShardOf(t.name, max(t.final[0].shards, 1)) }
+func (t *tenant) shard() uint32 { return t.final[0].layout.ShardOf(t.name) }
 
 // listedBefore reports whether an answer had listed a loss by that time. The order of the calls stands in for the times of a
 // loss window, which come from the nodes' calendars and may be wrong by any amount.

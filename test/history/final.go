@@ -19,7 +19,7 @@ type finalState struct {
 	ledger    []*pb.StrandedWrite
 	takeovers []*pb.Takeover
 	losses    []*pb.Loss
-	shards    int
+	layout    *pb.Layout
 	logs      map[logName][]*pb.LogEntry
 	digest    *pb.DigestResponse
 }
@@ -69,7 +69,7 @@ func (s *finalState) add(call *Call) {
 	case *pb.Response_ListLosses:
 		s.losses = body.ListLosses.Items
 	case *pb.Response_Status:
-		s.shards = int(body.Status.ShardCount)
+		s.layout = body.Status.ShardLayout()
 	case *pb.Response_ReadLog:
 		name := logOf(call.Request.GetReadLog())
 		s.logs[name] = append(s.logs[name], body.ReadLog.Items...)

@@ -66,13 +66,32 @@ func (c *checker) checkLogRead(call *Call) {
 		switch {
 		case !found:
 			c.violate(ruleLogStable, "an entry has left the middle of its log", call, entry)
-		case !sameEntry(entry, final[i]):
+		case !sameEntry(entry, c.followedEntry(request.Origin, entry, final[i])):
 			c.violate(ruleLogStable, "an offset names two entries", call, entry, final[i])
 		case anchored && i != next:
 			c.violate(ruleLogStable, "a reader was given entries with a gap or a repeat", call, entry)
 		}
 		next, anchored = i+1, found
 	}
+}
+
+// followedEntry returns what has become of an entry. If a split has since taken its tenant, it is in that shard's log.
+func (c *checker) followedEntry(origin pb.Region, early, late *pb.LogEntry) *pb.LogEntry {
+	tenant := early.Tenant
+	if tenant == "" && len(early.Tenants) > 0 {
+		tenant = early.Tenants[0].Name
+	}
+	if late.Kind != "elsewhere" || tenant == "" {
+		return late
+	}
+	moved := c.mergedLog(logName{origin, c.final[0].layout.ShardOf(tenant)})
+	if len(moved) == 0 || early.Offset < moved[0].Offset {
+		return early // trimmed since
+	}
+	if i := slices.IndexFunc(moved, func(e *pb.LogEntry) bool { return e.Offset == early.Offset }); i >= 0 {
+		return moved[i]
+	}
+	return late
 }
 
 func sameEntry(early, late *pb.LogEntry) bool {

@@ -48,7 +48,7 @@ func backlog(ask Ask) (uint64, error) {
 
 func settled(s *pb.StatusResponse) bool {
 	unsettled := func(shard *pb.ShardStatus) bool { return shard.State != "serving" || !shard.Settled }
-	return s.GetState() == "serving" && !s.Deposed.Valid() && s.ShardsSilent == 0 && s.Link.GetUp() &&
+	return s.GetState() == "serving" && !s.Deposed.Valid() && s.ShardsSilent == 0 && s.Link.GetUp() && s.Splitting == nil &&
 		!slices.ContainsFunc(s.Shards, unsettled)
 }
 
@@ -150,14 +150,14 @@ func (o *observer) logs() {
 	status := o.do(&pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus()
 	for shard := range status.GetShardCount() {
 		for _, origin := range regions {
-			o.log(origin, shard)
+			o.log(origin, shard, status.GetShardCount())
 		}
 	}
 }
 
-func (o *observer) log(origin pb.Region, shard uint32) {
+func (o *observer) log(origin pb.Region, shard, shards uint32) {
 	for after, mark := (*uint64)(nil), ""; ; {
-		request := &pb.ReadLogRequest{Origin: origin, Shard: shard, After: after, Mark: mark, Limit: pageItems}
+		request := &pb.ReadLogRequest{Origin: origin, Shard: shard, After: after, Mark: mark, Limit: pageItems, ShardCount: shards}
 		page := o.do(&pb.Request{Body: &pb.Request_ReadLog{ReadLog: request}}).GetReadLog()
 		entries := page.GetItems()
 		if len(entries) == 0 {

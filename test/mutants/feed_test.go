@@ -64,7 +64,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: pass over what was trimmed",
-		[]edit{{"shard/feed_logs.go", "f.fallBehind()", "f.place.At.Raise(origin, f.view.Log(origin).Trimmed)"}},
+		[]edit{{"shard/feed_logs.go", "f.place.FallBehind()", "f.place.At.Raise(origin, f.view.Log(origin).Trimmed)"}},
 		feedStory("TestASlowConsumerGetsAReset"),
 	},
 	{

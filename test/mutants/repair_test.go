@@ -209,7 +209,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: say that a record is missing which was lost before a re-seed",
-		[]edit{{"shard/snapshot.go", "return portable, standIn(n.lost[string(d.Key)], d.Checksum)", "return lackingKey(portable), lackingNote(d.Checksum)"}},
+		[]edit{{"shard/snapshot.go", "return portable, standIn(lost[string(d.Key)], d.Checksum)", "return lackingKey(portable), lackingNote(d.Checksum)"}},
 		catcher{"test/stories/damage", "TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed"},
 	},
 	{

@@ -123,6 +123,7 @@ func (r *run) schedule(plan *rand.Rand, at time.Duration, kind faultKind) {
 	f.victim = pick(f.rand, r.nodes[f.region]...)
 	// Too short to notice, about an election, about a lease, or enough for a takeover.
 	f.lasts = between(f.rand, 0, pick(f.rand, 300*time.Millisecond, 3*time.Second, 8*time.Second, 16*time.Second))
+	r.splitter.precede(at)
 	r.later(at, func() {
 		// A write is in flight for only a millisecond or two, so left to chance few faults would strike one.
 		for range 8 {

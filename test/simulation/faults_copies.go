@@ -162,7 +162,7 @@ func (f *fault) copyNodes(rf *rift) {
 
 // drawOriginals returns one, two or all of the nodes of a group, or of the region.
 func (f *fault) drawOriginals() []*process {
-	shard := replica.GroupID(f.rand.IntN(f.shards))
+	shard := replica.GroupID(f.rand.IntN(int(f.layout().Count())))
 	nodes := pick(f.rand, slices.Clone(f.nodes[f.region]), f.holders(replica.DirectoryGroup), f.holders(shard))
 	nodes = slices.DeleteFunc(nodes, func(p *process) bool { return p == f.destroyed[f.region] })
 	f.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })

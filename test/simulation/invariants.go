@@ -61,7 +61,7 @@ func (p *process) terms(yield func(shardTerm) bool) {
 func (r *run) noteFirstHand(p *process, call *history.Call) {
 	ack := acknowledgement{Call: call}
 	for t := range p.terms {
-		if t.shard == pb.ShardOf(call.Request.GetCommit().GetTenant(), r.shards) {
+		if t.shard == p.core.Layout().ShardOf(call.Request.GetCommit().GetTenant()) {
 			ack.under = t
 		}
 	}
@@ -218,7 +218,7 @@ func (r *run) checkReplicas() {
 	for _, tenant := range tenants {
 		reads = append(reads, &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: tenant.Name}}})
 	}
-	for shard := range uint32(r.shards) {
+	for shard := range r.layout().Count() {
 		for _, origin := range regions {
 			log := &pb.ReadLogRequest{Origin: origin, Shard: shard, Limit: limits.PageItems}
 			reads = append(reads, &pb.Request{Body: &pb.Request_ReadLog{ReadLog: log}})

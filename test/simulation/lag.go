@@ -140,7 +140,8 @@ func (r *run) oldestLacked(region pb.Region, replicas []*shard.Shard) []*history
 		for _, w := range r.truth.written[logName{origin, id}] {
 			holds := func(s *shard.Shard) bool {
 				log := s.ShardState().Log(origin)
-				return s.ID == id && (log.Has(w.Incarnation, w.Offset) || log.StrandingOf(w.Incarnation, w.Offset) != nil)
+				has := log.Has(w.Incarnation, w.Offset) || log.StrandingOf(w.Incarnation, w.Offset) != nil
+				return has && r.hasTenant(s, w.by.Request.Tenant())
 			}
 			if w.by.Start > r.truth.disksLost[origin] && !slices.ContainsFunc(replicas, holds) {
 				oldest[id] = w.by

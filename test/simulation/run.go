@@ -83,8 +83,10 @@ type run struct {
 	*cluster
 	network *network
 	clients *clients
-	history *history.History
-	trace   trace
+	// splitter is nil unless the seed splits shards.
+	splitter *splitter
+	history  *history.History
+	trace    trace
 	fences
 	truth truth
 	mixed time.Duration
@@ -177,7 +179,7 @@ func (r *run) through(ordeals ...func()) (result Result) {
 	}
 	parts := []func(){r.form}
 	for _, ordeal := range ordeals {
-		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.checkPurged, r.reconcile)
+		parts = append(parts, r.splitter.begin, ordeal, r.recover, r.checkRepaired, r.checkPurged, r.reconcile)
 		parts = append(parts, r.checkReplicas, r.checkTables, r.checkCredentials, r.drainFeed, r.observe, judge)
 		parts = append(parts, r.forgetUpsets)
 	}
@@ -213,6 +215,7 @@ func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run 
 	r.network = newNetwork(r.world)
 	r.cluster = newCluster(r)
 	r.clients = newClients(r, seed)
+	r.splitter = newSplitter(r)
 	return r
 }
 

@@ -297,7 +297,7 @@ func (f *fault) holdUpWord() {
 func (f *fault) tearInBlackout() {
 	tenant := fmt.Sprintf("shop-%d", f.rand.IntN(f.tenants))
 	holders := slices.DeleteFunc(f.running(f.region), func(p *process) bool {
-		return !slices.ContainsFunc(slices.Collect(p.core.Replicas), func(s *shard.Shard) bool { return s.ID == pb.ShardOf(tenant, f.shards) })
+		return !slices.ContainsFunc(slices.Collect(p.core.Replicas), func(s *shard.Shard) bool { return f.hasTenant(s, tenant) })
 	})
 	f.rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
 	f.victim = holders[0]

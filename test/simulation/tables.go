@@ -10,7 +10,7 @@ import (
 // checkTables checks that every replica of a shard, in both regions, comes to have the same in each shared table. Most
 // of those are shown to no client, and would only give a wrong answer after some later fault.
 func (r *run) checkTables() {
-	for id := range uint32(r.shards) {
+	for id := range r.layout().Count() {
 		r.await("the agreement of all shared tables", func() error { return r.tablesAgree(id) })
 	}
 }

@@ -7,6 +7,7 @@
 //	retries      idempotency keys, over hours
 //	mirroring    the link between the regions: cuts, lag, catching up and re-seeds
 //	moves        planned changes of owner
+//	splits       shards that split, and the faults that strike them
 //	takeovers    forced ones, the witness, and rivals
 //	ledger       stranded writes and their replays
 //	deletions    deleting a tenant, purging it, and using its name again

@@ -23,6 +23,7 @@ type change struct {
 	shard      *Shard
 	batch      storage.Batch
 	trial      *trial // takes the batch's place, if the change is only being tried
+	copy       *Copy  // is told of every change, unless it is nil
 	shardState *ownership.ShardState
 	here       pb.Region
 	leading    bool
@@ -68,6 +69,7 @@ func (s *Shard) changeIn(c *change, b storage.Batch) *change {
 		shard: s, batch: b, shardState: w.state.ShardState, here: s.region, leading: s.behind.Load().leading,
 		drafts: emptied(c.drafts), appended: emptied(c.appended), results: emptied(c.results),
 	}
+	c.descent, c.copy = w.state.Descent, s.copy.Load()
 	return c
 }
 
@@ -135,6 +137,7 @@ func (s *Shard) Applied(b storage.Batch) {
 	}
 	view := s.publishAhead(c.restated, c.interrupted)
 	b.Commit()
+	s.passChanges(c)
 	s.showTenants()
 	for _, t := range c.drafts {
 		t.behind.Store(t.draft)
@@ -236,6 +239,9 @@ func (ap *applier) command(c *change, data []byte) {
 }
 
 func (ap *applier) execute(c *change, command *shardpb.Command) Result {
+	if e := c.misdirected(command); e != nil {
+		return refused(e)
+	}
 	ap.handovers.prepareFor(c, command)
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
@@ -317,6 +323,16 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		return ap.resolver.orderDeletion(c, body.Condemn)
 	case *shardpb.Command_PurgeStep:
 		return ap.purgeStep(c, body.PurgeStep)
+	case *shardpb.Command_Flush:
+		ap.undos.storeUndos(c)
+	case *shardpb.Command_CopyPiece:
+		return ap.recovery.stageCopy(c, body.CopyPiece)
+	case *shardpb.Command_Divide:
+		return ap.recovery.divide(c, body.Divide)
+	case *shardpb.Command_Birth:
+		ap.recovery.bear(c, body.Birth)
+	case *shardpb.Command_ShedStep:
+		ap.logs.shedStep(c)
 	case *shardpb.Command_MatchStep:
 		ap.resolver.matchStep(c, body.MatchStep)
 	default:
@@ -363,6 +379,9 @@ func (c *change) set(key, value []byte) {
 		return
 	}
 	c.batch.Set(key, value)
+	if c.copy != nil {
+		c.noteChange(key, append([]byte{}, value...), nil)
+	}
 }
 
 func (c *change) delete(key []byte) {
@@ -372,6 +391,9 @@ func (c *change) delete(key []byte) {
 		return
 	}
 	c.batch.Delete(key)
+	if c.copy != nil {
+		c.noteChange(key, nil, nil)
+	}
 }
 
 func (c *change) deleteRange(start, end []byte) {
@@ -381,6 +403,9 @@ func (c *change) deleteRange(start, end []byte) {
 		return
 	}
 	c.batch.DeleteRange(start, end)
+	if c.copy != nil {
+		c.noteChange(start, nil, end)
+	}
 }
 
 // Unwritable returns why a shard takes no writes, or nil if it does.

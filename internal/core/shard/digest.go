@@ -87,7 +87,7 @@ func (s *source) scanShared(shard uint32, t schema.Table, visit func(key, value 
 		switch t {
 		case schema.Tenants:
 			tenant := parseRow(value)
-			if string(key) == uncreated && *tenant == *firstUncreated(shard) {
+			if string(key) == uncreated && *tenant == *s.firstUncreated(shard) {
 				return true // This row is stored only where a handover of it was undone.
 			}
 			tenant.largest, tenant.dictionary = 0, tenantDictionary{}

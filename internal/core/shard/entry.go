@@ -25,6 +25,7 @@ func (l *logStore) extend(c *change, origin pb.Region, e *shardpb.Entry, raw []b
 	if e.Incarnation != 0 {
 		log.Spans = append(log.Spans, &ownership.Span{
 			First: log.End, Incarnation: e.Incarnation, Term: e.Term, TokenKey: bytes.Clone(e.TokenKey), AfterRequest: log.LastRequest,
+			ShardCount: e.ShardCount,
 		})
 		c.restated = true
 	}

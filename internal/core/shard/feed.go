@@ -41,6 +41,9 @@ func (r *reading) readChanges(q *pb.ShardChangesRequest, scope *pb.TenantScope) 
 	if e := r.regaining(r.view.Region.Other()); e != nil {
 		return e.Response()
 	}
+	if r.view.ShardCount > q.ShardCount {
+		return errSplit(r.descent, "give its place to each").Response()
+	}
 	f.place.Backlog = false
 	switch fate := f.fateOfPlace(); {
 	case fate == ownership.NotYet:
@@ -138,7 +141,8 @@ func (s *Shard) PublishDelivery() {
 func (f *feeding) wants(tenant string) bool {
 	q := f.q
 	return tenant != uncreated && (q.Tenant == "" || q.Tenant == tenant) &&
-		pb.PartitionOf(tenant, q.Partitions) == q.Partition
+		pb.PartitionOf(tenant, q.Partitions) == q.Partition &&
+		!f.isForeign(tenant) && (q.Lineage == nil || q.Lineage.ShardOf(tenant) == q.PlaceOf)
 }
 
 // stop notes a reason to give no more. It returns false, for a caller that reports whether to go on.

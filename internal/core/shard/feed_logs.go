@@ -97,7 +97,7 @@ func (f *feeding) followLog(origin pb.Region) (waits bool) {
 		}
 		entries := f.entries(origin, first, last, max(f.itemsLeft(), feedReadEntries), feedReadBytes)
 		if len(entries) == 0 { // They were trimmed, or a re-seed went without them.
-			f.fallBehind()
+			f.place.FallBehind()
 			return false
 		}
 		for i, raw := range entries {

@@ -22,17 +22,6 @@ const recordsAnItem = 10
 // pastEveryKey begins a page of no records.
 const pastEveryKey = "\xff"
 
-// fallBehind makes a place stale. One whose walk is unfinished goes back to where that began.
-func (f *feeding) fallBehind() {
-	p := f.place
-	if since := p.Walk.GetSince(); since != nil {
-		f.relyOn(pb.East, p.At.East)
-		f.relyOn(pb.West, p.At.West)
-		p.At = since
-	}
-	p.Stale, p.Walk = true, nil
-}
-
 func (f *feeding) beginWalkIfDue() {
 	p := f.place
 	// The ledger names the tenants whose creations were undone, once it has all that a takeover stranded.

@@ -75,6 +75,7 @@ func (w *handoverWriter) prepareFor(c *change, command *shardpb.Command) {
 	case *shardpb.Command_HandoverStep, *shardpb.Command_Tick, *shardpb.Command_NoteDelivery,
 		*shardpb.Command_TenantDictionary, *shardpb.Command_Losses, *shardpb.Command_ClearLosses,
 		*shardpb.Command_Takeover, *shardpb.Command_Reconcile, *shardpb.Command_PeerRestart,
+		*shardpb.Command_Flush, *shardpb.Command_CopyPiece, *shardpb.Command_Divide, *shardpb.Command_Birth, *shardpb.Command_ShedStep,
 		*shardpb.Command_EpochBumps, *shardpb.Command_BumpedIncarnation, *shardpb.Command_DisksCurrentAt:
 	default:
 		for handoversPending(c.state) && c.err == nil {

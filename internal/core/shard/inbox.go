@@ -72,6 +72,7 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 			return refusedBatch("the shard has halted")
 		}
 		offset := w.logs.extend(c, b.Origin, e, raw)
+		e := c.ownPart(e)
 		if b.StrandedBy != 0 {
 			w.ledger.fileReceived(c, filed, a.Position(b.Origin, offset), ownership.Term(b.StrandedBy), e)
 		} else {
@@ -102,6 +103,7 @@ func (w *inboxWriter) misfit(c *change, b *shardpb.Batch, raw []byte, e *shardpb
 	if err := checkEntry(e); err != nil {
 		return err
 	}
+	e = c.ownPart(e)
 	if !c.keepCarried(e) {
 		return fmt.Errorf("it brings a dictionary, and another here has the same name")
 	}

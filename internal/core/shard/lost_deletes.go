@@ -257,7 +257,7 @@ func (r *reading) lostDeletes(items []*shardpb.Item) (deletes []*shardpb.Item, m
 		start, end := r.rangeOf(list)
 		r.check(storage.ScanPastDamage(r.from, start, end, func(key, value []byte, damage *engine.Damage) bool {
 			name := string(r.rest(key))
-			if isListed(list, name) {
+			if isListed(list, name) || r.isForeignName(r.rest(key)) {
 				return true
 			}
 			more = more || damage != nil

@@ -28,9 +28,13 @@ func (o *outboxWriter) append(c *change, e *shardpb.Entry) (offset uint64) {
 	}
 	if o.spanEnded(c) {
 		e.Incarnation, e.Term, e.TokenKey = c.shardState.Incarnation, c.shardState.Term, c.state.TokenKey
+		e.ShardCount = c.shardState.ShardCount
 	}
 	c.nameSettings(e)
 	c.orderAfterInbox(e)
+	if e.Order != nil {
+		e.Order.ShardCount = c.shardState.ShardCount
+	}
 	var raw []byte
 	if c.leading {
 		raw = codec.Encode(e)
@@ -76,7 +80,7 @@ func (s *Shard) NewBatch(first uint64, entries [][]byte) *shardpb.Batch {
 func newBatch(a *ownership.ShardState, keys sendersKeys, first uint64, entries [][]byte) *shardpb.Batch {
 	return &shardpb.Batch{
 		Origin: a.Region, Term: a.Term, First: first, Follows: a.Outbox.SpanAt(first - 1).Incarnation, Entries: entries,
-		AgeSeconds: keys.ageSeconds, KeysShared: keys.shared,
+		AgeSeconds: keys.ageSeconds, KeysShared: keys.shared, LayoutId: a.LayoutId,
 	}
 }
 

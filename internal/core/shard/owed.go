@@ -507,7 +507,7 @@ func bareLogs(a *ownership.ShardState) *ownership.ShardState {
 		}
 		return b
 	}
-	return &ownership.ShardState{Region: a.Region, Outbox: bare(a.Outbox), Inbox: bare(a.Inbox)}
+	return &ownership.ShardState{Region: a.Region, Outbox: bare(a.Outbox), Inbox: bare(a.Inbox), ShardCount: a.ShardCount}
 }
 
 // placedItem makes a rescued item of a write or a creation. Its name sorts by its offset. A place without an incarnation is in no log,

@@ -153,7 +153,7 @@ func (l *logStore) adoptPurges(c *change, survivor *shardpb.State) {
 	for _, p := range state.Purges {
 		p.Awaits = 0
 	}
-	if state.HasDeletions {
+	if state.HasDeletions || state.Descent.GetShedThrough() != nil {
 		l.purgeLogsLater(c)
 	}
 }

@@ -57,6 +57,9 @@ func (s *Shard) PurgeMark() []byte {
 
 // deletionProgress is the shard's part of the answer to a query. Each member must then speak for itself.
 func (r *reading) deletionProgress(q *pb.DeletionQuery) *pb.Response {
+	if q.GetStep() == nil {
+		return r.shedProgress()
+	}
 	step, state, progress := q.GetStep(), &shardpb.State{}, &pb.DeletionProgress{}
 	r.atOneMoment(func() {
 		r.load(r.stateKey(), state)

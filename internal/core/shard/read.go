@@ -178,6 +178,9 @@ func (s *Shard) LostToken(request *pb.Request) *pb.Error {
 			r.replaceToken(refusal, name, reached)
 		}
 	})
+	if !s.Holds(name) {
+		return s.ErrSplit() // The token may be the child's.
+	}
 	if !read {
 		return s.NotCaughtUp()
 	}

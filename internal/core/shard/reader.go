@@ -27,6 +27,8 @@ const (
 	Damaged
 	// Unfit is a refusal; another replica, or this one later, may do better.
 	Unfit
+	// Moved is a refusal: a split has left the tenant in another shard.
+	Moved
 )
 
 // Reader makes one read after another, of any shards, in the same memory. Fresh memory is never in the
@@ -37,9 +39,16 @@ type Reader struct{ r reading }
 func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response, answer Answer) {
 	s.requests.Add(1)
 	ok := reader.r.look(s, func(r *reading) {
+		if r.descent != nil && r.isForeign(request.Tenant()) {
+			response, answer = s.ErrSplit().Response(), Moved
+			return
+		}
 		if r.view.readable() {
 			response = r.serveInScope(request)
 			answer = r.answer
+			if r.descent != nil && request.Tenant() == "" {
+				response.ShardCount = r.view.ShardCount
+			}
 		}
 		now := s.ahead.Load()
 		purged := now.purges != r.view.purges && !request.Scans() // A scan is of one moment.
@@ -107,7 +116,7 @@ func (r *reading) look(s *Shard, read func(*reading)) bool {
 	r.shard, r.view, r.answer, r.documents = s, s.behind.Load(), Final, r.documents[:0]
 	r.remote = false
 	r.beginRead()
-	r.source = source{keys: r.view.keys, from: s.group.Store(), dictionaries: r.view.dictionaries}
+	r.source = source{keys: r.view.keys, from: s.group.Store(), dictionaries: r.view.dictionaries, descent: r.view.descent}
 	if !r.view.ready {
 		return false
 	}

@@ -135,6 +135,9 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 		return e.Response()
 	}
 	log := r.view.Log(q.Origin)
+	if e := r.missesChild(q, log); e != nil {
+		return e.Response()
+	}
 	after := logCursor(log, q)
 	if q.Mark == "" && q.After == nil {
 		r.preferLeader() // A reader may begin at the end that it is told, and must not then be given what was acknowledged before it asked.
@@ -152,7 +155,7 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 		r.check(e.UnmarshalVTUnsafe(raw))
 		by, _ := log.StrandedBy(offset)
 		erased := r.isErased(r.view.Position(q.Origin, offset), e, by != 0)
-		if erased {
+		if erased || r.isForeignEntry(e) {
 			e.Ops = nil
 		}
 		for _, op := range e.Ops {
@@ -162,7 +165,7 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 			break
 		}
 		described := r.describeEntry(offset, e, by != 0)
-		described.Erased = erased
+		described.Erased = erased && described.Kind != kindElsewhere
 		page.Items = append(page.Items, described)
 	}
 	if len(page.Items) == 0 {
@@ -176,6 +179,10 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 }
 
 func (r *reading) describeEntry(offset uint64, e *shardpb.Entry, stranded bool) *pb.LogEntry {
+	if r.isForeignEntry(e) {
+		return &pb.LogEntry{Offset: offset, Kind: kindElsewhere, Stranded: stranded, UnixMs: e.UnixMs}
+	}
+	e = r.ownPart(e)
 	described := &pb.LogEntry{
 		Offset: offset, Kind: kindName(e.Kind), Stranded: stranded, UnixMs: e.UnixMs,
 		Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops, Term: ownership.Term(e.Term).Number(), Cut: e.ForkOffset,

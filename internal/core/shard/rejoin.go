@@ -61,6 +61,7 @@ func (rc *recovery) undoStep(c *change, step *shardpb.Step) {
 		if c.err != nil {
 			return
 		}
+		e = c.ownPart(e)
 		rc.effects.retract(c, e)
 		c.keepUndoneSettings(e)
 		c.keepUndoneQuotaKey(a.Position(c.here, offset), e)

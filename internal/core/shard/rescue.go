@@ -140,8 +140,8 @@ func (r *reading) decompressRescued(rescue *shardpb.Rescue) (settled bool) {
 	return true
 }
 
-// Rescue implements replica.Rescuer. It files nothing until the shard has all that the other region has of either log.
-func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
+// rescueOwn is Rescue for the shard's own tenants. It files nothing until the shard has all that the other region has of either log.
+func (s *Shard) rescueOwn(writes [][]byte, done func(ok, hadFirst bool)) {
 	rescue := &shardpb.Rescue{}
 	var settled, hadFirst, more bool
 	var unlisted []*shardpb.LossRecord
@@ -163,7 +163,7 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 					others = append(others, item)
 				}
 			}
-			if r.err != nil || !r.view.Writable() {
+			if r.err != nil || !r.view.Writable() || slices.ContainsFunc(others, r.view.awaitsDivision) {
 				return
 			}
 			unlisted = r.unlistedLosses(others, now)
@@ -171,7 +171,8 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 				return
 			}
 			had := r.reachedOutbox(rescue.Items)
-			rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.has), had > 0
+			rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.isForeignItem), had > 0
+			rescue.Items, others = slices.DeleteFunc(rescue.Items, r.has), slices.DeleteFunc(others, r.isForeignItem)
 			others = slices.DeleteFunc(others, func(item *shardpb.Item) bool { return isCreation(item) && r.hasCreation(item) })
 			if settled = (agreed || len(rescue.Items)+len(others) == 0) && r.decompressRescued(rescue); settled {
 				deletes, moreDeletes := r.lostDeletes(others)

@@ -56,6 +56,7 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 	return salvage, s.look(func(r *reading) {
 		r.from = storage.Omitting{Reader: r.from, Omits: lost.has}
 		log := r.view.Log(origin)
+		salvage.LayoutId = r.view.LayoutId
 		salvage.Term, salvage.Follows = r.view.Term, log.SpanAt(first-1).Incarnation
 		by, through := log.StrandedBy(first)
 		previousBy, _ := log.StrandedBy(first - 1)
@@ -71,6 +72,9 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 			r.check(e.UnmarshalVTUnsafe(raw))
 			if (by == 0 || len(lost) == 0) && r.isPurged(p, e, by != 0) { // A lost item would pass for an erased one.
 				e = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}
+			}
+			if r.isForeignEntry(e) { // Only its place matters, and its dictionary is in another shard.
+				e.Ops, e.Undo = nil, &shardpb.Undo{}
 			}
 			if e.Undo == nil && origin == s.region && r.hasSeq(e) && !salvage.Incomplete {
 				e.Undo = r.forLedger(e.Tenant, undos.undoOf(p.Offset, e, p.Offset))
@@ -226,7 +230,7 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 				log.StrandLost(p.Incarnation, p.Offset, by)
 				c.restated = true
 			} else {
-				rc.ledger.fileReceived(c, &filed, p, by, e)
+				rc.ledger.fileReceived(c, &filed, p, by, c.ownPart(e))
 			}
 			news = true
 		}
@@ -249,7 +253,7 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 // it needs. Its replicas still search their files for it before they give those up (unindexed.go).
 func (c *change) giveUpUnreadable(s *shardpb.Salvage) {
 	for i, e := range s.Entries {
-		kept := c.keepCarried(e)
+		kept := c.keepCarried(c.ownPart(e))
 		if !kept && needsDictionary(e.Ops) || c.canNeverRead(e.Tenant, e.Ops) {
 			s.Entries[i], s.Incomplete = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}, true
 			stamp(s.Entries[i], stamped(s.Origin, s.First+uint64(i), e))
@@ -290,5 +294,6 @@ func (l *ledger) recordLoss(c *change, e *shardpb.Entry) {
 	if t := c.takeover(e.Term); t != nil && e.Loss != nil {
 		t.Loss, c.restated = &pb.LossWindow{}, true
 		c.check(t.Loss.UnmarshalVT(codec.Encode(e.Loss)))
+		c.renameWindow(t.Loss) // The entry may be from before a split.
 	}
 }

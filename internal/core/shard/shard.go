@@ -30,6 +30,10 @@ type Shard struct {
 	StepTenants uint32
 	// TrialBytes is the memory for trying the replays of one tenant (summary.go). It never changes.
 	TrialBytes int
+	// IsChild says that a split makes the shard. It never changes.
+	IsChild bool
+	// RescueInChild has a child's leader take in some writes (split_rescue.go). It never changes.
+	RescueInChild func(child uint32, writes [][]byte, done func(ok bool))
 	// Moments are shared by the node's shards. It never changes.
 	Moments *Moments
 
@@ -60,6 +64,10 @@ type Shard struct {
 	reviews        []review // the first is under way
 
 	clock clockKeeper
+
+	// See split_copy.go.
+	copy   atomic.Pointer[Copy]
+	sealed bool
 
 	undelivered undeliveredWrites
 	// decisionsSentAt is where the outbox ended once this leader had last passed on lost decisions.
@@ -205,6 +213,10 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 
 // propose takes a command in two parts, of which the second is encoded already. Protobuf reads two messages in a row as one.
 func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
+	if s.sealed {
+		done(refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d is splitting; try again", s.ID)))
+		return
+	}
 	s.requests.Add(1)
 	s.lastProposal++
 	now, wall := s.m.Now(), s.m.Wall()
@@ -235,7 +247,7 @@ func (s *Shard) replicate(c *shardpb.Command, rest []byte) error {
 func refused(e *pb.Error) Result { return Result{Response: e.Response()} }
 
 func (s *Shard) source(from storage.Reader) *source {
-	return &source{keys: s.keys, from: from, dictionaries: s.dictionaries}
+	return &source{keys: s.keys, from: from, dictionaries: s.dictionaries, descent: s.state.Descent}
 }
 
 // Changed implements replica.StateMachine.
@@ -288,6 +300,7 @@ func (s *Shard) Report() *pb.ShardStatus {
 		report.TenantsOwned = report.Tenants
 		report.TenantsAway = uint64(s.census.foreign)
 	}
+	report.ShardCount = a.ShardCount
 	report.HandoversPending = s.HandoversPending()
 	switch {
 	case a.Halted:

@@ -51,6 +51,7 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 		return nil, false
 	}
 	seed := &shardpb.Seed{Term: n.state.ShardState.Term, Snapshot: n.ID, Piece: n.piece, State: n.state}
+	seed.LayoutId = n.state.ShardState.LayoutId
 	n.piece++
 	return seed, n.shard.look(func(r *reading) {
 		size := 0
@@ -60,10 +61,13 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 				n.next, seed.State = bytes.Clone(key), nil
 				return false
 			}
+			if r.descent != nil && r.isForeignKey(n.keys.tableOf(key), n.keys.rest(key), value) {
+				return true
+			}
 			if portable := n.keys.portable(key); tableOf(portable).Scope() != schema.Regional {
 				if damage != nil {
 					if n.lost.has(damage) && n.keys.dispensable(key) {
-						portable, value = n.doWithout(portable, damage)
+						portable, value = doWithout(portable, n.lost, damage)
 					} else if value = n.repaired(r, damage); value == nil {
 						n.next, seed.State = bytes.Clone(key), nil
 						return false
@@ -86,9 +90,9 @@ func (k keys) dispensable(key []byte) bool {
 }
 
 // doWithout returns the portable key and the value that go in a lost value's place.
-func (n *Snapshot) doWithout(portable []byte, d *engine.Damage) (key, value []byte) {
+func doWithout(portable []byte, lost LostValues, d *engine.Damage) (key, value []byte) {
 	if tableOf(portable) == schema.Records {
-		return portable, standIn(n.lost[string(d.Key)], d.Checksum)
+		return portable, standIn(lost[string(d.Key)], d.Checksum)
 	}
 	return lackingKey(portable), lackingNote(d.Checksum)
 }

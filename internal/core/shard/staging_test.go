@@ -135,7 +135,7 @@ func lose(pieces []*shardpb.Seed, t schema.Table) (key, value []byte) {
 	for _, piece := range pieces {
 		if i := slices.IndexFunc(piece.Keys, func(key []byte) bool { return tableOf(key) == t }); i >= 0 {
 			key, value = piece.Keys[i], piece.Values[i]
-			piece.Keys[i], piece.Values[i] = new(Snapshot).doWithout(key, &engine.Damage{Checksum: engine.ChecksumOf(value)})
+			piece.Keys[i], piece.Values[i] = doWithout(key, nil, &engine.Damage{Checksum: engine.ChecksumOf(value)})
 			break
 		}
 	}

@@ -11,6 +11,8 @@ type source struct {
 	keys
 	from         storage.Reader
 	dictionaries *dictionaries
+	// descent tells which tenants are foreign (split_foreign.go). If it is nil, none is.
+	descent *shardpb.Descent
 	// applying is the state, if the reads are a command's (lostitems.go).
 	applying *shardpb.State
 	// judgingListed has a listing's reads go by the notes of items, as a command's do.
@@ -27,7 +29,7 @@ type source struct {
 
 // apart returns a source of the same keys whose errors are its own.
 func (s *source) apart() source {
-	return source{keys: s.keys, from: s.from, dictionaries: s.dictionaries}
+	return source{keys: s.keys, from: s.from, dictionaries: s.dictionaries, descent: s.descent}
 }
 
 func (s *source) check(err error) {
@@ -56,6 +58,14 @@ func (s *source) load(key []byte, m interface{ UnmarshalVTUnsafe([]byte) error }
 
 // scan visits the keys from start up to end until visit returns false. It must copy what it keeps.
 func (s *source) scan(start, end []byte, visit func(key, value []byte) bool) {
+	if s.descent.GetShedFrom() != nil {
+		s.scanStored(start, end, s.withoutLeftovers(visit))
+	} else {
+		s.scanStored(start, end, visit)
+	}
+}
+
+func (s *source) scanStored(start, end []byte, visit func(key, value []byte) bool) {
 	if s.mayHide() {
 		s.scanUnhidden(start, end, visit)
 		return

@@ -111,7 +111,7 @@ func (r *reading) beginTrial() (*change, *applier) {
 	}
 	tried := &trial{beneath: r.from}
 	c := &change{
-		source:    source{keys: r.keys, from: tried, dictionaries: r.dictionaries, applying: state},
+		source:    source{keys: r.keys, from: tried, dictionaries: r.dictionaries, applying: state, descent: r.descent},
 		workspace: &workspace{state: state, tenants: newTenantCache(r.keys, &TenantMemory{}, 0)},
 		shard:     r.shard, trial: tried, shardState: state.ShardState, here: r.shard.region,
 

@@ -32,6 +32,7 @@ type recovery struct {
 func (rc *recovery) restart(c *change, r replica.Restart) {
 	c.unixMs = 0 // no command says when, and the one before it may be in another batch on another replica
 	c.shardState.Incarnation = r.Nonce
+	c.noteRestartOfChild(r)
 	if a := c.shardState; r.Whole {
 		intact := (!a.Waiting || a.Proved || a.PresumedIntact) && (!r.Lossy || r.Presumed)
 		a.Proved = !r.Lossy && (a.Proved || !a.Waiting)

@@ -221,12 +221,13 @@ func (c *change) loadTenants() {
 		return true
 	})
 	if c.tenants.find(uncreated) == nil {
-		c.tenants.offer(uncreated, firstUncreated(c.shard.ID))
+		c.tenants.offer(uncreated, c.firstUncreated(c.shard.ID))
 	}
 }
 
 // firstUncreated gives half the shards to each region, so that either can create tenants during a cut.
-func firstUncreated(shard uint32) *row {
-	owner := pb.East + pb.Region(shard%2)
+// A child goes by the founded shard that it descends from.
+func (s *source) firstUncreated(shard uint32) *row {
+	owner := pb.East + pb.Region(s.descent.GetLayout().AncestorOf(shard, 0)%2)
 	return &row{home: owner, owner: owner, epoch: ownership.NextEpoch(0, owner)}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
@@ -46,13 +45,6 @@ func (rc *recovery) setAsideTrimmed(c *change, last *shardpb.Seed) {
 
 func (s *Shard) setAsideTrimmed(from source, own *ownership.ShardState, last *shardpb.Seed, unchanged func() bool) error {
 	survivor := last.State.ShardState
-	return s.group.SetAsideIfRoom(fmt.Sprintf("reseed-%x", last.Snapshot), func(yield func([]byte)) error {
-		old := replica.OldKeys{Unindexed: func() bool { return false }, KeepFiles: func() {}}
-		a := newAudit(from, old, &ownership.ShardState{Region: s.region, Outbox: survivor.Inbox, Inbox: survivor.Outbox}, func(_ uint64, write []byte) { yield(write) })
-		a.own = own
-		if a.auditAll(); !unchanged() {
-			return errChanged
-		}
-		return a.failure
-	})
+	successor := &ownership.ShardState{Region: s.region, Outbox: survivor.Inbox, Inbox: survivor.Outbox}
+	return s.setAsideLacked(fmt.Sprintf("reseed-%x", last.Snapshot), from, own, successor, anyItem, unchanged)
 }

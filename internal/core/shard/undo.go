@@ -174,7 +174,7 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 	}
 	e, raw := &shardpb.Entry{}, u.itemAt(&u.outbox, offset)
 	u.check(e.UnmarshalVTUnsafe(raw))
-	if u.hasSeq(e) {
+	if u.hasSeq(e) && !u.isForeignEntry(e) {
 		if e.Undo = u.undoOf(offset, e, in.First); raw == nil || e.Undo == nil {
 			u.check(fmt.Errorf("entry %d is above the undo floor, %d, and cannot be undone", offset, u.c.shardState.UndoFloor))
 			return nil, nil, 0

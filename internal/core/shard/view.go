@@ -15,6 +15,7 @@ type view struct {
 	dictionaries   *dictionaries // of the same bank
 	ready, leading bool
 	history        uint64
+	descent        *shardpb.Descent
 	takeovers      []*takeoverRecord
 	losses         []*shardpb.LossRecord
 	strandedOpen   uint64
@@ -86,12 +87,13 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		v.heldGenerations, v.oldKeys = state.HeldGenerations, furthest(furthest(state.KeysExpired, state.KeysExpiring), oldInboxKeys(state))
 		v.history = s.group.History()
 		v.purges, v.hasDeletions = s.purges, state.HasDeletions
+		v.descent = state.Descent
 		v.doubts = doubtsOfNonOwner(state)
 		v.losses, v.idempotencyGeneration = state.Losses, state.IdempotencyGeneration
 	} else {
 		v.ShardState = &ownership.ShardState{
 			Region: a.Region, Term: a.Term, ForkOffset: a.ForkOffset, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,
-			ForgottenTerm: a.ForgottenTerm, TakeoverId: a.TakeoverId, Claimant: a.Claimant,
+			ForgottenTerm: a.ForgottenTerm, TakeoverId: a.TakeoverId, Claimant: a.Claimant, ShardCount: a.ShardCount, LayoutId: a.LayoutId,
 			Outbox: endingAt(was.Outbox, a.Outbox.End), Inbox: endingAt(was.Inbox, a.Inbox.End),
 		}
 	}

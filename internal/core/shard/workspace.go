@@ -34,6 +34,8 @@ type workspace struct {
 
 	auditing bool // see owed.go
 
+	keyChanges []*shardpb.KeyChange // see split_copy.go
+
 	batchRoom change  // for each batch in turn
 	finished  *change // between Apply and Applied
 }
@@ -49,6 +51,7 @@ func (s *Shard) Load() error {
 		c.state.ShardState = ownership.NewShardState(s.region)
 	}
 	c.shardState = c.state.ShardState
+	c.descent = c.state.Descent
 	s.applier.banks.openBank(c)
 	holes, err := s.group.Holes()
 	c.check(err)
@@ -77,6 +80,7 @@ func (c *change) findLogEnds() {
 }
 
 func (s *Shard) Loaded() {
+	s.copy.Store(nil)
 	s.adoptState(true)
 	s.showTenants()
 	s.rebuildBloomFilters()

@@ -20,6 +20,7 @@ var statuses = map[pb.Code]codes.Code{
 	pb.Code_CODE_CONFLICT:             codes.Aborted,
 	pb.Code_CODE_STRANDED:             codes.DataLoss,
 	pb.Code_CODE_LOST:                 codes.DataLoss,
+	pb.Code_CODE_SPLIT:                codes.Aborted,
 	pb.Code_CODE_TRIMMED:              codes.OutOfRange,
 	pb.Code_CODE_PRECONDITION_FAILED:  codes.FailedPrecondition,
 	pb.Code_CODE_TOO_LARGE:            codes.InvalidArgument,

@@ -164,7 +164,7 @@ func (m *Market) read() *pb.Request {
 }
 
 func (m *Market) readLog(region pb.Region) *pb.Request {
-	read := &pb.ReadLogRequest{Origin: m.anyRegion(), Shard: m.rand.Uint32N(m.shards), Limit: 200}
+	read := &pb.ReadLogRequest{Origin: m.anyRegion(), Shard: m.rand.Uint32N(m.shards), Limit: 200, ShardCount: m.shards}
 	if offset, ok := m.sides[region].offsets[pb.LogName(read.Origin, read.Shard)]; ok {
 		read.After, read.Mark = &offset, m.sides[region].marks[pb.LogName(read.Origin, read.Shard)]
 	}

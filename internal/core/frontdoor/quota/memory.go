@@ -142,7 +142,8 @@ func Weight(request *pb.Request, encoded int) int {
 	texts := len(request.GetMove().GetTenants()) + len(request.GetClearLosses().GetIds()) +
 		len(request.GetVouch().GetHistories()) + len(request.GetGetMany().GetKeys()) +
 		len(request.GetCommit().GetResolves())
-	weight := requestBytes + 3*encoded + ListWeight(len(request.GetCommit().GetOps()), texts)
+	messages := len(request.GetCommit().GetOps()) + len(request.GetShardChanges().GetLineage().GetSplits())
+	weight := requestBytes + 3*encoded + ListWeight(messages, texts)
 	if request.Token() != "" || request.GetReadLog() != nil || request.GetChanges() != nil {
 		weight += waitingBytes
 	}

@@ -65,6 +65,9 @@ func (a *advice) showsNothing() (nothing bool) {
 func (a *advice) withholdsAsDeposed() bool {
 	deposed := a.lease.Standing().Deposed == a.region
 	for s := range a.local.all {
+		if a.mirror.Expects(s) {
+			continue
+		}
 		if account := s.ShardState(); (deposed || account.CatchingUp()) && (!account.Readable() || account.Regaining()) && !s.MovedAway() {
 			return true
 		}

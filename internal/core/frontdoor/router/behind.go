@@ -35,7 +35,7 @@ func (b *behind) review() {
 	now, topology, before := b.m.Now(), b.directory.Near(), *b.shards.Load()
 	isSelf := func(member int) bool { return topology.Members[member].Name == b.m.Self().Name }
 	var shards []uint32
-	for id := range uint32(len(b.local.shards)) {
+	for id := range uint32(b.local.count()) {
 		until := now
 		if _, was := slices.BinarySearch(before, id); was {
 			until = now.Add(limits.StaleAfter - caughtUpWithin)
@@ -44,7 +44,7 @@ func (b *behind) review() {
 			continue
 		}
 		// A node that has yet to hear from its directory may be placed anywhere.
-		if topology == nil || slices.ContainsFunc(topology.Shards[id], isSelf) {
+		if topology == nil || slices.ContainsFunc(topology.Replicas(id), isSelf) {
 			shards = append(shards, id)
 		}
 	}

@@ -21,6 +21,9 @@ func (g *gatherer) deletionProgress(actor string, request *pb.Request, reply fun
 			reply(g.fence.errFenced().Response())
 		case progress == nil || progress.Obstacle != "" || !files:
 			reply(response)
+		case files:
+			query := &pb.DeletionQuery{Files: true, Earlier: progress}
+			g.surveys.askAboutDeletion(id, query, func(own *pb.Response) { g.askRelatives(actor, id, 0, own, reply) })
 		default:
 			g.surveys.askAboutDeletion(id, &pb.DeletionQuery{Earlier: progress}, reply)
 		}

@@ -49,7 +49,7 @@ func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.
 			if terms := s.Terms(); terms != judged {
 				judged, unconfirmed = terms, r.fence.unconfirmed() || !r.fence.covers(terms, r.fence.lease.Standing())
 			}
-			granted := r.fence.lease.Grant(s.ID, s.History()).Leased(now)
+			granted := r.fence.lease.Grant(s.ID, s.History()).Leased(now) && r.fence.born(s)
 			if response, answer := reader.Read(s, request); answer == shard.Final && !deniesTenant(response) && !deniesCaller(response) {
 				response.Id, response.Unconfirmed = request.Id, unconfirmed || !granted
 				reply(response)
@@ -99,6 +99,8 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 		r.jobs.askGroup(r.local.shardOf(request.Tenant()), actor, request, reply)
 	case *pb.Request_DeletionQuery:
 		r.gatherer.deletionProgress(actor, request, reply)
+	case *pb.Request_Split:
+		r.gatherer.split(actor, request, reply)
 	case *pb.Request_PutCredential:
 		r.gatherer.putCredential(actor, request, reply)
 	case *pb.Request_ReadLog:

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
@@ -37,7 +38,7 @@ type feed struct {
 
 func (f *feed) changes(actor string, request *pb.Request, reply func(*pb.Response)) {
 	q := request.GetChanges()
-	cursor, refusal := openCursor(q, len(f.local.shards))
+	cursor, refusal := openCursor(q, f.local.layout(), cmp.Or(f.local.directory.Near().PlannedLayout(), f.local.founded))
 	if refusal != nil {
 		reply(refusal.Response())
 		return
@@ -120,6 +121,6 @@ func (f *feed) inquire(actor string, request *pb.Request, behind *pb.Response, r
 func probeOfPlace(request *pb.Request) *pb.Request {
 	q := request.GetShardChanges()
 	place := &pb.FeedPlace{At: q.Place.At, ReliesOn: q.Place.ReliesOn, Check: q.Place.Check}
-	probe := &pb.ShardChangesRequest{Shard: q.Shard, Tenant: q.Tenant, Place: place}
+	probe := &pb.ShardChangesRequest{Shard: q.Shard, Tenant: q.Tenant, Place: place, ShardCount: q.ShardCount}
 	return &pb.Request{Scope: request.Scope, Body: &pb.Request_ShardChanges{ShardChanges: probe}}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -19,9 +20,10 @@ import (
 // The cursor is not signed. One that is made up can only make its own feed wrong, since a request's tenant and
 // its token alone decide what it may be shown.
 type feedCursor struct {
-	// shards is how many the cluster has, and places are those of the shards from first on.
-	shards, first int
-	places        []*pb.FeedPlace
+	// places are those of these shards, in a layout.
+	layout *pb.Layout
+	shards []uint32
+	places []*pb.FeedPlace
 	// turn is the place that the next page begins with.
 	turn int
 	// drained says that the last page had some items, and left none.
@@ -35,48 +37,77 @@ const (
 
 var cursorSpelling = base64.RawURLEncoding.Strict()
 
-// shardsOf returns the shards that have tenants of a request's partition.
-func shardsOf(q *pb.ChangesRequest, shards int) (first, count int) {
+// shardsOf returns the shards that have tenants of a request's partition, in order.
+func shardsOf(q *pb.ChangesRequest, layout *pb.Layout) (shards []uint32) {
 	if q.Tenant != "" {
-		return int(pb.ShardOf(q.Tenant, shards)), 1
+		return []uint32{layout.ShardOf(q.Tenant)}
 	}
 	partitions := uint64(max(q.Partitions, 1))
 	firstHash := func(partition uint64) uint64 { return (partition<<32 + partitions - 1) / partitions }
-	shardOf := func(hash uint64) int { return int(hash * uint64(shards) >> 32) }
-	first = shardOf(firstHash(uint64(q.Partition)))
-	return first, shardOf(firstHash(uint64(q.Partition)+1)-1) - first + 1
+	first, end := firstHash(uint64(q.Partition)), firstHash(uint64(q.Partition)+1)
+	for shard, extent := range layout.Extents() {
+		if extent.First < end && first < extent.End {
+			shards = append(shards, uint32(shard))
+		}
+	}
+	return shards
 }
 
-// openCursor returns a request's cursor, or a new one.
-func openCursor(q *pb.ChangesRequest, shards int) (*feedCursor, *pb.Error) {
-	first, count := shardsOf(q, shards)
-	if count > limits.FeedShards {
+// openCursor returns a request's cursor, or a new one. The planned layout may be ahead of the region's.
+func openCursor(q *pb.ChangesRequest, layout, planned *pb.Layout) (*feedCursor, *pb.Error) {
+	c := &feedCursor{layout: layout, shards: shardsOf(q, layout)}
+	if count := layout.Count(); len(c.shards) > limits.FeedShards {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "one cursor follows at most %d shards, and this cluster has %d; "+
-			"give a partition I/N with N at least %d", limits.FeedShards, shards, shards/(limits.FeedShards-2)+1)
+			"give a partition I/N with N at least %d", limits.FeedShards, count, count/(limits.FeedShards-2)+1)
 	}
-	c := &feedCursor{shards: shards, first: first}
 	begin := func() *pb.FeedPlace { return &pb.FeedPlace{} }
 	if q.Cursor != "" {
-		given, ok := parseCursor(q)
+		given, count, ok := parseCursor(q)
+		known := planned.Founded <= count && count <= planned.Count()
+		if ok && known {
+			given.layout = planned.Through(count)
+			given.shards = shardsOf(q, given.layout)
+		}
 		switch {
-		case !ok || given.shards == shards && len(given.places) != count:
+		case !ok || count == layout.Count() && len(given.places) != len(given.shards):
 			return nil, pb.Errorf(pb.Code_CODE_INVALID, "the cursor is damaged, or was given for another tenant or "+
 				"partition; send the last page's next exactly as it was given, with the same tenant and partition")
-		case given.shards == shards:
-			given.first = first
+		case len(given.places) == len(given.shards):
 			return given, nil
 		}
 		begin = pb.UndonePlace // It is of the cluster whose backup this one was restored from.
 	}
-	for range count {
+	for range c.shards {
 		c.places = append(c.places, begin())
 	}
 	return c, nil
 }
 
+// follow gives each new shard of a layout the place of the one that it came from. Both have the logs up to there, since
+// no place moves on in a shard that has split unknown to its cursor.
+func (c *feedCursor) follow(q *pb.ChangesRequest, layout *pb.Layout) {
+	if layout.Count() <= c.layout.Count() {
+		return
+	}
+	var places []*pb.FeedPlace
+	shards, walks := shardsOf(q, layout), 0
+	for _, shard := range shards {
+		place := c.places[slices.Index(c.shards, layout.AncestorOf(shard, c.layout.Count()))].CloneVT()
+		if place.Walk != nil {
+			walks++
+		}
+		if place.Walk != nil && walks > feedWalks {
+			place.FallBehind()
+		}
+		places = append(places, place)
+	}
+	c.layout, c.shards = layout, shards
+	c.places, c.turn = places, 0
+}
+
 func (c *feedCursor) spell(q *pb.ChangesRequest) string {
 	b := []byte{cursorVersion}
-	b = protowire.AppendVarint(b, uint64(c.shards))
+	b = protowire.AppendVarint(b, uint64(c.layout.Count()))
 	b = protowire.AppendVarint(b, uint64(c.turn)<<1|protowire.EncodeBool(c.drained))
 	for _, p := range c.places {
 		b = appendPlace(b, p)
@@ -120,20 +151,20 @@ func cursorChecksum(q *pb.ChangesRequest, b []byte) uint32 {
 	return uint32(xxh3.HashSeed(b, xxh3.HashString(of)))
 }
 
-func parseCursor(q *pb.ChangesRequest) (_ *feedCursor, ok bool) {
+func parseCursor(q *pb.ChangesRequest) (_ *feedCursor, shards uint32, ok bool) {
 	b, err := cursorSpelling.DecodeString(q.Cursor)
 	end := len(b) - cursorChecksumBytes
 	if err != nil || end < 1 || b[0] != cursorVersion || cursorChecksum(q, b[:end]) != binary.BigEndian.Uint32(b[end:]) {
-		return nil, false
+		return nil, 0, false
 	}
 	in := &cursorReader{rest: b[1:end]}
-	c := &feedCursor{shards: int(in.number())}
+	c, shards := &feedCursor{}, uint32(in.number())
 	turn := in.number()
 	c.turn, c.drained = int(turn>>1), turn&1 == 1
 	for len(in.rest) > 0 {
 		c.places = append(c.places, in.place())
 	}
-	return c, !in.damaged && c.turn < len(c.places)
+	return c, shards, !in.damaged && c.turn < len(c.places)
 }
 
 // cursorReader has nothing left once it has met damage.

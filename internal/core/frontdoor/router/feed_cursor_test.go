@@ -3,6 +3,7 @@ package router
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,7 +15,7 @@ import (
 
 func TestTheLongestCursorFitsInAURLAndComesBackWhole(t *testing.T) {
 	q := &pb.ChangesRequest{}
-	c, _ := openCursor(q, limits.FeedShards)
+	c, _ := openUnsplit(q, limits.FeedShards)
 	far, name := &pb.LogOffsets{East: 1<<40 - 1, West: 1<<40 - 1}, strings.Repeat("n", limits.NameLength)
 	for i, p := range c.places {
 		p.At, p.Check = far, math.MaxUint32-uint32(i)
@@ -25,7 +26,7 @@ func TestTheLongestCursorFitsInAURLAndComesBackWhole(t *testing.T) {
 		}
 	}
 	q.Cursor = c.spell(q)
-	back, refusal := openCursor(q, limits.FeedShards)
+	back, refusal := openUnsplit(q, limits.FeedShards)
 	if len(q.Cursor) > limits.FeedCursorBytes || refusal != nil {
 		t.Fatalf("a cursor of %d bytes: %v", len(q.Cursor), refusal)
 	}
@@ -42,9 +43,9 @@ func TestEveryTenantIsInAShardOfItsPartition(t *testing.T) {
 			for i := range 1000 {
 				tenant := fmt.Sprint("shop-", i)
 				q := &pb.ChangesRequest{Partition: pb.PartitionOf(tenant, partitions), Partitions: partitions}
-				first, count := shardsOf(q, shards)
-				if shard := int(pb.ShardOf(tenant, shards)); shard < first || shard >= first+count || first+count > shards {
-					t.Fatalf("%v has %d of %d shards from %d on, and %s is in %d", q, count, shards, first, tenant, shard)
+				followed := shardsOf(q, &pb.Layout{Founded: uint32(shards)})
+				if shard := pb.ShardOf(tenant, shards); !slices.Contains(followed, shard) || int(slices.Max(followed)) >= shards {
+					t.Fatalf("%v has %v of %d shards, and %s is in %d", q, followed, shards, tenant, shard)
 				}
 			}
 		}
@@ -53,15 +54,20 @@ func TestEveryTenantIsInAShardOfItsPartition(t *testing.T) {
 
 func TestTheRefusalOfTooManyShardsNamesEnoughPartitions(t *testing.T) {
 	for _, shards := range []int{limits.FeedShards + 1, 1000, limits.Shards} {
-		_, refusal := openCursor(&pb.ChangesRequest{}, shards)
+		_, refusal := openUnsplit(&pb.ChangesRequest{}, shards)
 		var partitions uint32
 		if _, err := fmt.Sscan(refusal.Detail[strings.LastIndex(refusal.Detail, " "):], &partitions); err != nil {
 			t.Fatal(refusal)
 		}
 		for i := range partitions {
-			if _, refusal := openCursor(&pb.ChangesRequest{Partition: i, Partitions: partitions}, shards); refusal != nil {
+			if _, refusal := openUnsplit(&pb.ChangesRequest{Partition: i, Partitions: partitions}, shards); refusal != nil {
 				t.Fatal(refusal)
 			}
 		}
 	}
+}
+
+func openUnsplit(q *pb.ChangesRequest, shards int) (*feedCursor, *pb.Error) {
+	layout := &pb.Layout{Founded: uint32(shards)}
+	return openCursor(q, layout, layout)
 }

@@ -76,6 +76,7 @@ func (p *feedPage) awaitRound() {
 }
 
 func (p *feedPage) beginRound() {
+	p.cursor.follow(p.q, p.local.layout())
 	p.feedRound = feedRound{roundBegan: p.m.Now(), queue: make([]feedTurn, len(p.cursor.places))}
 	for i := range p.queue {
 		p.queue[i] = feedTurn{place: (p.cursor.turn + i) % len(p.queue), alone: i == 0}
@@ -146,14 +147,20 @@ func (p *feedPage) askNext() {
 	p.room = feedRoom{p.room.items - share.items, p.room.bytes - share.bytes}
 	p.asking++
 	q := &pb.ShardChangesRequest{
-		Shard: uint32(p.cursor.first + turn.place), Place: p.cursor.places[turn.place],
+		Shard: p.cursor.shards[turn.place], Place: p.cursor.places[turn.place],
 		Tenant: p.q.Tenant, Partition: p.q.Partition, Partitions: p.q.Partitions,
 		Items: uint32(share.items), Bytes: uint32(share.bytes),
 		First: p.alone && len(p.items) == 0, MayWalk: p.mayWalk(p.cursor.places[turn.place]),
 		Impatient: p.wait() < feedGap && len(p.items) == 0,
 	}
+	if layout := p.cursor.layout; len(layout.Splits) > 0 {
+		// A parent stands in for its child only until it divides, which it may do before this node hears of it.
+		q.ShardCount = min(layout.Count(), uint32(p.local.count()))
+		q.PlaceOf, q.Lineage = q.Shard, layout.LineageOf(q.Shard)
+		q.Shard = layout.AncestorOf(q.Shard, q.ShardCount)
+	}
 	// A refusal may come at once, and must not end the round under its caller.
-	answered := func(response *pb.Response) { p.m.Post(func() { p.take(q, response) }) }
+	answered := func(response *pb.Response) { p.m.Post(func() { p.take(turn.place, q, response) }) }
 	if q.Place.AwaitsWalk() && !q.MayWalk {
 		answered(&pb.Response{Body: &pb.Response_ShardChanges{ShardChanges: &pb.ShardChanges{
 			Place: q.Place, Stop: pb.FeedStop_FEED_STOP_BEHIND,
@@ -163,12 +170,16 @@ func (p *feedPage) askNext() {
 	p.ask(p.actor, &pb.Request{Scope: p.scope, Body: &pb.Request_ShardChanges{ShardChanges: q}}, answered)
 }
 
-func (p *feedPage) take(q *pb.ShardChangesRequest, response *pb.Response) {
+func (p *feedPage) take(place int, q *pb.ShardChangesRequest, response *pb.Response) {
 	defer p.proceed()
-	place, part := int(q.Shard)-p.cursor.first, response.GetShardChanges()
+	part := response.GetShardChanges()
 	p.asking--
 	p.room.items += int(q.Items) - len(part.GetItems())
 	p.room.bytes += int(q.Bytes) - int(part.GetBytes())
+	if response.GetError().GetCode() == pb.Code_CODE_SPLIT {
+		p.expecting = true // The next round follows the split.
+		return
+	}
 	if part == nil {
 		p.refusal = response
 		p.cursor.places[place] = q.Place.CloneVT() // A read that was given up may still have it.

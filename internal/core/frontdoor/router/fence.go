@@ -37,6 +37,9 @@ import (
 // mayPropose is the check before the commit. It checks the lease, and all else that a proposal needs. If it says no,
 // it has dealt with the job.
 func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
+	if w.heldBySplit(j, s) {
+		return false
+	}
 	standing := w.lease.Standing()
 	request := j.GetRequest()
 	commit := request.GetCommit()
@@ -90,6 +93,7 @@ func (w *writer) acknowledge(j *job, s *shard.Shard, result shard.Result) {
 	w.jobs.finish(j, &routerpb.Answer{
 		Response: result.Response, Tenants: result.Tenants,
 		ShardTerm: uint64(result.Term), LastOrder: result.LastOrder, Unfinished: result.Unfinished,
+		ShardCount: s.ShardState().ShardCount,
 	})
 }
 
@@ -118,7 +122,7 @@ func (f *fence) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
 
 // granted reports whether the lease is given to the shard's history. Other machines may have gone on without these.
 func (f *fence) granted(s *shard.Shard) bool {
-	return f.lease.Grant(s.ID, s.History()).Leased(f.m.Now())
+	return f.lease.Grant(s.ID, s.History()).Leased(f.m.Now()) && f.born(s)
 }
 
 // covers also says whether a shard's reads are confirmed. The region's lease is not enough for that. A region can have one

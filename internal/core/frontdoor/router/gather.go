@@ -31,9 +31,10 @@ type gatherer struct {
 func (g *gatherer) gather(actor string, request *pb.Request, reply func(*pb.Response), done func([]*pb.Response)) {
 	// Neighbouring shards share machines, so they are taken in strides.
 	var order []uint32
-	stride := (len(g.local.shards) + shardsAtOnce - 1) / shardsAtOnce
+	layout := g.local.layout()
+	stride := (int(layout.Count()) + shardsAtOnce - 1) / shardsAtOnce
 	for first := range stride {
-		for id := first; id < len(g.local.shards); id += stride {
+		for id := first; id < int(layout.Count()); id += stride {
 			order = append(order, uint32(id))
 		}
 	}
@@ -45,7 +46,7 @@ func (g *gatherer) gather(actor string, request *pb.Request, reply func(*pb.Resp
 		}
 		id := order[0]
 		order = order[1:]
-		g.jobs.askShard(actor, id, request, func(response *pb.Response) {
+		g.askListed(actor, id, layout, request, func(response *pb.Response) {
 			responses[id] = response
 			left--
 			switch {
@@ -53,6 +54,9 @@ func (g *gatherer) gather(actor string, request *pb.Request, reply func(*pb.Resp
 			case response.GetError() != nil:
 				failed = true
 				reply(response)
+			case response.ShardCount > layout.Count():
+				failed = true
+				reply(errSplitting(id).Response())
 			case left == 0:
 				done(responses)
 			default:
@@ -114,7 +118,7 @@ func (g *gatherer) listTakeovers(actor string, request *pb.Request, reply func(*
 		standing := g.lease.Standing()
 		for _, t := range all {
 			// A shard that has yet to hear of a takeover lists nothing, and so cannot say that it is incomplete.
-			if (standing.Deposed.Valid() || anyUnconfirmed(responses)) && t.Term >= standing.Term && listedBy[t] < len(g.local.shards) {
+			if (standing.Deposed.Valid() || anyUnconfirmed(responses)) && t.Term >= standing.Term && listedBy[t] < g.local.count() {
 				t.Complete = false
 			}
 		}
@@ -126,7 +130,7 @@ func (g *gatherer) listTakeovers(actor string, request *pb.Request, reply func(*
 }
 
 // paging fills one page of a list that runs through the shards in order. Its cursor is a shard's
-// number, a dot, and that shard's own cursor.
+// number, a dot, and that shard's own cursor. Once a shard has split, a dash and the count of shards follow the number.
 type paging[T interface{ SizeVT() int }] struct {
 	gatherer *gatherer
 	actor    string
@@ -135,6 +139,8 @@ type paging[T interface{ SizeVT() int }] struct {
 	unwrap   func(*pb.Response) (items []T, next string)
 	wrap     func(items []T, next string) *pb.Response
 
+	// layout is the one that the list began under.
+	layout      *pb.Layout
 	items       []T
 	size        int
 	unconfirmed bool
@@ -142,11 +148,35 @@ type paging[T interface{ SizeVT() int }] struct {
 
 func (p *paging[T]) start(cursor string, limit uint32) {
 	number, inner, _ := strings.Cut(cmp.Or(cursor, "0"), ".")
-	if id, err := strconv.ParseUint(number, 10, 32); err != nil || int(id) >= len(p.gatherer.local.shards) {
+	now := p.gatherer.local.layout()
+	p.layout = now
+	number, count, hasCount := strings.Cut(number, "-")
+	id, badID := strconv.ParseUint(number, 10, 32)
+	shards, badCount := strconv.ParseUint(count, 10, 32)
+	if cursor != "" {
+		p.layout = now.Through(uint32(shards))
+	}
+	listedParent := func(s *pb.Split) bool { return s.Child >= p.layout.Count() && uint64(s.Parent) <= id }
+	switch {
+	case badID != nil || hasCount && badCount != nil || shards > limits.Shards:
 		p.reply(shard.BadCursor().Response())
-	} else {
+	case uint32(shards) > now.Count():
+		p.reply(errSplitting(uint32(id)).Response())
+	case uint32(id) >= p.layout.Count():
+		p.reply(shard.BadCursor().Response())
+	case slices.ContainsFunc(now.Splits, listedParent):
+		p.reply(errListSplit().Response())
+	default:
+		p.layout = now
 		p.fill(uint32(id), inner, limits.Page(limit))
 	}
+}
+
+func (p *paging[T]) cursor(id uint32, inner string) string {
+	if len(p.layout.Splits) == 0 {
+		return fmt.Sprintf("%d.%s", id, inner)
+	}
+	return fmt.Sprintf("%d-%d.%s", id, p.layout.Count(), inner)
 }
 
 // startFor is start for a list that may be of one tenant. Its cursor is then that of the tenant's shard.
@@ -164,7 +194,10 @@ func (p *paging[T]) startFor(tenant, cursor string, limit uint32) {
 }
 
 func (p *paging[T]) fill(id uint32, cursor string, room int) {
-	p.gatherer.jobs.askShard(p.actor, id, p.ask(cursor, uint32(room)), func(response *pb.Response) {
+	p.gatherer.askListed(p.actor, id, p.layout, p.ask(cursor, uint32(room)), func(response *pb.Response) {
+		if response.ShardCount > p.layout.Count() {
+			response = errSplitting(id).Response()
+		}
 		if response.GetError() != nil {
 			p.reply(response)
 			return
@@ -176,13 +209,13 @@ func (p *paging[T]) fill(id uint32, cursor string, room int) {
 		}
 		switch {
 		case next != "":
-			next = fmt.Sprintf("%d.%s", id, next)
-		case int(id)+1 == len(p.gatherer.local.shards):
+			next = p.cursor(id, next)
+		case id+1 == p.layout.Count():
 		case len(items) < room && p.size < limits.PageBytes:
 			p.fill(id+1, "", room-len(items))
 			return
 		default:
-			next = fmt.Sprintf("%d.", id+1)
+			next = p.cursor(id+1, "")
 		}
 		page := p.wrap(p.items, next)
 		page.Unconfirmed = p.unconfirmed

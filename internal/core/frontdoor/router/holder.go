@@ -20,7 +20,7 @@ func (r *relay) holderOf(j *job) *directory.Member {
 	if topology == nil {
 		return nil
 	}
-	for _, replica := range topology.Shards[j.Group] {
+	for _, replica := range topology.Replicas(j.Group) {
 		if m := &topology.Members[replica]; m.Name == moment.Holder && !m.Down {
 			return m
 		}

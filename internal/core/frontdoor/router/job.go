@@ -169,8 +169,8 @@ type dispatcher struct {
 }
 
 func (d *dispatcher) askShard(actor string, id uint32, request *pb.Request, reply func(*pb.Response)) {
-	if int(id) >= len(d.local.shards) {
-		reply(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %d; this cluster has %d", id, len(d.local.shards)).Response())
+	if int(id) >= d.local.count() {
+		reply(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %d; this cluster has %d", id, d.local.count()).Response())
 		return
 	}
 	d.askGroup(id, actor, request, reply)
@@ -273,6 +273,9 @@ func errNoAnswer() *pb.Error {
 func (d *dispatcher) refuse(j *job, e *pb.Error) { d.respond(j, e.Response()) }
 
 func (d *dispatcher) respond(j *job, response *pb.Response) {
+	if d.followSplit(j, response.GetError()) {
+		return
+	}
 	respond := j.respond
 	if respond == nil {
 		d.finish(j, &routerpb.Answer{Response: response})
@@ -290,8 +293,9 @@ func (d *dispatcher) decline(j *job, why *pb.Response) {
 func (d *dispatcher) finish(j *job, a *routerpb.Answer) {
 	if j.respond != nil {
 		d.respond(j, a.Response)
+		return
 	}
-	if j.answered() {
+	if j.answered() || d.followSplit(j, a.Response.GetError()) {
 		return
 	}
 	if j.changes() && j.source == nearNode {

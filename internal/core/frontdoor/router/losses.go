@@ -46,7 +46,7 @@ func (g *gatherer) clearLosses(actor string, request *pb.Request, reply func(*pb
 	byShard := map[uint32][]string{}
 	for _, id := range request.GetClearLosses().GetIds() {
 		number, ok := shard.OfLoss(id)
-		if !ok || int(number) >= len(g.local.shards) {
+		if !ok || int(number) >= g.local.count() {
 			reply(shard.NoSuchLoss(id).Response())
 			return
 		}

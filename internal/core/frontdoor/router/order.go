@@ -58,7 +58,7 @@ func (o *orderRunner) carryOut(j *job) {
 	request, reply := j.GetRequest(), func(response *pb.Response) { o.jobs.respond(j, response) }
 	switch request.GetBody().(type) {
 	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_GetOperation, *pb.Request_ListOperations,
-		*pb.Request_Init, *pb.Request_ReplayStranded, *pb.Request_DeleteTenant:
+		*pb.Request_Init, *pb.Request_ReplayStranded, *pb.Request_DeleteTenant, *pb.Request_Split:
 		o.orders.Do(j.Actor, request, reply)
 	case *pb.Request_ClearLosses:
 		ids := request.GetClearLosses().GetIds()

@@ -63,7 +63,7 @@ const aloneWait = time.Second
 // so it refuses a write early, and the client finds another node.
 func (r *relay) awaitLeader(j *job, local *shard.Shard) {
 	topology := r.directory.Near()
-	hasOthers := local != nil && topology != nil && len(topology.Shards[j.Group]) > 1
+	hasOthers := local != nil && topology != nil && len(topology.Replicas(j.Group)) > 1
 	alone := hasOthers && j.isWrite() && local.Status().Ready && local.Alone()
 	if alone && (local.Isolated() || r.m.Now().Sub(j.began) >= aloneWait) {
 		r.jobs.refuse(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE,
@@ -168,7 +168,7 @@ func (r *relay) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 	if topology == nil || local != nil && local.Status().Ready && j.changes() {
 		return machine.Peer{}, false // an election is under way, and this node will hear of its end first
 	}
-	replicas := topology.Shards[j.Group]
+	replicas := topology.Replicas(j.Group)
 	for i := range replicas {
 		m := topology.Members[replicas[(j.hops+i)%len(replicas)]]
 		if !m.Down && !r.leaderWatch.shuns(m.Peer, j, len(replicas)) && m.Name != r.m.Self().Name {

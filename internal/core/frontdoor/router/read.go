@@ -120,6 +120,8 @@ func (r *reader) passFromBehind(j *job, s *shard.Shard) {
 func (r *reader) consider(j *job, s *shard.Shard, response *pb.Response, answer shard.Answer) {
 	doubtful := answer == shard.Doubtful || answer == shard.Provisional && !s.Status().Leading
 	switch {
+	case answer == shard.Moved:
+		r.jobs.respond(j, response)
 	case r.inquireFirst(j, s, response):
 	case deniesTenant(response) && j.confirmed == 0:
 		r.readLatest(j, s)
@@ -181,7 +183,7 @@ func (r *reader) considerUnfit(j *job, s *shard.Shard, refusal *pb.Response) {
 		// A restarted node never shows less than before, and another follower may be behind that.
 		j.Latest = true
 		r.relay.pass(j, s, refusal)
-	case s.ShardState().Readable() || r.fence.soonConfirmed(s):
+	case s.ShardState().Readable() || r.fence.soonConfirmed(s) || !r.fence.born(s):
 		r.jobs.readAgain(j, refusal)
 	default:
 		r.jobs.respond(j, refusal) // no other replica knows better

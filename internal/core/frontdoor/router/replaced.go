@@ -87,7 +87,7 @@ func (w *leaderWatch) inquireAbout(d *delegate) {
 	topology := w.directory.Near()
 	question := &routerpb.Question{Group: d.group}
 	var others []machine.Peer
-	for _, i := range topology.Shards[d.group] {
+	for _, i := range topology.Replicas(d.group) {
 		if m := topology.Members[i]; m.Peer == d.peer {
 			question.Body = &routerpb.Question_Replaced{Replaced: m.Name}
 		} else {

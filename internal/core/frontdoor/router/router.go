@@ -115,7 +115,10 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	deadlines, passedBytes := machine.NewDeadlines(m), max(parts.PassedBytes, leastPassedBytes)
 	r.moments = shard.NewMoments(m, passedBytes)
 
-	r.local = localReplicas{shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards)}
+	r.local = localReplicas{
+		directory: r.Directory, founded: &pb.Layout{Founded: uint32(shards)},
+		shards: make([]atomic.Pointer[shard.Shard], limits.Shards), leaders: make([]string, limits.Shards),
+	}
 	r.fence = fence{m: m, region: r.region, lease: r.Lease}
 	r.peers = peers{
 		m:    m,
@@ -146,7 +149,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r.relay = relay{
 		m: m, deadlines: deadlines, directory: r.Directory,
 		local: &r.local, peers: &r.peers, leaderWatch: &r.leaderWatch, jobs: &r.jobs, remote: &r.remote,
-		floors: make([]uint64, shards),
+		floors: make([]uint64, limits.Shards),
 	}
 	r.leaderWatch = leaderWatch{
 		m: m, deadlines: deadlines, directory: r.Directory,
@@ -161,7 +164,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r.remote = remoteReads{
 		m: m, region: r.region, lease: r.Lease, mirror: r.Mirror,
 		local: &r.local, fence: &r.fence, jobs: &r.jobs,
-		line: call.NewLine(m, machine.TopicRemoteRead, r.serveRemoteRead), floors: make([]uint64, shards),
+		line: call.NewLine(m, machine.TopicRemoteRead, r.serveRemoteRead), floors: make([]uint64, limits.Shards),
 		seeking: map[uint32][]*job{}, out: quota.NewMemory(mostRemoteWeight),
 	}
 	r.remote.line.SendLargeAnswersBy(machine.TopicRemotePage)
@@ -206,6 +209,8 @@ func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	s.StepTenants = r.StepTenants
 	s.Moments = r.moments
 	s.TrialBytes = max(r.PassedBytes, leastPassedBytes)
+	s.IsChild = s.ID >= r.local.founded.Founded
+	r.local.end.Store(max(r.local.end.Load(), s.ID+1))
 	r.local.shards[s.ID].Store(s)
 	r.Mirror.Opened(s)
 	return s
@@ -214,6 +219,7 @@ func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 // Applied implements shard.Observer, as do Changed and Closed.
 func (r *Router) Applied(s *shard.Shard, appended [][]byte) {
 	r.Mirror.Applied(s, appended)
+	r.local.hearOfSplits(s.ShardState().ShardCount)
 	r.reader.wake(s)
 }
 
@@ -254,7 +260,11 @@ func (r *Router) routes() *pb.Response {
 	for _, m := range topology.Members {
 		routes.Nodes = append(routes.Nodes, &pb.RouteNode{Name: m.Name, Grpc: m.GRPC, Http: m.HTTP, Down: m.Down})
 	}
-	for _, replicas := range topology.Shards {
+	layout := r.local.layout()
+	if len(layout.Splits) > 0 {
+		routes.Layout = layout
+	}
+	for _, replicas := range topology.Shards[:layout.Count()] {
 		route := &pb.Route{}
 		for _, member := range replicas {
 			route.Copies = append(route.Copies, uint32(member))
@@ -279,6 +289,8 @@ func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64
 		Question: &routerpb.Question{Group: id, Body: &routerpb.Question_Move{Move: move}},
 		reply: func(a *routerpb.Answer) {
 			mark := ownership.Mark{Term: ownership.Term(a.ShardTerm), LastOrder: a.LastOrder, Unfinished: a.Unfinished}
+			mark.ShardCount = a.ShardCount
+			r.local.hearOfSplits(a.ShardCount)
 			done(a.Tenants, mark, a.Response.GetError())
 		},
 	}, limits.WriteWait)

@@ -31,7 +31,7 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		standing := r.lease.Standing()
 		status := &pb.StatusResponse{
 			Region: r.region, Term: standing.Term, Deposed: standing.Deposed, Witness: standing.Witness,
-			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.local.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
+			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(r.local.count()), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
 		}
 		status.StrandedComplete, status.CopiesBehind = r.fence.ledgerSettled(), s.replicasBehind
 		status.NodesUnused = r.directory.Near().Unused()
@@ -58,7 +58,14 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		if standing.Deposed == r.region { // the other region has taken every tenant
 			status.TenantsInTransit, status.TenantsInTransitNames = 0, nil
 		}
+		status.Splitting = r.directory.Near().Splitting()
+		if layout := r.local.layout(); len(layout.Splits) > 0 {
+			status.Layout = layout
+		}
 		status.Link.LagSeconds = pb.LagSecondsOf(s.shards)
+		if s.missesShards {
+			status.Link.LagSeconds = pb.UnknownLag.Seconds()
+		}
 		status.Link.LagUnknown = !pb.LagKnown(status.Link.LagSeconds)
 		status.Waits = s.waits
 		status.State = r.state(standing, s, status, states)
@@ -118,7 +125,7 @@ func (r *statusReporter) state(standing lease.Standing, s *survey, status *pb.St
 	switch {
 	case standing.Deposed == r.region && standing.LinkUp || shards["rejoining"]+shards["reseeding"] > 0:
 		return "rejoining"
-	case !r.leased(standing, s) || shards["waiting"] > 0 || shards[""] == len(r.local.shards) || r.mostlyLost(status):
+	case !r.leased(standing, s) || shards["waiting"] > 0 || shards[""] == r.local.count() || r.mostlyLost(status):
 		return "fenced"
 	default:
 		return "serving"

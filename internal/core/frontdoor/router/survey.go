@@ -46,6 +46,9 @@ type surveys struct {
 
 // survey is what the region's nodes say of themselves.
 type survey struct {
+	// missesShards says that some shard has been through a split which this node's cluster map lacks.
+	missesShards bool
+
 	// shards has each shard's leader's report or else a follower's; nil if no replica is ready.
 	shards         []*pb.ShardStatus
 	traffic        []*pb.NodeTraffic
@@ -157,6 +160,10 @@ func (v *surveys) report() *routerpb.Answer {
 			"since that would leave under a fifth of their disks. Bring back the nodes that are down, or add nodes",
 			strings.Join(cramped, ", ")))
 	}
+	if v.directory.SplitsDiffer() {
+		a.Alarms = append(a.Alarms, alarm.SplitsDiffer.Sayf("the regions have split their shards in different ways, "+
+			"so those shards exchange nothing. One of them is on disks from before a recovery"))
+	}
 	for _, node := range v.host.BrokenLinks() {
 		self := v.m.Self().Name // both ends use the same words, so that the link is listed once
 		a.Alarms = append(a.Alarms, alarm.NodesApart.Sayf("%s and %s cannot reach each other, so their shards would stop if the node that leads them did. "+
@@ -267,7 +274,12 @@ func (v *surveys) runSurvey() {
 }
 
 func (v *surveys) sum(answers ...*routerpb.Answer) *survey {
-	s := &survey{shards: make([]*pb.ShardStatus, len(v.local.shards))}
+	for _, a := range answers {
+		for _, report := range a.GetShards() {
+			v.local.hearOfSplits(report.ShardCount)
+		}
+	}
+	s := &survey{shards: make([]*pb.ShardStatus, v.local.count())}
 	for _, a := range answers {
 		s.add(a)
 	}
@@ -276,6 +288,7 @@ func (v *surveys) sum(answers ...*routerpb.Answer) *survey {
 
 func (s *survey) add(a *routerpb.Answer) {
 	for _, report := range a.GetShards() {
+		s.missesShards = s.missesShards || int(report.ShardCount) > len(s.shards)
 		if int(report.Shard) < len(s.shards) {
 			s.shards[report.Shard] = merge(s.shards[report.Shard], report)
 		}

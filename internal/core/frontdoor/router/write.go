@@ -59,6 +59,9 @@ func (w *writer) write(j *job) {
 		w.relay.pass(j, s, errNotHere(j))
 		return
 	}
+	if w.heldBySplit(j, s) {
+		return
+	}
 	if e := shard.Unwritable(s.ShardState()); e != nil {
 		w.hesitate(j, e, w.fence.soonConfirmed(s))
 		return
@@ -161,6 +164,9 @@ func (w *writer) awaitTenant(j *job, s *shard.Shard, tenant string, response *pb
 	switch _, epoch, cached := s.Owner(tenant); {
 	case epoch != 0:
 		w.jobs.respond(j, response)
+	case !s.Holds(tenant):
+		j.uncertain = true // The child asks the other region again.
+		w.jobs.refuse(j, s.ErrSplit())
 	case w.mirror.Silence(s.ID, j.entered()) >= limits.RemoteRetryWait:
 		w.jobs.refuse(j, pb.Unknownf(pb.Code_CODE_OWNER_UNREACHABLE, "%s has the tenant, but fell silent before it had sent it here; repeat the request",
 			w.region.Other().Name()))

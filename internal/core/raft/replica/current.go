@@ -90,6 +90,9 @@ func (h *Host) reviewReadiness() {
 
 // needed reports whether the group counts on this node, or may.
 func (pv *prover) needed() bool {
+	if spare := pv.host.config.HasNoTenantsYet; spare != nil && spare(pv.id) {
+		return false
+	}
 	return !pv.verifier.unplaced() && (pv.placement != nil || !pv.verifier.outsider)
 }
 

@@ -46,6 +46,8 @@ type Config struct {
 	CanReseed func(_ GroupID, summary []byte) bool
 	// Unsent must be set with CanReseed, and follows that. It lists what replicas with these summaries had, and the other region lacks.
 	Unsent func(_ GroupID, summaries [][]byte) Checklist
+	// HasNoTenantsYet, if set, reports whether a group is a child whose parent has yet to divide. A node is ready without it.
+	HasNoTenantsYet func(GroupID) bool
 	// Labelled, if set, names the keys of a shard whose values an Auditor must be able to find without the index. See unindexed.go.
 	Labelled func(id GroupID, key []byte) bool
 	// Recall, if set, yields what another replica of a shard may hold under a key, for values that are kept differently here. See repair.go.

@@ -182,13 +182,15 @@ func (a *agent) takeStock() bool {
 		}
 	}
 	old, recorded := a.holdings, uint32(a.host.Level())
-	if old != nil && recorded == old.RecordedLevel && a.Disk() == old.Disk && slices.Equal(missed, old.Missed) && slices.EqualFunc(replicas, old.Replicas, a.sameReplica) {
+	splits := a.unplannedSplits()
+	same := old != nil && len(splits) == len(old.Splits) && recorded == old.RecordedLevel && a.Disk() == old.Disk
+	if same && slices.Equal(missed, old.Missed) && slices.EqualFunc(replicas, old.Replicas, a.sameReplica) {
 		return false
 	}
 	self := a.config
 	a.holdings = &directorypb.Holdings{
 		Revision: old.GetRevision() + 1, Zone: self.Zone, Grpc: self.GRPC, Http: self.HTTP, Missed: missed,
-		Version: self.Version, NewestLevel: uint32(self.NewestLevel), RecordedLevel: recorded, Disk: a.Disk(),
+		Version: self.Version, NewestLevel: uint32(self.NewestLevel), RecordedLevel: recorded, Disk: a.Disk(), Splits: splits,
 	}
 	for _, c := range replicas {
 		a.holdings.Replicas = append(a.holdings.Replicas, &directorypb.Replica{

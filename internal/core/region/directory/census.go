@@ -99,6 +99,7 @@ func (st *controller) restore(later *clusterMap) *clusterMap {
 	change.Refounded = later.Refounded || len(st.clusterMap().Groups) == 0
 	had, recalled := levelsOf(st.clusterMap()), levelsOf(later)
 	change.Levels = levels{recalled.offered, max(had.required, recalled.required), max(had.inUse, recalled.inUse)}.stored()
+	change.SplitPlan = st.recalledPlan(later)
 	for _, m := range later.Members {
 		m = m.CloneVT()
 		m.Down = false

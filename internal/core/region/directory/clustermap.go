@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -47,6 +49,7 @@ func amended(c, change *clusterMap) *clusterMap {
 		Groups:      overlay(c.Groups, change.GetGroups(), byID),
 		Credentials: overlay(c.Credentials, change.GetCredentials(), byNameAndHash),
 		Levels:      cmp.Or(change.GetLevels(), c.Levels),
+		SplitPlan:   cmp.Or(change.GetSplitPlan(), c.SplitPlan),
 		Refounded:   change.GetRefounded() || c.Refounded,
 	}
 }
@@ -61,6 +64,9 @@ func difference(c, next *clusterMap) (change *clusterMap, ok bool) {
 	if l := levelsOf(next); l != levelsOf(c) {
 		change.Levels = l.stored()
 	}
+	if next.SplitPlan != c.SplitPlan && !proto.Equal(next.SplitPlan, c.SplitPlan) {
+		change.SplitPlan = cmp.Or(next.SplitPlan, &splitPlan{})
+	}
 	for _, m := range removed {
 		change.Removed = append(change.Removed, m.Name)
 	}
@@ -69,7 +75,7 @@ func difference(c, next *clusterMap) (change *clusterMap, ok bool) {
 
 func isEmpty(change *clusterMap) bool {
 	return len(change.GetMembers())+len(change.GetGroups())+len(change.GetCredentials())+len(change.GetRemoved()) == 0 &&
-		change.GetLevels() == nil && !change.GetRefounded()
+		change.GetLevels() == nil && change.GetSplitPlan() == nil && !change.GetRefounded()
 }
 
 func memberIndex(c *clusterMap, name string) (int, bool) {

@@ -103,7 +103,7 @@ func (st *controller) plan() (*clusterMap, error) {
 	if st.census.over = !counting; counting {
 		return change, nil
 	}
-	for _, planner := range []func() *clusterMap{st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.raiseLevels, st.move} {
+	for _, planner := range []func() *clusterMap{st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.raiseLevels, st.planSplits, st.placeUnformed, st.move} {
 		if change := planner(); !isEmpty(change) {
 			return change, nil
 		}
@@ -132,6 +132,7 @@ func (st *controller) publish() {
 func (st *controller) observed() *clusterMap {
 	c := st.clusterMap()
 	seen := &clusterMap{Version: c.Version, Members: slices.Clone(c.Members), Groups: slices.Clone(c.Groups), Credentials: c.Credentials, Levels: c.Levels, Refounded: c.Refounded}
+	seen.SplitPlan = c.SplitPlan
 	for i, m := range c.Members {
 		if !st.up(m.Name) {
 			seen.Members[i] = m.CloneVT()

@@ -36,7 +36,7 @@ func (st *controller) aim() {
 			nodes = append(nodes, placement.Node{Name: m.Name, Zone: m.Zone})
 		}
 	}
-	if slices.Equal(nodes, g.nodes) {
+	if slices.Equal(nodes, g.nodes) && (g.groups == nil || len(g.groups) == len(c.Groups)) {
 		return
 	}
 	*g = goal{nodes: nodes, since: st.m.Now(), handedOverAt: map[uint32]machine.Instant{}}
@@ -46,7 +46,8 @@ func (st *controller) aim() {
 	}
 	// With too few nodes to go to, a replica that is away is still worth more than none.
 	if last := len(groups) - 1; len(nodes) >= min(placement.Replicas, len(c.Members)) {
-		g.groups = append(st.arrange(groups[:last]), placement.Mend(nodes, groups[last]))
+		g.groups = st.youngestFirst(st.arrange(st.youngestFirst(groups[:last])))
+		g.groups = append(g.groups, placement.Mend(nodes, groups[last]))
 	}
 }
 
@@ -62,13 +63,16 @@ func (st *controller) move() *clusterMap {
 	for _, repairing := range []bool{true, false} {
 		for i, target := range st.goal.groups {
 			g := c.Groups[i]
+			if !repairing && st.Near().Splitting().Concerns(g.Id) {
+				continue // A change of leader would begin its copy again.
+			}
 			if g.Unsure || slices.Equal(g.Nodes, target) || st.damaged(g) != repairing || !repairing && !rested {
 				continue
 			}
 			var nodes []string
 			if !sameNames(g.Nodes, target) {
 				nodes = st.step(g, target, repairing, busy)
-			} else if i < st.config.Shards && g.Nodes[0] != target[0] && handovers < handoverPace {
+			} else if g.Id != uint32(replica.DirectoryGroup) && g.Nodes[0] != target[0] && handovers < handoverPace {
 				nodes, handovers = target, handovers+1
 			}
 			if nodes != nil {

@@ -15,6 +15,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/vfs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // DefaultReplaceAfter outlasts a reboot.
@@ -81,6 +82,7 @@ type Service struct {
 	maySit func(addresses []string) bool
 	// workCounter may be nil.
 	workCounter WorkCounter
+	knownSplits func() []*pb.Split
 }
 
 // New returns a service that knows what the node knew when it last ran. It does nothing until Start.

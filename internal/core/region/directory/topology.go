@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/region/placement"
 	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // Topology is one region's members and placement at some moment. It is never changed once shared.
@@ -20,7 +21,10 @@ type Topology struct {
 	Directory []int
 	// Refounded says that the region's shards are older than its directory, which therefore cannot tell which of them have served.
 	Refounded bool
-	digest    uint64
+	// FinishedShards counts the shards whose splits both regions have carried out. Shards may have one more, or several after a loss.
+	FinishedShards uint32
+	layout         *pb.Layout
+	digest         uint64
 }
 
 // Member is a node of a region.
@@ -87,11 +91,14 @@ type Geography interface {
 }
 
 // newTopology returns what the rest of the node sees of a cluster map, or nil unless it places every group.
-func newTopology(c *clusterMap, site machine.Site, shards int) *Topology {
+func newTopology(c *clusterMap, site machine.Site, founded int) *Topology {
+	layout := &pb.Layout{Founded: uint32(founded), Splits: c.SplitPlan.GetSplits()}
+	shards := int(layout.Count())
 	if len(c.Groups) != shards+1 {
 		return nil
 	}
 	a := &Topology{Members: make([]Member, len(c.Members)), Refounded: c.Refounded}
+	a.layout, a.FinishedShards = layout, layout.Founded+c.SplitPlan.GetFinished()
 	index := make(map[string]int, len(c.Members))
 	digest := fnv.New64a()
 	for i, m := range c.Members {

@@ -42,13 +42,13 @@ func (l *leadership) admit(actor, kind string, to pb.Region, tenants []string, r
 	trial := &job{record: &failoverpb.Record{
 		Operation: &pb.Operation{Kind: kind}, Term: l.lease.Standing().Term, To: to, Order: l.m.Random() | 1,
 	}}
-	trial.tenants = l.byShard(tenants)
 	record := trial.record
-	record.ShardTerms = make([]uint64, len(l.directory.Near().Shards))
+	record.ShardTerms = make([]uint64, l.shards.Layout().Count())
+	trial.tenants = l.byShard(record, tenants)
 	record.LastOrders = make([]uint64, len(record.ShardTerms))
 	record.Pending = slices.Sorted(maps.Keys(trial.tenants))
 	if kind == kindFailback {
-		for shard := range l.directory.Near().Shards {
+		for shard := range record.ShardTerms {
 			record.Pending = append(record.Pending, uint32(shard))
 		}
 	}
@@ -57,6 +57,9 @@ func (l *leadership) admit(actor, kind string, to pb.Region, tenants []string, r
 		l.admitting--
 		if err == nil && l.over() {
 			err = leaderChanged()
+		}
+		if err.GetCode() == pb.Code_CODE_SPLIT || int(l.shards.Layout().Count()) > len(record.ShardTerms) {
+			err = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a shard has just split; try again")
 		}
 		if err != nil {
 			err.OutcomeUnknown = false
@@ -151,10 +154,12 @@ func (l *leadership) dryRun(j *job, done func(total uint64, err *pb.Error)) {
 	}
 }
 
-func (l *leadership) byShard(tenants []string) map[uint32][]string {
+// byShard goes by the shards that there were when the operation began.
+func (l *leadership) byShard(record *failoverpb.Record, tenants []string) map[uint32][]string {
+	layout := l.directory.Near().PlannedLayout().Through(uint32(len(record.ShardTerms)))
 	shards := map[uint32][]string{}
 	for _, tenant := range tenants {
-		shard := pb.ShardOf(tenant, len(l.directory.Near().Shards))
+		shard := layout.ShardOf(tenant)
 		shards[shard] = append(shards[shard], tenant)
 	}
 	return shards

@@ -35,12 +35,17 @@ type Shards interface {
 	// Move has a shard carry out an order, once however often it is sent. done runs when the other
 	// region has it, with the number of tenants that it concerns and how it found the shard.
 	Move(shard uint32, order ownership.Order, done func(tenants uint64, mark ownership.Mark, err *pb.Error))
+	// Layout returns the splits that the node routes by.
+	Layout() *pb.Layout
 	// Do serves any request.
 	Do(actor string, r *pb.Request, reply func(*pb.Response))
 }
 
 // Driver runs on every node, and acts on the one that leads the directory.
 type Driver struct {
+	// FixedShards is set by tests whose few shards must stay so, however many nodes they add.
+	FixedShards bool
+
 	m         machine.Machine
 	region    pb.Region
 	directory *directory.Service
@@ -65,6 +70,7 @@ type leadership struct {
 	sweeping  bool
 
 	watch
+	splits splitWatch
 }
 
 // New starts the driver. Call it on the loop.
@@ -93,6 +99,8 @@ func (d *Driver) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 		l.replay(actor, body.ReplayStranded.GetTenant(), reply)
 	case *pb.Request_DeleteTenant:
 		l.deleteTenant(actor, body.DeleteTenant.CloneVT(), reply)
+	case *pb.Request_Split:
+		l.split(actor, body.Split, reply)
 	case *pb.Request_Vouch:
 		l.vouch(actor, body.Vouch, reply)
 	case *pb.Request_Init:
@@ -131,6 +139,7 @@ func (d *Driver) tick() {
 		return
 	}
 	l.watchTakeover()
+	l.watchSplits()
 	for _, j := range l.jobs {
 		l.advance(j)
 	}

@@ -68,6 +68,8 @@ func (l *leadership) advance(j *job) {
 		if overtaken {
 			j.end(stateFailed, describeTakeover(standing))
 		}
+	case j.isSplit():
+		l.advanceSplit(j)
 	case j.isReplay():
 		l.advanceReplay(j)
 	case pending && overtaken && standing.Deposed.Valid():
@@ -141,6 +143,7 @@ func (j *job) wait(why string) {
 
 // dispatch fills the window with shards that have not been tried in the last tick. After a takeover it only has them say what they did.
 func (l *leadership) dispatch(j *job, overtaken bool) {
+	l.orderChildren(j)
 	if j.tries == nil {
 		j.tries = map[uint32]*try{}
 	}
@@ -182,6 +185,8 @@ func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, mark o
 	since := j.order(shard).Since.Term
 	takenOver := since != 0 && mark.Term > since
 	switch {
+	case int(mark.ShardCount) > len(j.record.GetShardTerms()):
+		return // It is asked again, once its child has been given the order too.
 	case err == nil && mark.Unfinished:
 		t.ended = 0 // The next step need not wait for a tick.
 		return

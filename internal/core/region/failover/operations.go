@@ -85,7 +85,7 @@ func (l *leadership) begin(record *failoverpb.Record, tenants []string) *job {
 	for names := range slices.Chunk(tenants, namesPerDocument) {
 		j.unsaved = append(j.unsaved, &failoverpb.Tenants{Names: names})
 	}
-	j.tenants = l.byShard(tenants)
+	j.tenants = l.byShard(record, tenants)
 	l.jobs = append(l.jobs, j)
 	return j
 }
@@ -105,7 +105,7 @@ func (l *leadership) resume() {
 		for _, part := range l.directory.Documents(tenantsOf(j.serial)) {
 			l.decode(part, &tenants) // decoding appends
 		}
-		j.tenants = l.byShard(tenants.GetNames())
+		j.tenants = l.byShard(j.record, tenants.GetNames())
 		l.jobs = append(l.jobs, j)
 	}
 	// A move whose leader died while it stored its tenants has no record. A later move must not take those for its own.

@@ -74,7 +74,7 @@ func (l *leadership) beginReplay(actor, tenant string, shards []*pb.ShardStatus)
 		Actor:     actor,
 	}
 	if tenant != "" {
-		record.Runs = []*failoverpb.ReplayRun{{Shard: pb.ShardOf(tenant, len(shards))}}
+		record.Runs = []*failoverpb.ReplayRun{{Shard: l.shards.Layout().ShardOf(tenant)}}
 	} else {
 		for shard, report := range shards {
 			open := report.GetStrandedOpen() + report.GetCreationsOpen()
@@ -101,6 +101,7 @@ func (l *leadership) advanceReplay(j *job) {
 			beginAnew(run)
 		}
 	}
+	j.followSplits(l.shards.Layout())
 	ended := true
 	for _, run := range j.record.Runs {
 		if hasEnded(run) {
@@ -179,6 +180,8 @@ func (s *stepping) answered(now machine.Instant, run *failoverpb.ReplayRun, answ
 	switch {
 	case s.conflicts != 0 && now.Sub(s.conflicts) >= timeout:
 		run.Refusal = s.obstacle
+	case answer.GetError().GetCode() == pb.Code_CODE_SPLIT && before.GetOwnerOf() != "":
+		before.OwnerOf = "" // That tenant is now the child's.
 	case made == nil:
 		s.notBefore = now.Add(tickEvery)
 	case before == nil:

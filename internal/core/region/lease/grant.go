@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -25,6 +26,9 @@ type Grant struct {
 	Served bool
 	// Allowance may be nil.
 	Allowance *leasepb.Allowance
+	// Release and ReleasedThrough are as in releases.go.
+	Release         *ownership.Release
+	ReleasedThrough uint32
 }
 
 // Held reports whether the history is the shard's present one, and no other holds a grant. The region need have no lease.
@@ -115,7 +119,8 @@ func (s *Service) grantAsk() *leasepb.GrantAsk {
 func (s *Service) lacksGrants() bool {
 	enough := s.view.share.expires.Add(-s.config.Length.beat())
 	return slices.ContainsFunc(s.grantAsk().GetShards(), func(shard uint32) bool {
-		return !s.lastGrant(shard).Leased(enough)
+		unborn := s.directory.Near().Splitting()
+		return !s.lastGrant(shard).Leased(enough) && (unborn == nil || unborn.Child != shard)
 	})
 }
 
@@ -132,6 +137,7 @@ func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnCl
 			history: given.GetPresent(), directory: a.GetDirectory(), asked: asked,
 			Confirmed: a.GetConfirmed(), Served: given.GetServed(),
 			Allowance: a.GetAllowance(),
+			Release:   given.GetRelease(), ReleasedThrough: given.GetReleasedThrough(),
 		}
 		if given.GetDisplaces() {
 			g.SucceededAt = s.m.Now()

@@ -107,12 +107,16 @@ func (g *grantor) answer(name, address string, ask *leasepb.GrantAsk) *leasepb.G
 	}
 	for _, shard := range ask.GetShards() {
 		p := g.page(shard)
+		release, released := g.releaseOf(shard)
 		grants.Shards = append(grants.Shards, &leasepb.Grant{
 			Shard:     shard,
 			Present:   p.GetPresent(),
-			Withheld:  p.GetDirectory() != k.incarnation || p.GetPredecessorLingers() || p.retiring,
+			Withheld:  p.GetDirectory() != k.incarnation || p.GetPredecessorLingers() || p.retiring || !released,
 			Served:    p.GetServed(),
 			Displaces: p.GetDisplaces(),
+
+			Release:         release,
+			ReleasedThrough: p.GetReleasedThrough(),
 		})
 	}
 	return grants
@@ -151,9 +155,11 @@ func (g *grantor) isCurrent(p *page) bool {
 func (g *grantor) update(now machine.Instant, claim *leasepb.Claim, p *page) {
 	lingers := p.GetPredecessorLingers() && now < p.outstanding
 	served := p.GetServed() || claim.GetServed()
-	if lingers != p.GetPredecessorLingers() || served != p.GetServed() {
+	releases := g.newReleases(claim, p)
+	if lingers != p.GetPredecessorLingers() || served != p.GetServed() || len(releases) > 0 {
 		next := p.CloneVT()
 		next.PredecessorLingers, next.Served = lingers, served
+		addReleases(next, releases)
 		g.swap(claim.GetShard(), p, next)
 	}
 }
@@ -195,6 +201,9 @@ func (g *grantor) swap(shard uint32, p *page, next *leasepb.Histories) {
 			s.m.Soon(g.nudge)
 		}
 		g.changed[shard] = true
+		for _, release := range p.GetReleases() {
+			g.changed[release.Child] = true
+		}
 	})
 }
 

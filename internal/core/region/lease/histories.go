@@ -88,6 +88,7 @@ func admit(page *leasepb.Histories, history, directory uint64) *leasepb.Historie
 	if page.GetDirectory() == directory {
 		next.Displaces = true
 		next.PredecessorLingers = true
+		next.ReleasedThrough = page.GetReleasedThrough()
 	}
 	return next
 }

@@ -24,7 +24,7 @@ const (
 
 func (k *lagProbes) catchingUp() bool {
 	a := k.shard.ShardState()
-	return k.returning || !a.Halted && (!a.Writable() || a.Regaining())
+	return k.returning || !a.Halted && !k.expected && (!a.Writable() || a.Regaining())
 }
 
 // followReturn keeps a replica catching up for longer than it withholds records. It may show them once it
@@ -32,7 +32,7 @@ func (k *lagProbes) catchingUp() bool {
 // If clients came back at that point, they would slow the rest and find their tokens ahead of the replica.
 func (k *lagProbes) followReturn(now machine.Instant) {
 	switch a := k.shard.ShardState(); {
-	case a.Halted || a.ForkOpen():
+	case a.Halted || a.ForkOpen() || k.expected:
 		k.returning = false
 	case a.CatchingUp() || a.MayHaveShown > a.Inbox.End+shortBacklog:
 		k.returning = true
@@ -52,7 +52,7 @@ func (mr *Mirror) followCatchUp(now machine.Instant) {
 	for _, k := range mr.replicas {
 		k.followReturn(now)
 		k.shard.SetReturning(k.returning && remoteCurrent)
-		if linked && k.lag(now) >= normalLag {
+		if linked && !k.expected && k.lag(now) >= normalLag {
 			k.drainBegan = cmp.Or(k.drainBegan, now)
 		} else {
 			k.drainBegan = 0

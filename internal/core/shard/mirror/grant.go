@@ -40,7 +40,7 @@ func (mr *Mirror) grant(sh *shard.Shard) *lease.Grant { return mr.lease.Grant(sh
 
 func (s *stream) grant() *lease.Grant { return s.mirror.grant(s.shard) }
 
-func (s *stream) granted() bool { return s.grant().Held(s.m.Now()) }
+func (s *stream) granted() bool { return s.grant().Held(s.m.Now()) && !s.awaitsSplit() }
 
 func (mr *Mirror) followRestarts(k *lagProbes) {
 	if restart := k.shard.RestartSeen(); restart > k.restart {
@@ -63,6 +63,10 @@ func (s *stream) claim() *leasepb.Claim {
 	a, k := s.shard.ShardState(), s.lagProbes
 	s.mirror.followRestarts(k)
 	claim := &leasepb.Claim{Shard: s.shard.ID, History: s.shard.History(), Served: !a.Hollow || k.peerHasEntries}
+	claim.Served = claim.Served || s.shard.IsChild
+	if s.grant().Held(s.m.Now()) && s.shard.IsBorn(s.grant().Release) && !s.contradictsPlan() {
+		claim.Releases = s.shard.Descent().GetReleases()
+	}
 	switch {
 	case a.Waiting && !a.Proved:
 		claim.Kind = leasepb.Claim_NEW
@@ -84,6 +88,10 @@ func (mr *Mirror) Granted(id uint32, g *lease.Grant) {
 	if s == nil {
 		return
 	}
+	s.tendSplit()
+	if len(s.shard.Descent().GetReleases()) > 0 {
+		mr.lease.AskForGrants() // Its children may be waiting for its claim.
+	}
 	s.greet()
 	if s.flowing() {
 		s.peer.data.Kick()
@@ -101,6 +109,9 @@ func (mr *Mirror) EndHistory(id uint32, history uint64) {
 func (s *stream) awaitGrant() {
 	now := s.m.Now()
 	s.began, s.movedAt = now, now
+	if s.mirror.geography.Near().Splitting().GetChild() == s.shard.ID && s.shard.IsChild {
+		s.grantedAt = now // It is not due one yet.
+	}
 }
 
 // withinAllowance returns the standing, less a takeover that the shard's grant does not allow yet.
@@ -116,7 +127,7 @@ func (s *stream) withinAllowance(standing lease.Standing) lease.Standing {
 // A shard that has lost its disks in both regions looks exactly like one of a new cluster.
 func (s *stream) hasServed() bool {
 	near := s.mirror.geography.Near()
-	return s.grant().Served || s.lagProbes.peerHasEntries || near != nil && near.Refounded
+	return s.grant().Served || s.shard.IsChild || s.lagProbes.peerHasEntries || near != nil && near.Refounded
 }
 
 // knowsWhetherNew reports whether an empty shard may go by that. A directory that waits may be of a cluster that is never founded.

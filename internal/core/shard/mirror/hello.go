@@ -61,6 +61,10 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	if s.keepsToPeer(from, h) {
 		return
 	}
+	if h.ShardState.LayoutId != s.shard.ShardState().LayoutId {
+		s.hearOtherLayout(from, h)
+		return
+	}
 	peerShard, a := h.ShardState, s.shard.ShardState()
 	if from != s.peer || h.RaftTerm != s.peerShardRaftTerm {
 		s.follow(from)

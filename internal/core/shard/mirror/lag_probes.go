@@ -31,6 +31,8 @@ type lagProbes struct {
 	incarnation uint64
 	// received is of the peer shard's log. delivered is of the outbox, for a peer shard that comes back knowing nothing.
 	received, delivered trail
+	// expected is whether the shard was, at the last heartbeat, a child whose parent still had its tenants.
+	expected bool
 	// returning is set by an outage of this region, and lasts until lag is normal again (catchup.go).
 	returning bool
 	// outrun is set when the link brings too little for the replica to catch up, and lasts until it has (outrun.go).
@@ -73,7 +75,7 @@ func (s *stream) probeOutbox() {
 func (mr *Mirror) askLagProbes() {
 	asked, lacking := mr.m.Now(), false
 	for _, k := range mr.replicas {
-		lacking = lacking || k.received.reached.at == 0
+		lacking = lacking || k.received.reached.at == 0 && !k.expected
 	}
 	if !lacking && asked.Sub(mr.lagProbesAsked) < lagProbesPeriod {
 		return

@@ -92,6 +92,8 @@ type Mirror struct {
 	remote      *call.Line[mirrorpb.RemoteWrite, mirrorpb.RemoteAnswer, *mirrorpb.RemoteWrite, *mirrorpb.RemoteAnswer]
 	uploads     *call.Line[mirrorpb.RemoteBody, mirrorpb.RemoteBodyAck, *mirrorpb.RemoteBody, *mirrorpb.RemoteBodyAck]
 	seeds       *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
+	children    *call.Line[mirrorpb.ChildQuestion, mirrorpb.ChildAnswer, *mirrorpb.ChildQuestion, *mirrorpb.ChildAnswer]
+	childTurns  map[uint32]int // which of its nodes to ask
 	near        *call.Line[mirrorpb.LagProbesQuestion, mirrorpb.LagProbesAnswer, *mirrorpb.LagProbesQuestion, *mirrorpb.LagProbesAnswer]
 }
 
@@ -107,6 +109,8 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 	mr.bodies = bodies{m: m, byID: map[uint64]storedBody{}, memory: quota.NewMemory(storedBodyBytes)}
 	mr.uploads = call.NewLine(m, machine.TopicRemoteBody, mr.bodies.store)
 	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
+	mr.children = call.NewLine(m, machine.TopicChild, mr.serveParent)
+	mr.childTurns = map[uint32]int{}
 	machine.Receive(m, machine.TopicParcel, mr.receiveParcel)
 	m.Handle(machine.TopicMirror, mr.receive)
 	m.Handle(machine.TopicMirrorBeat, mr.receive)
@@ -133,7 +137,10 @@ func (mr *Mirror) stream(id uint32) *stream {
 
 // Opened tells of a new replica of a shard on this node.
 func (mr *Mirror) Opened(sh *shard.Shard) {
-	mr.replicas[sh.ID] = &lagProbes{shard: sh, opened: mr.m.Now()}
+	mr.replicas[sh.ID] = &lagProbes{shard: sh, opened: mr.m.Now(), expected: mr.Expects(sh)}
+	sh.RescueInChild = func(child uint32, writes [][]byte, done func(bool)) {
+		mr.askChild(&mirrorpb.ChildQuestion{Shard: child, Rescued: writes}, func(a *mirrorpb.ChildAnswer) { done(a.GetDone()) })
+	}
 	mr.lease.AskForGrants()
 }
 
@@ -169,6 +176,7 @@ func (mr *Mirror) Applied(sh *shard.Shard, appended [][]byte) {
 func (mr *Mirror) heartbeat() {
 	standing := mr.lease.Standing()
 	for _, k := range mr.replicas {
+		mr.followBirth(k)
 		k.noticeRestart(mr.m.Now())
 		mr.followRestarts(k)
 	}

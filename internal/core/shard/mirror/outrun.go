@@ -40,7 +40,7 @@ type drainTrial struct {
 }
 
 func (k *lagProbes) farBehind(now machine.Instant) bool {
-	return k.lag(now) >= normalLag && !k.shard.ShardState().Halted && !k.shard.MovedAway()
+	return k.lag(now) >= normalLag && !k.shard.ShardState().Halted && !k.shard.MovedAway() && !k.expected
 }
 
 func (k *lagProbes) latelyBehind(now machine.Instant) bool {

@@ -76,7 +76,7 @@ func (s *stream) starved() bool { return s.m.Now().Sub(max(s.fedAt, s.peer.poure
 // that has no leader, is not stalled: another leader here would do no better.
 func (s *stream) stalled() bool {
 	if !s.heardWithin(limits.PeerShardLostAfter) {
-		return s.referredAt != 0 && s.m.Now().Sub(s.referredAt) < limits.PeerShardLostAfter
+		return !s.outOfStep() && s.referredAt != 0 && s.m.Now().Sub(s.referredAt) < limits.PeerShardLostAfter
 	}
 	return s.flowing() && (s.starved() || s.peerStarved)
 }

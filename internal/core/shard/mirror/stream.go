@@ -53,6 +53,7 @@ type stream struct {
 	meeting
 	stall
 	parcels
+	splitting
 }
 
 // posture is the part of a shard state whose change starts everything afresh.
@@ -60,10 +61,11 @@ type posture struct {
 	term, incarnation uint64
 	phase             ownership.Phase
 	waiting           bool
+	layout            uint64
 }
 
 func postureOf(a *ownership.ShardState) posture {
-	return posture{a.Term, a.Incarnation, a.Phase, a.Waiting}
+	return posture{a.Term, a.Incarnation, a.Phase, a.Waiting, a.LayoutId}
 }
 
 func newStream(mr *Mirror, sh *shard.Shard) *stream {
@@ -80,6 +82,7 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 
 func (s *stream) end() {
 	s.ended = true
+	s.endDivision()
 	s.attach(nil)
 	s.drop()
 }
@@ -152,6 +155,7 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	}
 	s.mirror.lease.ShardAt(ownership.Term(s.shard.ShardState().Term).Number())
 	s.mirror.lease.ShardRaisedFor(s.shard.ShardState().Outbox.EpochBumps)
+	s.tendSplit()
 	if !s.granted() {
 		s.awaitGrant()
 		return
@@ -181,13 +185,17 @@ func (s *stream) beat() *mirrorpb.Beat {
 		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(), InboxKey: a.InboxKey,
 		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.ledAt()), Starved: s.starved(),
 		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: s.holding(),
-		Queued: s.wanted+s.allotted > 0,
+		Queued: s.wanted+s.allotted > 0, LayoutId: a.LayoutId, Readiness: s.readiness(),
 	}
 	s.acknowledged, s.gap = a.Inbox.End, nil
 	return b
 }
 
 func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
+	if b.LayoutId != s.shard.ShardState().LayoutId {
+		return
+	}
+	s.hearReadiness(b.Readiness)
 	s.heard, s.peerStarved, s.peerQueued = s.m.Now(), b.Starved, b.Queued
 	s.hearInboxKey(b.InboxKey)
 	s.hearAppetite(b)

@@ -186,6 +186,8 @@ func (s *stream) routine(standing lease.Standing) {
 		s.step(shard.MatchStep)
 	case s.shard.EmptyingDue() && !s.shard.AwaitsItem():
 		s.step(shard.EmptyStep)
+	case s.shard.ShedDue():
+		s.step(shard.ShedStep)
 	default:
 		s.purge()
 	}

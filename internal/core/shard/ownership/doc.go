@@ -51,4 +51,6 @@ type Mark struct {
 	LastOrder uint64
 	// Unfinished says that the shard has taken a step of a failback. The order is to be repeated for the next.
 	Unfinished bool
+	// ShardCount is as in the shard's state.
+	ShardCount uint32
 }

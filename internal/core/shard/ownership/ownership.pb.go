@@ -199,7 +199,9 @@ type Span struct {
 	// Signs the tokens of its entries. No client ever sees it.
 	TokenKey []byte `protobuf:"bytes,4,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
 	// The log's last request as the span began. If entries were lost, that is the last write that survived.
-	AfterRequest  uint64 `protobuf:"fixed64,11,opt,name=after_request,json=afterRequest,proto3" json:"after_request,omitempty"`
+	AfterRequest uint64 `protobuf:"fixed64,11,opt,name=after_request,json=afterRequest,proto3" json:"after_request,omitempty"`
+	// That of its shard as it began. See ShardState.
+	ShardCount    uint32 `protobuf:"varint,12,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *Span) GetTokenKey() []byte {
 func (x *Span) GetAfterRequest() uint64 {
 	if x != nil {
 		return x.AfterRequest
+	}
+	return 0
+}
+
+func (x *Span) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
 	}
 	return 0
 }
@@ -482,7 +491,11 @@ type ShardState struct {
 	GaveUpPeer bool      `protobuf:"varint,563,opt,name=gave_up_peer,json=gaveUpPeer,proto3" json:"gave_up_peer,omitempty"`
 	Recovery   *Recovery `protobuf:"bytes,564,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The survivor of the last takeover that is in force here, until it has claimed every tenant. See shard/claims.go.
-	Claimant      homeportv1.Region `protobuf:"varint,620,opt,name=claimant,proto3,enum=homeport.v1.Region" json:"claimant,omitempty"`
+	Claimant homeportv1.Region `protobuf:"varint,620,opt,name=claimant,proto3,enum=homeport.v1.Region" json:"claimant,omitempty"`
+	// How many shards the cluster had after the last split that this one has been through, and a hash of all splits
+	// until then. Both are zero if it has been through none.
+	ShardCount    uint32 `protobuf:"varint,700,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	LayoutId      uint64 `protobuf:"fixed64,701,opt,name=layout_id,json=layoutId,proto3" json:"layout_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +796,20 @@ func (x *ShardState) GetClaimant() homeportv1.Region {
 	return homeportv1.Region(0)
 }
 
+func (x *ShardState) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *ShardState) GetLayoutId() uint64 {
+	if x != nil {
+		return x.LayoutId
+	}
+	return 0
+}
+
 // Recovery is the last occasion on which a shard or its peer shard went on by an operator's word. See recovery.go.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1003,6 +1030,68 @@ func (x *Entrusted) GetSecondBank() bool {
 	return false
 }
 
+// Release says that a parent has given a child's tenants up.
+type Release struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Child uint32                 `protobuf:"varint,1,opt,name=child,proto3" json:"child,omitempty"`
+	// Random. It names the copy that the child was sent, if it was.
+	Copy          uint64 `protobuf:"fixed64,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	Copied        bool   `protobuf:"varint,3,opt,name=copied,proto3" json:"copied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_ownership_ownership_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Release) GetChild() uint32 {
+	if x != nil {
+		return x.Child
+	}
+	return 0
+}
+
+func (x *Release) GetCopy() uint64 {
+	if x != nil {
+		return x.Copy
+	}
+	return 0
+}
+
+func (x *Release) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
 var File_internal_core_shard_ownership_ownership_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
@@ -1020,13 +1109,15 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"epochBumps\x12!\n" +
 	"\flast_request\x18\v \x01(\x06R\vlastRequest\x12#\n" +
 	"\rbumped_offset\x18\f \x01(\x04R\fbumpedOffset\x12$\n" +
-	"\x0ebumped_unix_ms\x18\r \x01(\x03R\fbumpedUnixMs\"\x94\x01\n" +
+	"\x0ebumped_unix_ms\x18\r \x01(\x03R\fbumpedUnixMs\"\xb5\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
 	"\ttoken_key\x18\x04 \x01(\fR\btokenKey\x12#\n" +
-	"\rafter_request\x18\v \x01(\x06R\fafterRequest\"\xbd\x02\n" +
+	"\rafter_request\x18\v \x01(\x06R\fafterRequest\x12\x1f\n" +
+	"\vshard_count\x18\f \x01(\rR\n" +
+	"shardCount\"\xbd\x02\n" +
 	"\tStranding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
@@ -1042,7 +1133,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xae\v\n" +
+	"incomplete\"\xee\v\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -1089,7 +1180,10 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\fgave_up_peer\x18\xb3\x04 \x01(\bR\n" +
 	"gaveUpPeer\x129\n" +
 	"\brecovery\x18\xb4\x04 \x01(\v2\x1c.homeport.ownership.RecoveryR\brecovery\x120\n" +
-	"\bclaimant\x18\xec\x04 \x01(\x0e2\x13.homeport.v1.RegionR\bclaimant\"\xa7\x01\n" +
+	"\bclaimant\x18\xec\x04 \x01(\x0e2\x13.homeport.v1.RegionR\bclaimant\x12 \n" +
+	"\vshard_count\x18\xbc\x05 \x01(\rR\n" +
+	"shardCount\x12\x1c\n" +
+	"\tlayout_id\x18\xbd\x05 \x01(\x06R\blayoutId\"\xa7\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -1106,7 +1200,11 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\finbox_offset\x18\x03 \x01(\x04R\vinboxOffset\x12+\n" +
 	"\x11inbox_incarnation\x18\x04 \x01(\x06R\x10inboxIncarnation\x12 \n" +
 	"\vsecond_bank\x18\xd2\x01 \x01(\bR\n" +
-	"secondBank*j\n" +
+	"secondBank\"K\n" +
+	"\aRelease\x12\x14\n" +
+	"\x05child\x18\x01 \x01(\rR\x05child\x12\x12\n" +
+	"\x04copy\x18\x02 \x01(\x06R\x04copy\x12\x16\n" +
+	"\x06copied\x18\x03 \x01(\bR\x06copied*j\n" +
 	"\x05Phase\x12\x0f\n" +
 	"\vPHASE_SOUND\x10\x00\x12\x11\n" +
 	"\rPHASE_UNDOING\x10\x01\x12\x15\n" +
@@ -1127,7 +1225,7 @@ func file_internal_core_shard_ownership_ownership_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_ownership_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_ownership_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_core_shard_ownership_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_core_shard_ownership_ownership_proto_goTypes = []any{
 	(Phase)(0),             // 0: homeport.ownership.Phase
 	(*Log)(nil),            // 1: homeport.ownership.Log
@@ -1137,18 +1235,19 @@ var file_internal_core_shard_ownership_ownership_proto_goTypes = []any{
 	(*Recovery)(nil),       // 5: homeport.ownership.Recovery
 	(*RecoveredLog)(nil),   // 6: homeport.ownership.RecoveredLog
 	(*Entrusted)(nil),      // 7: homeport.ownership.Entrusted
-	(homeportv1.Region)(0), // 8: homeport.v1.Region
+	(*Release)(nil),        // 8: homeport.ownership.Release
+	(homeportv1.Region)(0), // 9: homeport.v1.Region
 }
 var file_internal_core_shard_ownership_ownership_proto_depIdxs = []int32{
 	2,  // 0: homeport.ownership.Log.spans:type_name -> homeport.ownership.Span
 	3,  // 1: homeport.ownership.Log.strandings:type_name -> homeport.ownership.Stranding
-	8,  // 2: homeport.ownership.ShardState.region:type_name -> homeport.v1.Region
+	9,  // 2: homeport.ownership.ShardState.region:type_name -> homeport.v1.Region
 	0,  // 3: homeport.ownership.ShardState.phase:type_name -> homeport.ownership.Phase
 	1,  // 4: homeport.ownership.ShardState.outbox:type_name -> homeport.ownership.Log
 	1,  // 5: homeport.ownership.ShardState.inbox:type_name -> homeport.ownership.Log
 	7,  // 6: homeport.ownership.ShardState.entrusted:type_name -> homeport.ownership.Entrusted
 	5,  // 7: homeport.ownership.ShardState.recovery:type_name -> homeport.ownership.Recovery
-	8,  // 8: homeport.ownership.ShardState.claimant:type_name -> homeport.v1.Region
+	9,  // 8: homeport.ownership.ShardState.claimant:type_name -> homeport.v1.Region
 	6,  // 9: homeport.ownership.Recovery.east:type_name -> homeport.ownership.RecoveredLog
 	6,  // 10: homeport.ownership.Recovery.west:type_name -> homeport.ownership.RecoveredLog
 	11, // [11:11] is the sub-list for method output_type
@@ -1169,7 +1268,7 @@ func file_internal_core_shard_ownership_ownership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_ownership_ownership_proto_rawDesc), len(file_internal_core_shard_ownership_ownership_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -110,7 +110,7 @@ func (a *ShardState) Summary() *ShardState {
 		}
 		return s
 	}
-	return &ShardState{Region: a.Region, Outbox: summary(a.Outbox), Inbox: summary(a.Inbox)}
+	return &ShardState{Region: a.Region, Outbox: summary(a.Outbox), Inbox: summary(a.Inbox), ShardCount: a.ShardCount}
 }
 
 // SalvagedBy reports whether the survivor has every entry that this shard still holds, in a log or filed

@@ -215,6 +215,11 @@ type Command struct {
 	//	*Command_KeepFork
 	//	*Command_DisksCurrentAt
 	//	*Command_HandoverStep
+	//	*Command_Flush
+	//	*Command_CopyPiece
+	//	*Command_Divide
+	//	*Command_Birth
+	//	*Command_ShedStep
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -637,6 +642,51 @@ func (x *Command) GetHandoverStep() *Step {
 	return nil
 }
 
+func (x *Command) GetFlush() *Step {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Flush); ok {
+			return x.Flush
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCopyPiece() *CopyPiece {
+	if x != nil {
+		if x, ok := x.Body.(*Command_CopyPiece); ok {
+			return x.CopyPiece
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDivide() *Divide {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Divide); ok {
+			return x.Divide
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBirth() *Birth {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Birth); ok {
+			return x.Birth
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetShedStep() *Step {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ShedStep); ok {
+			return x.ShedStep
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -913,6 +963,27 @@ type Command_HandoverStep struct {
 	HandoverStep *Step `protobuf:"bytes,621,opt,name=handover_step,json=handoverStep,proto3,oneof"`
 }
 
+type Command_Flush struct {
+	// The steps of a split. See split.go.
+	Flush *Step `protobuf:"bytes,760,opt,name=flush,proto3,oneof"`
+}
+
+type Command_CopyPiece struct {
+	CopyPiece *CopyPiece `protobuf:"bytes,761,opt,name=copy_piece,json=copyPiece,proto3,oneof"`
+}
+
+type Command_Divide struct {
+	Divide *Divide `protobuf:"bytes,762,opt,name=divide,proto3,oneof"`
+}
+
+type Command_Birth struct {
+	Birth *Birth `protobuf:"bytes,763,opt,name=birth,proto3,oneof"`
+}
+
+type Command_ShedStep struct {
+	ShedStep *Step `protobuf:"bytes,764,opt,name=shed_step,json=shedStep,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -986,6 +1057,16 @@ func (*Command_KeepFork) isCommand_Body() {}
 func (*Command_DisksCurrentAt) isCommand_Body() {}
 
 func (*Command_HandoverStep) isCommand_Body() {}
+
+func (*Command_Flush) isCommand_Body() {}
+
+func (*Command_CopyPiece) isCommand_Body() {}
+
+func (*Command_Divide) isCommand_Body() {}
+
+func (*Command_Birth) isCommand_Body() {}
+
+func (*Command_ShedStep) isCommand_Body() {}
 
 // TimePassed is the most time that can have passed since the last one. See key_doubts.go.
 type TimePassed struct {
@@ -1619,7 +1700,9 @@ type Batch struct {
 	// Set by the receiver's leader: at most how long ago the batch was sent.
 	LateSeconds uint64 `protobuf:"varint,440,opt,name=late_seconds,json=lateSeconds,proto3" json:"late_seconds,omitempty"`
 	// Unless zero, the sender lets no key of its log expire, up to this offset, before the receiver has. See key_ages.go.
-	KeysShared    uint64 `protobuf:"varint,181,opt,name=keys_shared,json=keysShared,proto3" json:"keys_shared,omitempty"`
+	KeysShared uint64 `protobuf:"varint,181,opt,name=keys_shared,json=keysShared,proto3" json:"keys_shared,omitempty"`
+	// As in the sender's ShardState.
+	LayoutId      uint64 `protobuf:"fixed64,700,opt,name=layout_id,json=layoutId,proto3" json:"layout_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1720,6 +1803,13 @@ func (x *Batch) GetLateSeconds() uint64 {
 func (x *Batch) GetKeysShared() uint64 {
 	if x != nil {
 		return x.KeysShared
+	}
+	return 0
+}
+
+func (x *Batch) GetLayoutId() uint64 {
+	if x != nil {
+		return x.LayoutId
 	}
 	return 0
 }
@@ -2454,7 +2544,9 @@ type Salvage struct {
 	// Some of the entries are lost to damage, and are only what their records still tell of them.
 	Incomplete bool `protobuf:"varint,8,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Set if the shard has entries of the survivor's own log that the survivor lacks: the last of each log that both have.
-	PartedAt      *LogEnds `protobuf:"bytes,9,opt,name=parted_at,json=partedAt,proto3" json:"parted_at,omitempty"`
+	PartedAt *LogEnds `protobuf:"bytes,9,opt,name=parted_at,json=partedAt,proto3" json:"parted_at,omitempty"`
+	// As in the sender's ShardState.
+	LayoutId      uint64 `protobuf:"fixed64,700,opt,name=layout_id,json=layoutId,proto3" json:"layout_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2550,6 +2642,13 @@ func (x *Salvage) GetPartedAt() *LogEnds {
 		return x.PartedAt
 	}
 	return nil
+}
+
+func (x *Salvage) GetLayoutId() uint64 {
+	if x != nil {
+		return x.LayoutId
+	}
+	return 0
 }
 
 // LostEntries has each replica set aside the commands that may have made some entries of the outbox. See lost_entries.go.
@@ -2725,7 +2824,9 @@ type Seed struct {
 	// Only in the last piece.
 	State *State `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	// The values that the sender has lost. The shard that takes the piece adds those that it can find.
-	Lost          []*LostValue `protobuf:"bytes,7,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []*LostValue `protobuf:"bytes,7,rep,name=lost,proto3" json:"lost,omitempty"`
+	// As in the sender's ShardState.
+	LayoutId      uint64 `protobuf:"fixed64,700,opt,name=layout_id,json=layoutId,proto3" json:"layout_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2807,6 +2908,13 @@ func (x *Seed) GetLost() []*LostValue {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *Seed) GetLayoutId() uint64 {
+	if x != nil {
+		return x.LayoutId
+	}
+	return 0
 }
 
 // Restore puts records back in place of their stand-ins. See standins.go.
@@ -3158,7 +3266,9 @@ type Entry struct {
 	// Of a takeover that leaves its tenants to be claimed.
 	ClaimRule *ClaimRule `protobuf:"bytes,620,opt,name=claim_rule,json=claimRule,proto3" json:"claim_rule,omitempty"`
 	// Of such a takeover, and of a claim.
-	Claims        *Claims `protobuf:"bytes,621,opt,name=claims,proto3" json:"claims,omitempty"`
+	Claims *Claims `protobuf:"bytes,621,opt,name=claims,proto3" json:"claims,omitempty"`
+	// As in the span that it begins.
+	ShardCount    uint32 `protobuf:"varint,760,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3527,6 +3637,13 @@ func (x *Entry) GetClaims() *Claims {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *Entry) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 // Identity tells the tenants of one name apart. See scope.go.
@@ -5706,7 +5823,9 @@ type State struct {
 	// The latest that a salvage went without.
 	LostEntries []*LostEntries `protobuf:"bytes,111,rep,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	// Set until every tenant of this region's is raised for the last epoch bump. Those before this name are.
-	RaiseFrom     *string `protobuf:"bytes,620,opt,name=raise_from,json=raiseFrom,proto3,oneof" json:"raise_from,omitempty"`
+	RaiseFrom *string `protobuf:"bytes,620,opt,name=raise_from,json=raiseFrom,proto3,oneof" json:"raise_from,omitempty"`
+	// Set once the shard has had a part in a split.
+	Descent       *Descent `protobuf:"bytes,760,opt,name=descent,proto3" json:"descent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6187,6 +6306,13 @@ func (x *State) GetRaiseFrom() string {
 		return *x.RaiseFrom
 	}
 	return ""
+}
+
+func (x *State) GetDescent() *Descent {
+	if x != nil {
+		return x.Descent
+	}
+	return nil
 }
 
 // Replay is how the Raft log was applied to reassembled keys.
@@ -6737,8 +6863,10 @@ type OrderRecord struct {
 	ContinuesFrom *string `protobuf:"bytes,10,opt,name=continues_from,json=continuesFrom,proto3,oneof" json:"continues_from,omitempty"`
 	// How many of its tenants were moved by steps before this one. Those stand, even if the order is cancelled.
 	EarlierTenants uint64 `protobuf:"varint,11,opt,name=earlier_tenants,json=earlierTenants,proto3" json:"earlier_tenants,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In an entry: as in the ShardState of the shard that wrote it. See split_orders.go.
+	ShardCount    uint32 `protobuf:"varint,12,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OrderRecord) Reset() {
@@ -6844,6 +6972,13 @@ func (x *OrderRecord) GetContinuesFrom() string {
 func (x *OrderRecord) GetEarlierTenants() uint64 {
 	if x != nil {
 		return x.EarlierTenants
+	}
+	return 0
+}
+
+func (x *OrderRecord) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
 	}
 	return 0
 }
@@ -7288,11 +7423,499 @@ func (x *Claims) GetNext() string {
 	return ""
 }
 
+// Descent is a shard's part in splits. A re-seed leaves it as it is.
+type Descent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The cluster's splits, through the last that this shard has been through.
+	Layout *homeportv1.Layout `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The children that it has given tenants to.
+	Releases []*ownership.Release `protobuf:"bytes,3,rep,name=releases,proto3" json:"releases,omitempty"`
+	// The copy that its own parent named as it gave it up.
+	BornOf uint64 `protobuf:"fixed64,4,opt,name=born_of,json=bornOf,proto3" json:"born_of,omitempty"`
+	// The last copy that began to arrive.
+	LastCopy uint64 `protobuf:"fixed64,5,opt,name=last_copy,json=lastCopy,proto3" json:"last_copy,omitempty"`
+	// Set while that lies in the spare bank.
+	Staging *Staging `protobuf:"bytes,6,opt,name=staging,proto3" json:"staging,omitempty"`
+	// Set while it may store keys of tenants that it has given up: the portable key to go on from.
+	ShedFrom []byte `protobuf:"bytes,7,opt,name=shed_from,json=shedFrom,proto3,oneof" json:"shed_from,omitempty"`
+	// Where the logs ended once it had none. No later entry is of another shard's tenant.
+	ShedThrough   *LogEnds `protobuf:"bytes,8,opt,name=shed_through,json=shedThrough,proto3" json:"shed_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Descent) Reset() {
+	*x = Descent{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Descent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Descent) ProtoMessage() {}
+
+func (x *Descent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Descent.ProtoReflect.Descriptor instead.
+func (*Descent) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *Descent) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Descent) GetLayout() *homeportv1.Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *Descent) GetReleases() []*ownership.Release {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
+func (x *Descent) GetBornOf() uint64 {
+	if x != nil {
+		return x.BornOf
+	}
+	return 0
+}
+
+func (x *Descent) GetLastCopy() uint64 {
+	if x != nil {
+		return x.LastCopy
+	}
+	return 0
+}
+
+func (x *Descent) GetStaging() *Staging {
+	if x != nil {
+		return x.Staging
+	}
+	return nil
+}
+
+func (x *Descent) GetShedFrom() []byte {
+	if x != nil {
+		return x.ShedFrom
+	}
+	return nil
+}
+
+func (x *Descent) GetShedThrough() *LogEnds {
+	if x != nil {
+		return x.ShedThrough
+	}
+	return nil
+}
+
+type Staging struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NextPiece uint64                 `protobuf:"varint,1,opt,name=next_piece,json=nextPiece,proto3" json:"next_piece,omitempty"`
+	// Set if the copy is whole: the parent's State.
+	Parent []byte `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The child has restarted since the copy became whole. As in replica.Restart.
+	WholeRestart  bool `protobuf:"varint,3,opt,name=whole_restart,json=wholeRestart,proto3" json:"whole_restart,omitempty"`
+	LossyRestart  bool `protobuf:"varint,4,opt,name=lossy_restart,json=lossyRestart,proto3" json:"lossy_restart,omitempty"`
+	HasStandIns   bool `protobuf:"varint,5,opt,name=has_stand_ins,json=hasStandIns,proto3" json:"has_stand_ins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Staging) Reset() {
+	*x = Staging{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Staging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Staging) ProtoMessage() {}
+
+func (x *Staging) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Staging.ProtoReflect.Descriptor instead.
+func (*Staging) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *Staging) GetNextPiece() uint64 {
+	if x != nil {
+		return x.NextPiece
+	}
+	return 0
+}
+
+func (x *Staging) GetParent() []byte {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+func (x *Staging) GetWholeRestart() bool {
+	if x != nil {
+		return x.WholeRestart
+	}
+	return false
+}
+
+func (x *Staging) GetLossyRestart() bool {
+	if x != nil {
+		return x.LossyRestart
+	}
+	return false
+}
+
+func (x *Staging) GetHasStandIns() bool {
+	if x != nil {
+		return x.HasStandIns
+	}
+	return false
+}
+
+// CopyPiece is part of a parent's keys, or of its changes to them.
+type CopyPiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Copy  uint64                 `protobuf:"fixed64,1,opt,name=copy,proto3" json:"copy,omitempty"`
+	// Counts from zero.
+	Number  uint64       `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Changes []*KeyChange `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Set if the child then has all that the parent has: its State.
+	Parent []byte `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	// Of the first piece: the child's last_copy, as the parent's leader heard it before it last committed a command.
+	Replaces uint64 `protobuf:"fixed64,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Of the first piece: the copy is to replace a child that has tenants.
+	Overrides bool `protobuf:"varint,6,opt,name=overrides,proto3" json:"overrides,omitempty"`
+	// It has keys of the scan, and so yields to clients.
+	MayWait       bool `protobuf:"varint,7,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyPiece) Reset() {
+	*x = CopyPiece{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyPiece) ProtoMessage() {}
+
+func (x *CopyPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyPiece.ProtoReflect.Descriptor instead.
+func (*CopyPiece) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *CopyPiece) GetCopy() uint64 {
+	if x != nil {
+		return x.Copy
+	}
+	return 0
+}
+
+func (x *CopyPiece) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *CopyPiece) GetChanges() []*KeyChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *CopyPiece) GetParent() []byte {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+func (x *CopyPiece) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *CopyPiece) GetOverrides() bool {
+	if x != nil {
+		return x.Overrides
+	}
+	return false
+}
+
+func (x *CopyPiece) GetMayWait() bool {
+	if x != nil {
+		return x.MayWait
+	}
+	return false
+}
+
+// KeyChange sets a portable key, or deletes it if there is no value.
+type KeyChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	// If set, it deletes all keys up to this one.
+	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyChange) Reset() {
+	*x = KeyChange{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyChange) ProtoMessage() {}
+
+func (x *KeyChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
+func (*KeyChange) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *KeyChange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeyChange) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *KeyChange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// Divide has a parent give its child's tenants up.
+type Divide struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It ends with this split.
+	Layout  *homeportv1.Layout `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
+	Release *ownership.Release `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	// The parent must still be so.
+	Sealed *ownership.ShardState `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// Unless the child has a copy: the logs that it has.
+	Child         *ownership.ShardState `protobuf:"bytes,4,opt,name=child,proto3" json:"child,omitempty"`
+	Incarnation   uint64                `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Divide) Reset() {
+	*x = Divide{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Divide) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Divide) ProtoMessage() {}
+
+func (x *Divide) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Divide.ProtoReflect.Descriptor instead.
+func (*Divide) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *Divide) GetLayout() *homeportv1.Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *Divide) GetRelease() *ownership.Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *Divide) GetSealed() *ownership.ShardState {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *Divide) GetChild() *ownership.ShardState {
+	if x != nil {
+		return x.Child
+	}
+	return nil
+}
+
+func (x *Divide) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+// Birth has a child take the tenants that its parent has given up.
+type Birth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It ends with this split.
+	Layout        *homeportv1.Layout `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
+	Release       *ownership.Release `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	Incarnation   uint64             `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Birth) Reset() {
+	*x = Birth{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Birth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Birth) ProtoMessage() {}
+
+func (x *Birth) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Birth.ProtoReflect.Descriptor instead.
+func (*Birth) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *Birth) GetLayout() *homeportv1.Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *Birth) GetRelease() *ownership.Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *Birth) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xd6\x15\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xdb\x17\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -7337,7 +7960,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0enote_successor\x18~ \x01(\v2\x14.homeport.shard.StepH\x00R\rnoteSuccessor\x128\n" +
 	"\tkeep_fork\x18\xb0\x04 \x01(\v2\x18.homeport.shard.KeepForkH\x00R\bkeepFork\x12+\n" +
 	"\x10disks_current_at\x18\xb1\x04 \x01(\x04H\x00R\x0edisksCurrentAt\x12<\n" +
-	"\rhandover_step\x18\xed\x04 \x01(\v2\x14.homeport.shard.StepH\x00R\fhandoverStep\x12*\n" +
+	"\rhandover_step\x18\xed\x04 \x01(\v2\x14.homeport.shard.StepH\x00R\fhandoverStep\x12-\n" +
+	"\x05flush\x18\xf8\x05 \x01(\v2\x14.homeport.shard.StepH\x00R\x05flush\x12;\n" +
+	"\n" +
+	"copy_piece\x18\xf9\x05 \x01(\v2\x19.homeport.shard.CopyPieceH\x00R\tcopyPiece\x121\n" +
+	"\x06divide\x18\xfa\x05 \x01(\v2\x16.homeport.shard.DivideH\x00R\x06divide\x12.\n" +
+	"\x05birth\x18\xfb\x05 \x01(\v2\x15.homeport.shard.BirthH\x00R\x05birth\x124\n" +
+	"\tshed_step\x18\xfc\x05 \x01(\v2\x14.homeport.shard.StepH\x00R\bshedStep\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12:\n" +
 	"\aoffered\x18) \x01(\v2 .homeport.shard.TenantDictionaryR\aoffered\x12 \n" +
@@ -7411,7 +8040,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\v2\x17.homeport.v1.ReplayStepR\x04step\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05items\x18\x03 \x01(\rR\x05items\x12,\n" +
-	"\x12may_await_delivery\x18\x04 \x01(\bR\x10mayAwaitDelivery\"\xb8\x02\n" +
+	"\x12may_await_delivery\x18\x04 \x01(\bR\x10mayAwaitDelivery\"\xd6\x02\n" +
 	"\x05Batch\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -7425,7 +8054,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"ageSeconds\x12\"\n" +
 	"\flate_seconds\x18\xb8\x03 \x01(\x04R\vlateSeconds\x12 \n" +
 	"\vkeys_shared\x18\xb5\x01 \x01(\x04R\n" +
-	"keysShared\"L\n" +
+	"keysShared\x12\x1c\n" +
+	"\tlayout_id\x18\xbc\x05 \x01(\x06R\blayoutId\"L\n" +
 	"\vPeerRestart\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tinbox_key\x18\x02 \x01(\x06R\binboxKey\"\xa3\x02\n" +
@@ -7489,7 +8119,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04word\x18\xb0\x04 \x01(\v2\x14.homeport.shard.WordR\x04word\":\n" +
 	"\x04Step\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\rR\aentries\"\xcc\x02\n" +
+	"\aentries\x18\x02 \x01(\rR\aentries\"\xea\x02\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12/\n" +
@@ -7502,7 +8132,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\b \x01(\bR\n" +
 	"incomplete\x124\n" +
-	"\tparted_at\x18\t \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"\xd1\x01\n" +
+	"\tparted_at\x18\t \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\x12\x1c\n" +
+	"\tlayout_id\x18\xbc\x05 \x01(\x06R\blayoutId\"\xd1\x01\n" +
 	"\vLostEntries\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x16\n" +
@@ -7514,7 +8145,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06Rescue\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.homeport.shard.ItemR\x05items\x123\n" +
 	"\tdecisions\x18\xd2\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisions\x121\n" +
-	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferred\"\xd4\x01\n" +
+	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferred\"\xf2\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +
@@ -7522,7 +8153,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12+\n" +
 	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\x12-\n" +
-	"\x04lost\x18\a \x03(\v2\x19.homeport.shard.LostValueR\x04lost\"W\n" +
+	"\x04lost\x18\a \x03(\v2\x19.homeport.shard.LostValueR\x04lost\x12\x1c\n" +
+	"\tlayout_id\x18\xbc\x05 \x01(\x06R\blayoutId\"W\n" +
 	"\aRestore\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12 \n" +
@@ -7543,7 +8175,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\x8e\x0f\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xb0\x0f\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -7600,7 +8232,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferred\x129\n" +
 	"\n" +
 	"claim_rule\x18\xec\x04 \x01(\v2\x19.homeport.shard.ClaimRuleR\tclaimRule\x12/\n" +
-	"\x06claims\x18\xed\x04 \x01(\v2\x16.homeport.shard.ClaimsR\x06claimsB\f\n" +
+	"\x06claims\x18\xed\x04 \x01(\v2\x16.homeport.shard.ClaimsR\x06claims\x12 \n" +
+	"\vshard_count\x18\xf8\x05 \x01(\rR\n" +
+	"shardCountB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_was_max_bytes\"Z\n" +
@@ -7791,7 +8425,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xf8\x16\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xac\x17\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -7876,7 +8510,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0ecommon_request\x18n \x01(\x06R\rcommonRequest\x12>\n" +
 	"\flost_entries\x18o \x03(\v2\x1b.homeport.shard.LostEntriesR\vlostEntries\x12#\n" +
 	"\n" +
-	"raise_from\x18\xec\x04 \x01(\tH\x03R\traiseFrom\x88\x01\x01B\x14\n" +
+	"raise_from\x18\xec\x04 \x01(\tH\x03R\traiseFrom\x88\x01\x01\x122\n" +
+	"\adescent\x18\xf8\x05 \x01(\v2\x17.homeport.shard.DescentR\adescentB\x14\n" +
 	"\x12_review_watches_atB\r\n" +
 	"\v_match_fromB\x1e\n" +
 	"\x1c_delivered_before_abandoningB\r\n" +
@@ -7926,7 +8561,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"claim_rule\x18\xec\x04 \x01(\v2\x19.homeport.shard.ClaimRuleR\tclaimRule\x12#\n" +
 	"\n" +
 	"claim_from\x18\xed\x04 \x01(\tH\x00R\tclaimFrom\x88\x01\x01B\r\n" +
-	"\v_claim_from\"\xdc\x02\n" +
+	"\v_claim_from\"\xfd\x02\n" +
 	"\vOrderRecord\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12\x16\n" +
@@ -7940,7 +8575,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tinbox_key\x18\t \x01(\x06R\binboxKey\x12*\n" +
 	"\x0econtinues_from\x18\n" +
 	" \x01(\tH\x00R\rcontinuesFrom\x88\x01\x01\x12'\n" +
-	"\x0fearlier_tenants\x18\v \x01(\x04R\x0eearlierTenantsB\x11\n" +
+	"\x0fearlier_tenants\x18\v \x01(\x04R\x0eearlierTenants\x12\x1f\n" +
+	"\vshard_count\x18\f \x01(\rR\n" +
+	"shardCountB\x11\n" +
 	"\x0f_continues_from\"\xdb\x01\n" +
 	"\tMilestone\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x1d\n" +
@@ -7975,7 +8612,48 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\tH\x00R\x04from\x88\x01\x01\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\tH\x01R\x04next\x88\x01\x01B\a\n" +
 	"\x05_fromB\a\n" +
-	"\x05_next*\x9c\x02\n" +
+	"\x05_next\"\xda\x02\n" +
+	"\aDescent\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
+	"\x06layout\x18\x02 \x01(\v2\x13.homeport.v1.LayoutR\x06layout\x127\n" +
+	"\breleases\x18\x03 \x03(\v2\x1b.homeport.ownership.ReleaseR\breleases\x12\x17\n" +
+	"\aborn_of\x18\x04 \x01(\x06R\x06bornOf\x12\x1b\n" +
+	"\tlast_copy\x18\x05 \x01(\x06R\blastCopy\x121\n" +
+	"\astaging\x18\x06 \x01(\v2\x17.homeport.shard.StagingR\astaging\x12 \n" +
+	"\tshed_from\x18\a \x01(\fH\x00R\bshedFrom\x88\x01\x01\x12:\n" +
+	"\fshed_through\x18\b \x01(\v2\x17.homeport.shard.LogEndsR\vshedThroughB\f\n" +
+	"\n" +
+	"_shed_from\"\xae\x01\n" +
+	"\aStaging\x12\x1d\n" +
+	"\n" +
+	"next_piece\x18\x01 \x01(\x04R\tnextPiece\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\fR\x06parent\x12#\n" +
+	"\rwhole_restart\x18\x03 \x01(\bR\fwholeRestart\x12#\n" +
+	"\rlossy_restart\x18\x04 \x01(\bR\flossyRestart\x12\"\n" +
+	"\rhas_stand_ins\x18\x05 \x01(\bR\vhasStandIns\"\xd9\x01\n" +
+	"\tCopyPiece\x12\x12\n" +
+	"\x04copy\x18\x01 \x01(\x06R\x04copy\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
+	"\achanges\x18\x03 \x03(\v2\x19.homeport.shard.KeyChangeR\achanges\x12\x16\n" +
+	"\x06parent\x18\x04 \x01(\fR\x06parent\x12\x1a\n" +
+	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x1c\n" +
+	"\toverrides\x18\x06 \x01(\bR\toverrides\x12\x19\n" +
+	"\bmay_wait\x18\a \x01(\bR\amayWait\"T\n" +
+	"\tKeyChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03endB\b\n" +
+	"\x06_value\"\xfc\x01\n" +
+	"\x06Divide\x12+\n" +
+	"\x06layout\x18\x01 \x01(\v2\x13.homeport.v1.LayoutR\x06layout\x125\n" +
+	"\arelease\x18\x02 \x01(\v2\x1b.homeport.ownership.ReleaseR\arelease\x126\n" +
+	"\x06sealed\x18\x03 \x01(\v2\x1e.homeport.ownership.ShardStateR\x06sealed\x124\n" +
+	"\x05child\x18\x04 \x01(\v2\x1e.homeport.ownership.ShardStateR\x05child\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\"\x8d\x01\n" +
+	"\x05Birth\x12+\n" +
+	"\x06layout\x18\x01 \x01(\v2\x13.homeport.v1.LayoutR\x06layout\x125\n" +
+	"\arelease\x18\x02 \x01(\v2\x1b.homeport.ownership.ReleaseR\arelease\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation*\x9c\x02\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WRITE\x10\x00\x12\x11\n" +
@@ -8013,7 +8691,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
@@ -8086,21 +8764,29 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*TenantDictionary)(nil),           // 68: homeport.shard.TenantDictionary
 	(*ClaimRule)(nil),                  // 69: homeport.shard.ClaimRule
 	(*Claims)(nil),                     // 70: homeport.shard.Claims
-	(*homeportv1.CommitRequest)(nil),   // 71: homeport.v1.CommitRequest
-	(*homeportv1.DeletionStep)(nil),    // 72: homeport.v1.DeletionStep
-	(*homeportv1.TenantScope)(nil),     // 73: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 74: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 75: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 76: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 77: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 78: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 79: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 80: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 81: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 82: homeport.v1.Loss
+	(*Descent)(nil),                    // 71: homeport.shard.Descent
+	(*Staging)(nil),                    // 72: homeport.shard.Staging
+	(*CopyPiece)(nil),                  // 73: homeport.shard.CopyPiece
+	(*KeyChange)(nil),                  // 74: homeport.shard.KeyChange
+	(*Divide)(nil),                     // 75: homeport.shard.Divide
+	(*Birth)(nil),                      // 76: homeport.shard.Birth
+	(*homeportv1.CommitRequest)(nil),   // 77: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 78: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 79: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 80: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 81: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 82: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 83: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 84: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 85: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 86: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 87: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 88: homeport.v1.Loss
+	(*homeportv1.Layout)(nil),          // 89: homeport.v1.Layout
+	(*ownership.Release)(nil),          // 90: homeport.ownership.Release
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	71,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	77,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -8119,7 +8805,7 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	20,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	20,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	72,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	78,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
 	34,  // 20: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
 	23,  // 21: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
 	20,  // 22: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
@@ -8131,126 +8817,143 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	20,  // 28: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
 	17,  // 29: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
 	20,  // 30: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
-	68,  // 31: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
-	5,   // 32: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	4,   // 33: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	73,  // 34: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	73,  // 35: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	3,   // 36: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	74,  // 37: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	75,  // 38: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	74,  // 39: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	76,  // 40: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	77,  // 41: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	74,  // 42: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	78,  // 43: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	15,  // 44: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
-	16,  // 45: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	16,  // 46: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	16,  // 47: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	16,  // 48: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	29,  // 49: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	74,  // 50: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	56,  // 51: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	48,  // 52: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	48,  // 53: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	48,  // 54: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	54,  // 55: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	28,  // 56: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	28,  // 57: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	46,  // 58: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 59: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	79,  // 60: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	44,  // 61: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	45,  // 62: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	46,  // 63: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	80,  // 64: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	36,  // 65: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	38,  // 66: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	48,  // 67: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	39,  // 68: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	56,  // 69: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	56,  // 70: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	31,  // 71: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
-	40,  // 72: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	48,  // 73: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	63,  // 74: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	48,  // 75: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	69,  // 76: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	70,  // 77: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	74,  // 78: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
-	30,  // 79: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
-	32,  // 80: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
-	32,  // 81: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	74,  // 82: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	56,  // 83: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
-	1,   // 84: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
-	20,  // 85: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	56,  // 86: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	37,  // 87: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	37,  // 88: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 89: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	41,  // 90: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	41,  // 91: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	74,  // 92: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	41,  // 93: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	74,  // 94: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	74,  // 95: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	41,  // 96: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	43,  // 97: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	56,  // 98: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	56,  // 99: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	74,  // 100: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	74,  // 101: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	74,  // 102: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	74,  // 103: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	74,  // 104: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	81,  // 105: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	47,  // 106: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	29,  // 107: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	74,  // 108: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	81,  // 109: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	47,  // 110: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	78,  // 111: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	42,  // 112: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	74,  // 113: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	81,  // 114: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	51,  // 115: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	52,  // 116: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	56,  // 117: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	78,  // 118: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	62,  // 119: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	63,  // 120: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	63,  // 121: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	65,  // 122: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	64,  // 123: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	61,  // 124: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	60,  // 125: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	56,  // 126: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	56,  // 127: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	56,  // 128: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	57,  // 129: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	57,  // 130: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	56,  // 131: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	58,  // 132: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	33,  // 133: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	35,  // 134: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	35,  // 135: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	80,  // 136: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	55,  // 137: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	22,  // 138: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	59,  // 139: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	56,  // 140: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	56,  // 141: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	80,  // 142: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	69,  // 143: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	82,  // 144: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	65,  // 145: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	146, // [146:146] is the sub-list for method output_type
-	146, // [146:146] is the sub-list for method input_type
-	146, // [146:146] is the sub-list for extension type_name
-	146, // [146:146] is the sub-list for extension extendee
-	0,   // [0:146] is the sub-list for field type_name
+	20,  // 31: homeport.shard.Command.flush:type_name -> homeport.shard.Step
+	73,  // 32: homeport.shard.Command.copy_piece:type_name -> homeport.shard.CopyPiece
+	75,  // 33: homeport.shard.Command.divide:type_name -> homeport.shard.Divide
+	76,  // 34: homeport.shard.Command.birth:type_name -> homeport.shard.Birth
+	20,  // 35: homeport.shard.Command.shed_step:type_name -> homeport.shard.Step
+	68,  // 36: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	5,   // 37: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	4,   // 38: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	79,  // 39: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	79,  // 40: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	3,   // 41: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	80,  // 42: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	81,  // 43: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	80,  // 44: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	82,  // 45: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	83,  // 46: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	80,  // 47: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	84,  // 48: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	15,  // 49: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	16,  // 50: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	16,  // 51: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	16,  // 52: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	16,  // 53: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	29,  // 54: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	80,  // 55: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	56,  // 56: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	48,  // 57: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	48,  // 58: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	48,  // 59: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	54,  // 60: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	28,  // 61: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	28,  // 62: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	46,  // 63: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 64: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	85,  // 65: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	44,  // 66: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	45,  // 67: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	46,  // 68: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	86,  // 69: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	36,  // 70: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	38,  // 71: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	48,  // 72: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	39,  // 73: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	56,  // 74: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	56,  // 75: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	31,  // 76: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
+	40,  // 77: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	48,  // 78: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	63,  // 79: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	48,  // 80: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	69,  // 81: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	70,  // 82: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	80,  // 83: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	30,  // 84: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
+	32,  // 85: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
+	32,  // 86: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
+	80,  // 87: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	56,  // 88: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	1,   // 89: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
+	20,  // 90: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	56,  // 91: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	37,  // 92: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	37,  // 93: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 94: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	41,  // 95: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	41,  // 96: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	80,  // 97: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	41,  // 98: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	80,  // 99: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	80,  // 100: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	41,  // 101: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	43,  // 102: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	56,  // 103: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	56,  // 104: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	80,  // 105: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	80,  // 106: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	80,  // 107: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	80,  // 108: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	80,  // 109: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	87,  // 110: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	47,  // 111: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	29,  // 112: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	80,  // 113: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	87,  // 114: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	47,  // 115: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	84,  // 116: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	42,  // 117: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	80,  // 118: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	87,  // 119: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	51,  // 120: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	52,  // 121: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	56,  // 122: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	84,  // 123: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	62,  // 124: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	63,  // 125: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	63,  // 126: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	65,  // 127: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	64,  // 128: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	61,  // 129: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	60,  // 130: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	56,  // 131: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	56,  // 132: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	56,  // 133: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	57,  // 134: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	57,  // 135: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	56,  // 136: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	58,  // 137: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	33,  // 138: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	35,  // 139: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	35,  // 140: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	86,  // 141: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	55,  // 142: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	22,  // 143: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	71,  // 144: homeport.shard.State.descent:type_name -> homeport.shard.Descent
+	59,  // 145: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	56,  // 146: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	56,  // 147: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	86,  // 148: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	69,  // 149: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	88,  // 150: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	65,  // 151: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	89,  // 152: homeport.shard.Descent.layout:type_name -> homeport.v1.Layout
+	90,  // 153: homeport.shard.Descent.releases:type_name -> homeport.ownership.Release
+	72,  // 154: homeport.shard.Descent.staging:type_name -> homeport.shard.Staging
+	56,  // 155: homeport.shard.Descent.shed_through:type_name -> homeport.shard.LogEnds
+	74,  // 156: homeport.shard.CopyPiece.changes:type_name -> homeport.shard.KeyChange
+	89,  // 157: homeport.shard.Divide.layout:type_name -> homeport.v1.Layout
+	90,  // 158: homeport.shard.Divide.release:type_name -> homeport.ownership.Release
+	84,  // 159: homeport.shard.Divide.sealed:type_name -> homeport.ownership.ShardState
+	84,  // 160: homeport.shard.Divide.child:type_name -> homeport.ownership.ShardState
+	89,  // 161: homeport.shard.Birth.layout:type_name -> homeport.v1.Layout
+	90,  // 162: homeport.shard.Birth.release:type_name -> homeport.ownership.Release
+	163, // [163:163] is the sub-list for method output_type
+	163, // [163:163] is the sub-list for method input_type
+	163, // [163:163] is the sub-list for extension type_name
+	163, // [163:163] is the sub-list for extension extendee
+	0,   // [0:163] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -8296,6 +8999,11 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_KeepFork)(nil),
 		(*Command_DisksCurrentAt)(nil),
 		(*Command_HandoverStep)(nil),
+		(*Command_Flush)(nil),
+		(*Command_CopyPiece)(nil),
+		(*Command_Divide)(nil),
+		(*Command_Birth)(nil),
+		(*Command_ShedStep)(nil),
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[27].OneofWrappers = []any{}
@@ -8306,13 +9014,15 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[60].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[61].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[68].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[69].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[72].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   69,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

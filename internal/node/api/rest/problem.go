@@ -19,6 +19,7 @@ var statuses = map[pb.Code]int{
 	pb.Code_CODE_CONFLICT:             http.StatusConflict,
 	pb.Code_CODE_STRANDED:             http.StatusGone,
 	pb.Code_CODE_LOST:                 http.StatusGone,
+	pb.Code_CODE_SPLIT:                http.StatusConflict,
 	pb.Code_CODE_TRIMMED:              http.StatusGone,
 	pb.Code_CODE_PRECONDITION_FAILED:  http.StatusPreconditionFailed,
 	pb.Code_CODE_TOO_LARGE:            http.StatusRequestEntityTooLarge,
@@ -43,6 +44,8 @@ type problem struct {
 	Epoch   uint64 `json:"epoch,omitempty" doc:"The current epoch, with stale_epoch. With not_found, that of the prefix that lacks the record; with stranded or lost, of the prefix that survives."`
 	Owner   string `json:"owner,omitempty" enum:"east,west" doc:"The current owner, with stale_epoch."`
 	Token   string `json:"token,omitempty" doc:"What Homeport-Token has. With lost, of a log: the mark to go on with."`
+
+	Shards []uint32 `json:"shards,omitempty" doc:"With split: the shards that now have the tenants of the one that was asked for."`
 
 	Failed []failedOp `json:"failed,omitempty" doc:"With precondition_failed: each operation that its record does not allow."`
 
@@ -73,6 +76,7 @@ func refuseWith(w http.ResponseWriter, r *http.Request, status int, refusal *pb.
 	p := problem{Title: http.StatusText(status), Status: status, Code: refusal.Code.Name(), Detail: refusal.Detail,
 		Epoch: refusal.Epoch, Owner: refusal.Owner.Name(), Token: refusal.Token, Provisional: refusal.Provisional}
 	p.Failed = describeFailed(refusal)
+	p.Shards = refusal.Shards
 	switch {
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 	case refusal.OutcomeUnknown:

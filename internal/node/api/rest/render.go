@@ -33,6 +33,7 @@ var (
 		"Record.value", "Record.etag", "Record.absent",
 		"StrandedWrite.resolves", "StrandedSummary.unjudged", "StrandedSummary.superseded",
 		"Operation.conflicting", "Operation.tenant",
+		"StatusResponse.layout", "StatusResponse.splitting", "RoutesResponse.layout", "ShardStatus.shard_count", "Split.keeps",
 		"CommitResponse.results", "OpResult.value", "StrandedWrite.asked",
 		"Loss.cleared_by", "Loss.cleared_unix_ms", "LogEntry.tenant", "LogEntry.epoch", "LogEntry.seq", "LogEntry.ops", "LogEntry.tenants")
 )

@@ -45,7 +45,7 @@ func Handler(node Node, metrics, console http.Handler) http.Handler {
 		mux.Handle(method+" "+path, handler)
 		methods[path] = append(methods[path], method)
 	}
-	routes := slices.Concat(dataRoutes(), logRoutes(), ownershipRoutes(), reconcilingRoutes(), adminRoutes())
+	routes := slices.Concat(dataRoutes(), logRoutes(), ownershipRoutes(), reconcilingRoutes(), splitRoutes(), adminRoutes())
 	for _, route := range routes {
 		handle(route.method, route.path, s.serve(route))
 	}

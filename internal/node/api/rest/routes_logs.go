@@ -14,7 +14,9 @@ import (
 )
 
 var (
-	logParameter    = inPath("name", "The log's name.", &huma.Schema{Type: "string", Pattern: `^(east|west)\.(0|[1-9][0-9]*)$`, Examples: []any{"east.0"}})
+	logParameter        = inPath("name", "The log's name.", &huma.Schema{Type: "string", Pattern: `^(east|west)\.(0|[1-9][0-9]*)$`, Examples: []any{"east.0"}})
+	shardCountParameter = inQuery("shard_count", "How many shards you follow. A reader who would miss a child of this shard is refused as `split`.",
+		&huma.Schema{Type: "integer", Format: "int32", Minimum: new(0.0)})
 	offsetParameter = inQuery("after", "Read the entries after this offset, and not from the start.", &huma.Schema{Type: "integer", Format: "int64", Minimum: new(0.0)})
 	// A log's cursor is an offset and its mark, since an offset alone is refused once the log may have lost entries.
 	logCursorParameter = inQuery("cursor", cursorParameter.Description, &huma.Schema{Type: "string", Pattern: `^([0-9]{1,18}(\.[A-Za-z0-9_-]+)?)?$`})
@@ -35,7 +37,7 @@ func logRoutes() []*route {
 		request: listLogs, answer: answerLogs,
 	}, {
 		method: "GET", path: "/v1/logs/{name}", id: "readLog", summary: "Read a log, waiting for an entry if asked to.",
-		parameters: []*parameter{logParameter, offsetParameter, markParameter, waitParameter, limitParameter, logCursorParameter},
+		parameters: []*parameter{logParameter, offsetParameter, markParameter, waitParameter, limitParameter, logCursorParameter, shardCountParameter},
 		gives:      ok(withNext(message(&pb.ReadLogResponse{}))), request: readLog, answer: answerLog,
 	}, changesRoute()}
 }
@@ -63,6 +65,9 @@ func readLog(in *input) *pb.Request {
 	request := &pb.ReadLogRequest{
 		Origin: origin, Shard: shard,
 		After: in.number(offsetParameter, 63), Limit: in.limit(), WaitMs: in.waitMs(), Mark: in.text(markParameter),
+	}
+	if count := in.number(shardCountParameter, 31); count != nil {
+		request.ShardCount = uint32(*count)
 	}
 	if offset, mark, marked := strings.Cut(in.text(logCursorParameter), "."); offset != "" || marked {
 		after, err := strconv.ParseUint(offset, 10, 63)

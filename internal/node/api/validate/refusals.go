@@ -56,3 +56,5 @@ func tooManyHistories() *pb.Error { return TooLarge("a word may name %d historie
 func TooManyResolves() *pb.Error {
 	return TooLarge("a commit may resolve %d stranded writes; split it", limits.CommitResolves)
 }
+
+func tooManySplits() *pb.Error { return Invalid("a cluster has at most %d shards", limits.Shards) }

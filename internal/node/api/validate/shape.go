@@ -22,6 +22,7 @@ var listBounds = map[protoreflect.FullName]*listBound{
 	"homeport.v1.CommitRequest.ops":      {limits.CommitOps, TooManyOps},
 	"homeport.v1.CommitRequest.resolves": {limits.CommitResolves, TooManyResolves},
 	"homeport.v1.GetManyRequest.keys":    {limits.PageItems, TooManyKeys},
+	"homeport.v1.Layout.splits":          {limits.Shards, tooManySplits},
 	"homeport.v1.MoveRequest.tenants":    {limits.MoveTenants, TooManyTenants},
 	"homeport.v1.ClearLossesRequest.ids": {limits.PageItems, TooManyLosses},
 	"homeport.v1.VouchRequest.histories": {mostHistories, tooManyHistories},

@@ -97,6 +97,10 @@ func validOrder(request *pb.Request) *pb.Error {
 		return cmp.Or(Region("from", body.Failover.From), generation.CheckDate(body.Failover.UnixMs))
 	case *pb.Request_Failback:
 		return Region("to", body.Failback.To)
+	case *pb.Request_Split:
+		return cmp.Or(
+			That((body.Split.Shard == nil) != (body.Split.Tenant == ""), "name either a shard or a tenant"),
+			validName("tenant", cmp.Or(body.Split.Tenant, "any")))
 	case *pb.Request_ReplayStranded:
 		return validName("tenant", cmp.Or(body.ReplayStranded.Tenant, "any"))
 	case *pb.Request_Vouch:

@@ -370,7 +370,9 @@ type Answer struct {
 	BootId uint64 `protobuf:"fixed64,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Clock  int64  `protobuf:"varint,14,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The shard has taken one step of a failback, and has more to take.
-	Unfinished    bool `protobuf:"varint,40,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Unfinished bool `protobuf:"varint,40,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// Of a move: as in the shard's state.
+	ShardCount    uint32 `protobuf:"varint,700,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,13 @@ func (x *Answer) GetUnfinished() bool {
 	return false
 }
 
+func (x *Answer) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 var File_internal_core_frontdoor_router_routerpb_router_proto protoreflect.FileDescriptor
 
 const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
@@ -580,7 +589,7 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x04body\"E\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
-	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\xb3\x05\n" +
+	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\xd5\x05\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -608,7 +617,9 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x05clock\x18\x0e \x01(\x03R\x05clock\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18( \x01(\bR\n" +
-	"unfinishedB?Z=tidewell.dev/homeport/internal/core/frontdoor/router/routerpbb\x06proto3"
+	"unfinished\x12 \n" +
+	"\vshard_count\x18\xbc\x05 \x01(\rR\n" +
+	"shardCountB?Z=tidewell.dev/homeport/internal/core/frontdoor/router/routerpbb\x06proto3"
 
 var (
 	file_internal_core_frontdoor_router_routerpb_router_proto_rawDescOnce sync.Once

@@ -90,7 +90,9 @@ type ClusterMap struct {
 	// Unset in a change that leaves them as they are.
 	Levels *Levels `protobuf:"bytes,6,opt,name=levels,proto3" json:"levels,omitempty"`
 	// The directory once began from nothing in a region that had shards already, so none of those is new. It is never unset.
-	Refounded     bool `protobuf:"varint,185,opt,name=refounded,proto3" json:"refounded,omitempty"`
+	Refounded bool `protobuf:"varint,185,opt,name=refounded,proto3" json:"refounded,omitempty"`
+	// Unset until a split is asked for, and in a change that leaves it as it is.
+	SplitPlan     *SplitPlan `protobuf:"bytes,700,opt,name=split_plan,json=splitPlan,proto3" json:"split_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *ClusterMap) GetRefounded() bool {
 		return x.Refounded
 	}
 	return false
+}
+
+func (x *ClusterMap) GetSplitPlan() *SplitPlan {
+	if x != nil {
+		return x.SplitPlan
+	}
+	return nil
 }
 
 // Levels are the cluster's feature levels, as one region has them. Zero stands for the first. See level.go.
@@ -1177,7 +1186,9 @@ type Holdings struct {
 	// The feature level of its data folder.
 	RecordedLevel uint32 `protobuf:"varint,9,opt,name=recorded_level,json=recordedLevel,proto3" json:"recorded_level,omitempty"`
 	// The generation of its disk's ID, which tells it from a former machine at the same address.
-	Disk          uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
+	Disk uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The splits that one of its replicas knows of, if the cluster map lacks any.
+	Splits        []*homeportv1.Split `protobuf:"bytes,700,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,6 +1291,13 @@ func (x *Holdings) GetDisk() uint64 {
 		return x.Disk
 	}
 	return 0
+}
+
+func (x *Holdings) GetSplits() []*homeportv1.Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
 }
 
 type Replica struct {
@@ -1860,6 +1878,8 @@ type Counters struct {
 	PresumedSince []uint64 `protobuf:"fixed64,500,rep,packed,name=presumed_since,json=presumedSince,proto3" json:"presumed_since,omitempty"`
 	// Of the last restart, if that began no history.
 	ProvedRestart uint64 `protobuf:"fixed64,501,opt,name=proved_restart,json=provedRestart,proto3" json:"proved_restart,omitempty"`
+	// As in the cluster map.
+	SplitPlan     *SplitPlan `protobuf:"bytes,700,opt,name=split_plan,json=splitPlan,proto3" json:"split_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1950,11 +1970,81 @@ func (x *Counters) GetProvedRestart() uint64 {
 	return 0
 }
 
+func (x *Counters) GetSplitPlan() *SplitPlan {
+	if x != nil {
+		return x.SplitPlan
+	}
+	return nil
+}
+
+// SplitPlan is the cluster's splits, as one region has them. See splits.go.
+type SplitPlan struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Splits []*homeportv1.Split    `protobuf:"bytes,1,rep,name=splits,proto3" json:"splits,omitempty"`
+	// How many of those both regions have carried out.
+	Finished uint32 `protobuf:"varint,2,opt,name=finished,proto3" json:"finished,omitempty"`
+	// The last that was asked for in this region.
+	Proposed      *homeportv1.Split `protobuf:"bytes,3,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitPlan) Reset() {
+	*x = SplitPlan{}
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitPlan) ProtoMessage() {}
+
+func (x *SplitPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitPlan.ProtoReflect.Descriptor instead.
+func (*SplitPlan) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SplitPlan) GetSplits() []*homeportv1.Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+func (x *SplitPlan) GetFinished() uint32 {
+	if x != nil {
+		return x.Finished
+	}
+	return 0
+}
+
+func (x *SplitPlan) GetProposed() *homeportv1.Split {
+	if x != nil {
+		return x.Proposed
+	}
+	return nil
+}
+
 var File_internal_core_region_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x1cproto/homeportv1/admin.proto\"\xb7\x02\n" +
+	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xf6\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
@@ -1963,7 +2053,9 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\vcredentials\x18\x04 \x03(\v2\x17.homeport.v1.CredentialR\vcredentials\x12\x18\n" +
 	"\aremoved\x18\x05 \x03(\tR\aremoved\x122\n" +
 	"\x06levels\x18\x06 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels\x12\x1d\n" +
-	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded\"U\n" +
+	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded\x12=\n" +
+	"\n" +
+	"split_plan\x18\xbc\x05 \x01(\v2\x1d.homeport.directory.SplitPlanR\tsplitPlan\"U\n" +
 	"\x06Levels\x12\x18\n" +
 	"\aoffered\x18\x01 \x01(\rR\aoffered\x12\x1a\n" +
 	"\brequired\x18\x02 \x01(\rR\brequired\x12\x15\n" +
@@ -2037,7 +2129,7 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\tShardWork\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xac\x02\n" +
+	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xd9\x02\n" +
 	"\bHoldings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -2048,7 +2140,8 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\aversion\x18\a \x01(\tR\aversion\x12!\n" +
 	"\fnewest_level\x18\b \x01(\rR\vnewestLevel\x12%\n" +
 	"\x0erecorded_level\x18\t \x01(\rR\rrecordedLevel\x12\x13\n" +
-	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\"\xb4\x01\n" +
+	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\x12+\n" +
+	"\x06splits\x18\xbc\x05 \x03(\v2\x12.homeport.v1.SplitR\x06splits\"\xb4\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -2092,7 +2185,7 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06_value\":\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xd2\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x91\x03\n" +
 	"\bCounters\x12.\n" +
 	"\x13cluster_map_version\x18\x01 \x01(\x04R\x11clusterMapVersion\x12)\n" +
 	"\x10document_version\x18\x02 \x01(\x04R\x0fdocumentVersion\x12#\n" +
@@ -2101,7 +2194,13 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06levels\x18\x05 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels\x12\x1d\n" +
 	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded\x12&\n" +
 	"\x0epresumed_since\x18\xf4\x03 \x03(\x06R\rpresumedSince\x12&\n" +
-	"\x0eproved_restart\x18\xf5\x03 \x01(\x06R\rprovedRestart*=\n" +
+	"\x0eproved_restart\x18\xf5\x03 \x01(\x06R\rprovedRestart\x12=\n" +
+	"\n" +
+	"split_plan\x18\xbc\x05 \x01(\v2\x1d.homeport.directory.SplitPlanR\tsplitPlan\"\x83\x01\n" +
+	"\tSplitPlan\x12*\n" +
+	"\x06splits\x18\x01 \x03(\v2\x12.homeport.v1.SplitR\x06splits\x12\x1a\n" +
+	"\bfinished\x18\x02 \x01(\rR\bfinished\x12.\n" +
+	"\bproposed\x18\x03 \x01(\v2\x12.homeport.v1.SplitR\bproposed*=\n" +
 	"\x04Duty\x12\x10\n" +
 	"\fDUTY_SERVING\x10\x00\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x01\x12\x10\n" +
@@ -2120,7 +2219,7 @@ func file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP
 }
 
 var file_internal_core_region_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []any{
 	(Duty)(0),                      // 0: homeport.directory.Duty
 	(*ClusterMap)(nil),             // 1: homeport.directory.ClusterMap
@@ -2146,44 +2245,51 @@ var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []
 	(*Swap)(nil),                   // 21: homeport.directory.Swap
 	(*Document)(nil),               // 22: homeport.directory.Document
 	(*Counters)(nil),               // 23: homeport.directory.Counters
-	(*homeportv1.Credential)(nil),  // 24: homeport.v1.Credential
-	(*homeportv1.AuditRecord)(nil), // 25: homeport.v1.AuditRecord
+	(*SplitPlan)(nil),              // 24: homeport.directory.SplitPlan
+	(*homeportv1.Credential)(nil),  // 25: homeport.v1.Credential
+	(*homeportv1.Split)(nil),       // 26: homeport.v1.Split
+	(*homeportv1.AuditRecord)(nil), // 27: homeport.v1.AuditRecord
 }
 var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []int32{
 	3,  // 0: homeport.directory.ClusterMap.members:type_name -> homeport.directory.Member
 	4,  // 1: homeport.directory.ClusterMap.groups:type_name -> homeport.directory.Group
-	24, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
+	25, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
 	2,  // 3: homeport.directory.ClusterMap.levels:type_name -> homeport.directory.Levels
-	0,  // 4: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
-	1,  // 5: homeport.directory.Delta.change:type_name -> homeport.directory.ClusterMap
-	8,  // 6: homeport.directory.Message.hello:type_name -> homeport.directory.Hello
-	9,  // 7: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
-	10, // 8: homeport.directory.Message.update:type_name -> homeport.directory.Update
-	11, // 9: homeport.directory.Message.report:type_name -> homeport.directory.Report
-	16, // 10: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
-	17, // 11: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
-	6,  // 12: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
-	5,  // 13: homeport.directory.Update.near:type_name -> homeport.directory.Delta
-	5,  // 14: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
-	6,  // 15: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
-	6,  // 16: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
-	14, // 17: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
-	12, // 18: homeport.directory.Report.work:type_name -> homeport.directory.Work
-	13, // 19: homeport.directory.Work.shards:type_name -> homeport.directory.ShardWork
-	15, // 20: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
-	1,  // 21: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
-	5,  // 22: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
-	1,  // 23: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
-	1,  // 24: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
-	1,  // 25: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
-	21, // 26: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
-	25, // 27: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
-	2,  // 28: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 4: homeport.directory.ClusterMap.split_plan:type_name -> homeport.directory.SplitPlan
+	0,  // 5: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
+	1,  // 6: homeport.directory.Delta.change:type_name -> homeport.directory.ClusterMap
+	8,  // 7: homeport.directory.Message.hello:type_name -> homeport.directory.Hello
+	9,  // 8: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
+	10, // 9: homeport.directory.Message.update:type_name -> homeport.directory.Update
+	11, // 10: homeport.directory.Message.report:type_name -> homeport.directory.Report
+	16, // 11: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
+	17, // 12: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
+	6,  // 13: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
+	5,  // 14: homeport.directory.Update.near:type_name -> homeport.directory.Delta
+	5,  // 15: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
+	6,  // 16: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
+	6,  // 17: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
+	14, // 18: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
+	12, // 19: homeport.directory.Report.work:type_name -> homeport.directory.Work
+	13, // 20: homeport.directory.Work.shards:type_name -> homeport.directory.ShardWork
+	15, // 21: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
+	26, // 22: homeport.directory.Holdings.splits:type_name -> homeport.v1.Split
+	1,  // 23: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
+	5,  // 24: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
+	1,  // 25: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
+	1,  // 26: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
+	1,  // 27: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
+	21, // 28: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
+	27, // 29: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
+	2,  // 30: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
+	24, // 31: homeport.directory.Counters.split_plan:type_name -> homeport.directory.SplitPlan
+	26, // 32: homeport.directory.SplitPlan.splits:type_name -> homeport.v1.Split
+	26, // 33: homeport.directory.SplitPlan.proposed:type_name -> homeport.v1.Split
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_directory_directorypb_directory_proto_init() }
@@ -2207,7 +2313,7 @@ func file_internal_core_region_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_directory_directorypb_directory_proto_rawDesc), len(file_internal_core_region_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,6 +46,7 @@ type Record struct {
 	// Of a deletion, which also has an actor: which tenant it is of, and the key of its request.
 	Deletion       *homeportv1.DeletionStep `protobuf:"bytes,20,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	IdempotencyKey string                   `protobuf:"bytes,21,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	Split          *homeportv1.Split        `protobuf:"bytes,700,opt,name=split,proto3" json:"split,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -171,6 +172,13 @@ func (x *Record) GetIdempotencyKey() string {
 	return ""
 }
 
+func (x *Record) GetSplit() *homeportv1.Split {
+	if x != nil {
+		return x.Split
+	}
+	return nil
+}
+
 // ReplayRun is one pass through a shard's ledger.
 type ReplayRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -293,7 +301,7 @@ var File_internal_core_region_failover_failoverpb_failover_proto protoreflect.Fi
 
 const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xc9\x03\n" +
+	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xf4\x03\n" +
 	"\x06Record\x124\n" +
 	"\toperation\x18\x01 \x01(\v2\x16.homeport.v1.OperationR\toperation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -310,7 +318,8 @@ const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" 
 	" \x01(\tR\x05actor\x120\n" +
 	"\x04runs\x18\v \x03(\v2\x1c.homeport.failover.ReplayRunR\x04runs\x125\n" +
 	"\bdeletion\x18\x14 \x01(\v2\x19.homeport.v1.DeletionStepR\bdeletion\x12'\n" +
-	"\x0fidempotency_key\x18\x15 \x01(\tR\x0eidempotencyKey\"\x8e\x01\n" +
+	"\x0fidempotency_key\x18\x15 \x01(\tR\x0eidempotencyKey\x12)\n" +
+	"\x05split\x18\xbc\x05 \x01(\v2\x12.homeport.v1.SplitR\x05split\"\x8e\x01\n" +
 	"\tReplayRun\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x06so_far\x18\x02 \x01(\v2\x19.homeport.v1.ReplayedStepR\x05soFar\x12\x18\n" +
@@ -340,19 +349,21 @@ var file_internal_core_region_failover_failoverpb_failover_proto_goTypes = []any
 	(*homeportv1.Operation)(nil),    // 3: homeport.v1.Operation
 	(homeportv1.Region)(0),          // 4: homeport.v1.Region
 	(*homeportv1.DeletionStep)(nil), // 5: homeport.v1.DeletionStep
-	(*homeportv1.ReplayedStep)(nil), // 6: homeport.v1.ReplayedStep
+	(*homeportv1.Split)(nil),        // 6: homeport.v1.Split
+	(*homeportv1.ReplayedStep)(nil), // 7: homeport.v1.ReplayedStep
 }
 var file_internal_core_region_failover_failoverpb_failover_proto_depIdxs = []int32{
 	3, // 0: homeport.failover.Record.operation:type_name -> homeport.v1.Operation
 	4, // 1: homeport.failover.Record.to:type_name -> homeport.v1.Region
 	1, // 2: homeport.failover.Record.runs:type_name -> homeport.failover.ReplayRun
 	5, // 3: homeport.failover.Record.deletion:type_name -> homeport.v1.DeletionStep
-	6, // 4: homeport.failover.ReplayRun.so_far:type_name -> homeport.v1.ReplayedStep
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 4: homeport.failover.Record.split:type_name -> homeport.v1.Split
+	7, // 5: homeport.failover.ReplayRun.so_far:type_name -> homeport.v1.ReplayedStep
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_failover_failoverpb_failover_proto_init() }

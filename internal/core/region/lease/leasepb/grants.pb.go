@@ -11,6 +11,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
+	ownership "tidewell.dev/homeport/internal/core/shard/ownership"
 	unsafe "unsafe"
 )
 
@@ -87,9 +88,13 @@ type Histories struct {
 	// The shard has served, so if it is empty it has lost its disks.
 	Served bool `protobuf:"varint,6,opt,name=served,proto3" json:"served,omitempty"`
 	// That directory had granted another history before the present one.
-	Displaces     bool `protobuf:"varint,7,opt,name=displaces,proto3" json:"displaces,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Displaces bool `protobuf:"varint,7,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	// Those of the present history. See releases.go.
+	Releases []*ownership.Release `protobuf:"bytes,20,rep,name=releases,proto3" json:"releases,omitempty"`
+	// One more than the last child that any history has given up under that directory.
+	ReleasedThrough uint32 `protobuf:"varint,21,opt,name=released_through,json=releasedThrough,proto3" json:"released_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Histories) Reset() {
@@ -162,6 +167,20 @@ func (x *Histories) GetDisplaces() bool {
 		return x.Displaces
 	}
 	return false
+}
+
+func (x *Histories) GetReleases() []*ownership.Release {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
+func (x *Histories) GetReleasedThrough() uint32 {
+	if x != nil {
+		return x.ReleasedThrough
+	}
+	return 0
 }
 
 // Allowance is the latest failover term in which a shard may take over, and the count of epoch bumps that it may raise its epochs for.
@@ -284,8 +303,10 @@ type Claim struct {
 	SeenDirectory uint64 `protobuf:"fixed64,6,opt,name=seen_directory,json=seenDirectory,proto3" json:"seen_directory,omitempty"`
 	// Set if the history is new, but passes for intact on the standing word for the disks: all that it descends from.
 	PresumedLineage []uint64 `protobuf:"fixed64,7,rep,packed,name=presumed_lineage,json=presumedLineage,proto3" json:"presumed_lineage,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The children that it has given tenants to.
+	Releases      []*ownership.Release `protobuf:"bytes,20,rep,name=releases,proto3" json:"releases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -363,6 +384,13 @@ func (x *Claim) GetSeenDirectory() uint64 {
 func (x *Claim) GetPresumedLineage() []uint64 {
 	if x != nil {
 		return x.PresumedLineage
+	}
+	return nil
+}
+
+func (x *Claim) GetReleases() []*ownership.Release {
+	if x != nil {
+		return x.Releases
 	}
 	return nil
 }
@@ -478,9 +506,12 @@ type Grant struct {
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Present uint64                 `protobuf:"fixed64,2,opt,name=present,proto3" json:"present,omitempty"`
 	// It is given no time yet.
-	Withheld      bool `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
-	Served        bool `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`
-	Displaces     bool `protobuf:"varint,6,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	Withheld        bool   `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	Served          bool   `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`
+	Displaces       bool   `protobuf:"varint,6,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	ReleasedThrough uint32 `protobuf:"varint,21,opt,name=released_through,json=releasedThrough,proto3" json:"released_through,omitempty"`
+	// How the present history of the shard's parent gave it up, if it has.
+	Release       *ownership.Release `protobuf:"bytes,22,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,25 +581,41 @@ func (x *Grant) GetDisplaces() bool {
 	return false
 }
 
+func (x *Grant) GetReleasedThrough() uint32 {
+	if x != nil {
+		return x.ReleasedThrough
+	}
+	return 0
+}
+
+func (x *Grant) GetRelease() *ownership.Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
 var File_internal_core_region_lease_leasepb_grants_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\n" +
-	"/internal/core/region/lease/leasepb/grants.proto\x12\x0ehomeport.lease\"\xc4\x01\n" +
+	"/internal/core/region/lease/leasepb/grants.proto\x12\x0ehomeport.lease\x1a-internal/core/shard/ownership/ownership.proto\"\xa8\x02\n" +
 	"\tHistories\x12\x18\n" +
 	"\apresent\x18\x01 \x01(\x06R\apresent\x12\x18\n" +
 	"\aretired\x18\x02 \x03(\x06R\aretired\x12\x1c\n" +
 	"\tdirectory\x18\x03 \x01(\x06R\tdirectory\x12/\n" +
 	"\x13predecessor_lingers\x18\x04 \x01(\bR\x12predecessorLingers\x12\x16\n" +
 	"\x06served\x18\x06 \x01(\bR\x06served\x12\x1c\n" +
-	"\tdisplaces\x18\a \x01(\bR\tdisplaces\"@\n" +
+	"\tdisplaces\x18\a \x01(\bR\tdisplaces\x127\n" +
+	"\breleases\x18\x14 \x03(\v2\x1b.homeport.ownership.ReleaseR\breleases\x12)\n" +
+	"\x10released_through\x18\x15 \x01(\rR\x0freleasedThrough\"@\n" +
 	"\tAllowance\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vepoch_bumps\x18\x02 \x01(\x04R\n" +
 	"epochBumps\"Q\n" +
 	"\bGrantAsk\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12-\n" +
-	"\x06claims\x18\x02 \x03(\v2\x15.homeport.lease.ClaimR\x06claims\"\xa1\x02\n" +
+	"\x06claims\x18\x02 \x03(\v2\x15.homeport.lease.ClaimR\x06claims\"\xda\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12.\n" +
@@ -576,7 +623,8 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\x06served\x18\x04 \x01(\bR\x06served\x12!\n" +
 	"\fseen_present\x18\x05 \x01(\x06R\vseenPresent\x12%\n" +
 	"\x0eseen_directory\x18\x06 \x01(\x06R\rseenDirectory\x12)\n" +
-	"\x10presumed_lineage\x18\a \x03(\x06R\x0fpresumedLineage\"+\n" +
+	"\x10presumed_lineage\x18\a \x03(\x06R\x0fpresumedLineage\x127\n" +
+	"\breleases\x18\x14 \x03(\v2\x1b.homeport.ownership.ReleaseR\breleases\"+\n" +
 	"\x04Kind\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tRESTARTED\x10\x01\x12\a\n" +
@@ -589,13 +637,15 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\tallowance\x18\x05 \x01(\v2\x19.homeport.lease.AllowanceR\tallowance\x12-\n" +
 	"\x06shards\x18\x06 \x03(\v2\x15.homeport.lease.GrantR\x06shards\x12+\n" +
 	"\x05ended\x18\a \x03(\v2\x15.homeport.lease.ClaimR\x05ended\x12$\n" +
-	"\x0emay_be_retired\x18\b \x01(\bR\fmayBeRetired\"\x89\x01\n" +
+	"\x0emay_be_retired\x18\b \x01(\bR\fmayBeRetired\"\xeb\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\x06R\apresent\x12\x1a\n" +
 	"\bwithheld\x18\x03 \x01(\bR\bwithheld\x12\x16\n" +
 	"\x06served\x18\x04 \x01(\bR\x06served\x12\x1c\n" +
-	"\tdisplaces\x18\x06 \x01(\bR\tdisplacesB:Z8tidewell.dev/homeport/internal/core/region/lease/leasepbb\x06proto3"
+	"\tdisplaces\x18\x06 \x01(\bR\tdisplaces\x12)\n" +
+	"\x10released_through\x18\x15 \x01(\rR\x0freleasedThrough\x125\n" +
+	"\arelease\x18\x16 \x01(\v2\x1b.homeport.ownership.ReleaseR\areleaseB:Z8tidewell.dev/homeport/internal/core/region/lease/leasepbb\x06proto3"
 
 var (
 	file_internal_core_region_lease_leasepb_grants_proto_rawDescOnce sync.Once
@@ -612,25 +662,29 @@ func file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP() []byte {
 var file_internal_core_region_lease_leasepb_grants_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_core_region_lease_leasepb_grants_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_core_region_lease_leasepb_grants_proto_goTypes = []any{
-	(Claim_Kind)(0),   // 0: homeport.lease.Claim.Kind
-	(*Histories)(nil), // 1: homeport.lease.Histories
-	(*Allowance)(nil), // 2: homeport.lease.Allowance
-	(*GrantAsk)(nil),  // 3: homeport.lease.GrantAsk
-	(*Claim)(nil),     // 4: homeport.lease.Claim
-	(*Grants)(nil),    // 5: homeport.lease.Grants
-	(*Grant)(nil),     // 6: homeport.lease.Grant
+	(Claim_Kind)(0),           // 0: homeport.lease.Claim.Kind
+	(*Histories)(nil),         // 1: homeport.lease.Histories
+	(*Allowance)(nil),         // 2: homeport.lease.Allowance
+	(*GrantAsk)(nil),          // 3: homeport.lease.GrantAsk
+	(*Claim)(nil),             // 4: homeport.lease.Claim
+	(*Grants)(nil),            // 5: homeport.lease.Grants
+	(*Grant)(nil),             // 6: homeport.lease.Grant
+	(*ownership.Release)(nil), // 7: homeport.ownership.Release
 }
 var file_internal_core_region_lease_leasepb_grants_proto_depIdxs = []int32{
-	4, // 0: homeport.lease.GrantAsk.claims:type_name -> homeport.lease.Claim
-	0, // 1: homeport.lease.Claim.kind:type_name -> homeport.lease.Claim.Kind
-	2, // 2: homeport.lease.Grants.allowance:type_name -> homeport.lease.Allowance
-	6, // 3: homeport.lease.Grants.shards:type_name -> homeport.lease.Grant
-	4, // 4: homeport.lease.Grants.ended:type_name -> homeport.lease.Claim
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 0: homeport.lease.Histories.releases:type_name -> homeport.ownership.Release
+	4, // 1: homeport.lease.GrantAsk.claims:type_name -> homeport.lease.Claim
+	0, // 2: homeport.lease.Claim.kind:type_name -> homeport.lease.Claim.Kind
+	7, // 3: homeport.lease.Claim.releases:type_name -> homeport.ownership.Release
+	2, // 4: homeport.lease.Grants.allowance:type_name -> homeport.lease.Allowance
+	6, // 5: homeport.lease.Grants.shards:type_name -> homeport.lease.Grant
+	4, // 6: homeport.lease.Grants.ended:type_name -> homeport.lease.Claim
+	7, // 7: homeport.lease.Grant.release:type_name -> homeport.ownership.Release
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_grants_proto_init() }

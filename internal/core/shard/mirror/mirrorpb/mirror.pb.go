@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Readiness is how near a shard is to dividing.
+type Readiness int32
+
+const (
+	Readiness_READINESS_NONE Readiness = 0
+	// Its child has nearly all that it has.
+	Readiness_READINESS_COPIED Readiness = 1
+	// And no client waits for one of its entries to be delivered.
+	Readiness_READINESS_DRAINED Readiness = 2
+)
+
+// Enum value maps for Readiness.
+var (
+	Readiness_name = map[int32]string{
+		0: "READINESS_NONE",
+		1: "READINESS_COPIED",
+		2: "READINESS_DRAINED",
+	}
+	Readiness_value = map[string]int32{
+		"READINESS_NONE":    0,
+		"READINESS_COPIED":  1,
+		"READINESS_DRAINED": 2,
+	}
+)
+
+func (x Readiness) Enum() *Readiness {
+	p := new(Readiness)
+	*p = x
+	return p
+}
+
+func (x Readiness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Readiness) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_enumTypes[0].Descriptor()
+}
+
+func (Readiness) Type() protoreflect.EnumType {
+	return &file_internal_core_shard_mirror_mirrorpb_mirror_proto_enumTypes[0]
+}
+
+func (x Readiness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Readiness.Descriptor instead.
+func (Readiness) EnumDescriptor() ([]byte, []int) {
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{0}
+}
+
 // Envelope is all that one node has for a node of the other region at one moment.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -487,7 +539,10 @@ type Beat struct {
 	// What the receiver's batches must carry.
 	InboxKey uint64 `protobuf:"fixed64,120,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
 	// The sender's next batch is large, and waits its turn among those of its node.
-	Queued        bool `protobuf:"varint,140,opt,name=queued,proto3" json:"queued,omitempty"`
+	Queued bool `protobuf:"varint,140,opt,name=queued,proto3" json:"queued,omitempty"`
+	// As in the sender's ShardState.
+	LayoutId      uint64    `protobuf:"fixed64,700,opt,name=layout_id,json=layoutId,proto3" json:"layout_id,omitempty"`
+	Readiness     Readiness `protobuf:"varint,701,opt,name=readiness,proto3,enum=homeport.mirror.Readiness" json:"readiness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +680,20 @@ func (x *Beat) GetQueued() bool {
 		return x.Queued
 	}
 	return false
+}
+
+func (x *Beat) GetLayoutId() uint64 {
+	if x != nil {
+		return x.LayoutId
+	}
+	return 0
+}
+
+func (x *Beat) GetReadiness() Readiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return Readiness_READINESS_NONE
 }
 
 // LagProbe says that a log had got no further than an entry at a reading of the sender's clock.
@@ -1288,6 +1357,156 @@ func (x *SeedAnswer) GetPiece() *shardpb.Seed {
 	return nil
 }
 
+// ChildQuestion goes from a shard's leader to its child's, in the same region. It may ask for no more than the answer.
+type ChildQuestion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Piece *shardpb.CopyPiece     `protobuf:"bytes,2,opt,name=piece,proto3" json:"piece,omitempty"`
+	// Writes that one of the parent's replicas has set aside.
+	Rescued       [][]byte `protobuf:"bytes,3,rep,name=rescued,proto3" json:"rescued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildQuestion) Reset() {
+	*x = ChildQuestion{}
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildQuestion) ProtoMessage() {}
+
+func (x *ChildQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildQuestion.ProtoReflect.Descriptor instead.
+func (*ChildQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ChildQuestion) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ChildQuestion) GetPiece() *shardpb.CopyPiece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+func (x *ChildQuestion) GetRescued() [][]byte {
+	if x != nil {
+		return x.Rescued
+	}
+	return nil
+}
+
+type ChildAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rest is set only by the child's leader.
+	Leading    bool                  `protobuf:"varint,1,opt,name=leading,proto3" json:"leading,omitempty"`
+	Done       bool                  `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	ShardState *ownership.ShardState `protobuf:"bytes,3,opt,name=shard_state,json=shardState,proto3" json:"shard_state,omitempty"`
+	// As in its Descent.
+	LastCopy uint64 `protobuf:"fixed64,4,opt,name=last_copy,json=lastCopy,proto3" json:"last_copy,omitempty"`
+	// It has nothing that a copy could replace.
+	Blank bool `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`
+	// It holds a grant.
+	Granted       bool `protobuf:"varint,6,opt,name=granted,proto3" json:"granted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildAnswer) Reset() {
+	*x = ChildAnswer{}
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildAnswer) ProtoMessage() {}
+
+func (x *ChildAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildAnswer.ProtoReflect.Descriptor instead.
+func (*ChildAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ChildAnswer) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
+func (x *ChildAnswer) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *ChildAnswer) GetShardState() *ownership.ShardState {
+	if x != nil {
+		return x.ShardState
+	}
+	return nil
+}
+
+func (x *ChildAnswer) GetLastCopy() uint64 {
+	if x != nil {
+		return x.LastCopy
+	}
+	return 0
+}
+
+func (x *ChildAnswer) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
+}
+
+func (x *ChildAnswer) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
 var File_internal_core_shard_mirror_mirrorpb_mirror_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
@@ -1337,7 +1556,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"parcel_key\x18\x04 \x01(\fR\tparcelKey\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tinbox_end\x18\x06 \x01(\x04R\binboxEnd\x12+\n" +
-	"\x11inbox_incarnation\x18\a \x01(\x06R\x10inboxIncarnationJ\x04\b\x01\x10\x02\"\xd0\x03\n" +
+	"\x11inbox_incarnation\x18\a \x01(\x06R\x10inboxIncarnationJ\x04\b\x01\x10\x02\"\xa9\x04\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1355,7 +1574,9 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06led_at\x18\f \x01(\x03R\x05ledAt\x12\x18\n" +
 	"\astarved\x18\x0f \x01(\bR\astarved\x12\x1b\n" +
 	"\tinbox_key\x18x \x01(\x06R\binboxKey\x12\x17\n" +
-	"\x06queued\x18\x8c\x01 \x01(\bR\x06queued\"N\n" +
+	"\x06queued\x18\x8c\x01 \x01(\bR\x06queued\x12\x1c\n" +
+	"\tlayout_id\x18\xbc\x05 \x01(\x06R\blayoutId\x129\n" +
+	"\treadiness\x18\xbd\x05 \x01(\x0e2\x1a.homeport.mirror.ReadinessR\treadiness\"N\n" +
 	"\bLagProbe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x0e\n" +
@@ -1400,7 +1621,23 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
 	"SeedAnswer\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12*\n" +
-	"\x05piece\x18\x02 \x01(\v2\x14.homeport.shard.SeedR\x05pieceB;Z9tidewell.dev/homeport/internal/core/shard/mirror/mirrorpbb\x06proto3"
+	"\x05piece\x18\x02 \x01(\v2\x14.homeport.shard.SeedR\x05piece\"p\n" +
+	"\rChildQuestion\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
+	"\x05piece\x18\x02 \x01(\v2\x19.homeport.shard.CopyPieceR\x05piece\x12\x18\n" +
+	"\arescued\x18\x03 \x03(\fR\arescued\"\xc9\x01\n" +
+	"\vChildAnswer\x12\x18\n" +
+	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
+	"\x04done\x18\x02 \x01(\bR\x04done\x12?\n" +
+	"\vshard_state\x18\x03 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
+	"shardState\x12\x1b\n" +
+	"\tlast_copy\x18\x04 \x01(\x06R\blastCopy\x12\x14\n" +
+	"\x05blank\x18\x05 \x01(\bR\x05blank\x12\x18\n" +
+	"\agranted\x18\x06 \x01(\bR\agranted*L\n" +
+	"\tReadiness\x12\x12\n" +
+	"\x0eREADINESS_NONE\x10\x00\x12\x14\n" +
+	"\x10READINESS_COPIED\x10\x01\x12\x15\n" +
+	"\x11READINESS_DRAINED\x10\x02B;Z9tidewell.dev/homeport/internal/core/shard/mirror/mirrorpbb\x06proto3"
 
 var (
 	file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescOnce sync.Once
@@ -1414,58 +1651,66 @@ func file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP() []byte 
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescData
 }
 
-var file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_core_shard_mirror_mirrorpb_mirror_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_core_shard_mirror_mirrorpb_mirror_proto_goTypes = []any{
-	(*Envelope)(nil),             // 0: homeport.mirror.Envelope
-	(*Referral)(nil),             // 1: homeport.mirror.Referral
-	(*Hello)(nil),                // 2: homeport.mirror.Hello
-	(*ParcelContents)(nil),       // 3: homeport.mirror.ParcelContents
-	(*Beat)(nil),                 // 4: homeport.mirror.Beat
-	(*LagProbe)(nil),             // 5: homeport.mirror.LagProbe
-	(*LagProbesQuestion)(nil),    // 6: homeport.mirror.LagProbesQuestion
-	(*LagProbesAnswer)(nil),      // 7: homeport.mirror.LagProbesAnswer
-	(*ShardLagProbes)(nil),       // 8: homeport.mirror.ShardLagProbes
-	(*Gap)(nil),                  // 9: homeport.mirror.Gap
-	(*RemoteWrite)(nil),          // 10: homeport.mirror.RemoteWrite
-	(*RemoteBody)(nil),           // 11: homeport.mirror.RemoteBody
-	(*RemoteBodyAck)(nil),        // 12: homeport.mirror.RemoteBodyAck
-	(*RemoteAnswer)(nil),         // 13: homeport.mirror.RemoteAnswer
-	(*SeedQuestion)(nil),         // 14: homeport.mirror.SeedQuestion
-	(*SeedAnswer)(nil),           // 15: homeport.mirror.SeedAnswer
-	(*ownership.ShardState)(nil), // 16: homeport.ownership.ShardState
-	(*shardpb.LossRecord)(nil),   // 17: homeport.shard.LossRecord
-	(*shardpb.PeerStanding)(nil), // 18: homeport.shard.PeerStanding
-	(*shardpb.Batch)(nil),        // 19: homeport.shard.Batch
-	(*homeportv1.Request)(nil),   // 20: homeport.v1.Request
-	(*homeportv1.Response)(nil),  // 21: homeport.v1.Response
-	(*shardpb.Salvage)(nil),      // 22: homeport.shard.Salvage
-	(*shardpb.Seed)(nil),         // 23: homeport.shard.Seed
+	(Readiness)(0),               // 0: homeport.mirror.Readiness
+	(*Envelope)(nil),             // 1: homeport.mirror.Envelope
+	(*Referral)(nil),             // 2: homeport.mirror.Referral
+	(*Hello)(nil),                // 3: homeport.mirror.Hello
+	(*ParcelContents)(nil),       // 4: homeport.mirror.ParcelContents
+	(*Beat)(nil),                 // 5: homeport.mirror.Beat
+	(*LagProbe)(nil),             // 6: homeport.mirror.LagProbe
+	(*LagProbesQuestion)(nil),    // 7: homeport.mirror.LagProbesQuestion
+	(*LagProbesAnswer)(nil),      // 8: homeport.mirror.LagProbesAnswer
+	(*ShardLagProbes)(nil),       // 9: homeport.mirror.ShardLagProbes
+	(*Gap)(nil),                  // 10: homeport.mirror.Gap
+	(*RemoteWrite)(nil),          // 11: homeport.mirror.RemoteWrite
+	(*RemoteBody)(nil),           // 12: homeport.mirror.RemoteBody
+	(*RemoteBodyAck)(nil),        // 13: homeport.mirror.RemoteBodyAck
+	(*RemoteAnswer)(nil),         // 14: homeport.mirror.RemoteAnswer
+	(*SeedQuestion)(nil),         // 15: homeport.mirror.SeedQuestion
+	(*SeedAnswer)(nil),           // 16: homeport.mirror.SeedAnswer
+	(*ChildQuestion)(nil),        // 17: homeport.mirror.ChildQuestion
+	(*ChildAnswer)(nil),          // 18: homeport.mirror.ChildAnswer
+	(*ownership.ShardState)(nil), // 19: homeport.ownership.ShardState
+	(*shardpb.LossRecord)(nil),   // 20: homeport.shard.LossRecord
+	(*shardpb.PeerStanding)(nil), // 21: homeport.shard.PeerStanding
+	(*shardpb.Batch)(nil),        // 22: homeport.shard.Batch
+	(*homeportv1.Request)(nil),   // 23: homeport.v1.Request
+	(*homeportv1.Response)(nil),  // 24: homeport.v1.Response
+	(*shardpb.Salvage)(nil),      // 25: homeport.shard.Salvage
+	(*shardpb.Seed)(nil),         // 26: homeport.shard.Seed
+	(*shardpb.CopyPiece)(nil),    // 27: homeport.shard.CopyPiece
 }
 var file_internal_core_shard_mirror_mirrorpb_mirror_proto_depIdxs = []int32{
-	2,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
-	4,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
-	1,  // 2: homeport.mirror.Envelope.referrals:type_name -> homeport.mirror.Referral
-	16, // 3: homeport.mirror.Hello.shard_state:type_name -> homeport.ownership.ShardState
-	5,  // 4: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.LagProbe
-	5,  // 5: homeport.mirror.Hello.received:type_name -> homeport.mirror.LagProbe
-	17, // 6: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
-	18, // 7: homeport.mirror.Hello.standing:type_name -> homeport.shard.PeerStanding
-	19, // 8: homeport.mirror.ParcelContents.batch:type_name -> homeport.shard.Batch
-	19, // 9: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
-	9,  // 10: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
-	8,  // 11: homeport.mirror.LagProbesAnswer.shards:type_name -> homeport.mirror.ShardLagProbes
-	5,  // 12: homeport.mirror.ShardLagProbes.received:type_name -> homeport.mirror.LagProbe
-	5,  // 13: homeport.mirror.ShardLagProbes.delivered:type_name -> homeport.mirror.LagProbe
-	20, // 14: homeport.mirror.RemoteWrite.request:type_name -> homeport.v1.Request
-	20, // 15: homeport.mirror.RemoteBody.request:type_name -> homeport.v1.Request
-	21, // 16: homeport.mirror.RemoteAnswer.response:type_name -> homeport.v1.Response
-	22, // 17: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
-	23, // 18: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
+	5,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
+	2,  // 2: homeport.mirror.Envelope.referrals:type_name -> homeport.mirror.Referral
+	19, // 3: homeport.mirror.Hello.shard_state:type_name -> homeport.ownership.ShardState
+	6,  // 4: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.LagProbe
+	6,  // 5: homeport.mirror.Hello.received:type_name -> homeport.mirror.LagProbe
+	20, // 6: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
+	21, // 7: homeport.mirror.Hello.standing:type_name -> homeport.shard.PeerStanding
+	22, // 8: homeport.mirror.ParcelContents.batch:type_name -> homeport.shard.Batch
+	22, // 9: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
+	10, // 10: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
+	0,  // 11: homeport.mirror.Beat.readiness:type_name -> homeport.mirror.Readiness
+	9,  // 12: homeport.mirror.LagProbesAnswer.shards:type_name -> homeport.mirror.ShardLagProbes
+	6,  // 13: homeport.mirror.ShardLagProbes.received:type_name -> homeport.mirror.LagProbe
+	6,  // 14: homeport.mirror.ShardLagProbes.delivered:type_name -> homeport.mirror.LagProbe
+	23, // 15: homeport.mirror.RemoteWrite.request:type_name -> homeport.v1.Request
+	23, // 16: homeport.mirror.RemoteBody.request:type_name -> homeport.v1.Request
+	24, // 17: homeport.mirror.RemoteAnswer.response:type_name -> homeport.v1.Response
+	25, // 18: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
+	26, // 19: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
+	27, // 20: homeport.mirror.ChildQuestion.piece:type_name -> homeport.shard.CopyPiece
+	19, // 21: homeport.mirror.ChildAnswer.shard_state:type_name -> homeport.ownership.ShardState
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_mirror_mirrorpb_mirror_proto_init() }
@@ -1478,13 +1723,14 @@ func file_internal_core_shard_mirror_mirrorpb_mirror_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc), len(file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   16,
+			NumEnums:      1,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_core_shard_mirror_mirrorpb_mirror_proto_goTypes,
 		DependencyIndexes: file_internal_core_shard_mirror_mirrorpb_mirror_proto_depIdxs,
+		EnumInfos:         file_internal_core_shard_mirror_mirrorpb_mirror_proto_enumTypes,
 		MessageInfos:      file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes,
 	}.Build()
 	File_internal_core_shard_mirror_mirrorpb_mirror_proto = out.File
