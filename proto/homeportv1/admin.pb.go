@@ -2273,8 +2273,12 @@ type StatusResponse struct {
 	WitnessAnswers bool `protobuf:"varint,581,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
 	// The witness has no data folder, so it forgets at a restart which machines the regions have left.
 	WitnessKeepsNoFile bool `protobuf:"varint,500,opt,name=witness_keeps_no_file,json=witnessKeepsNoFile,proto3" json:"witness_keeps_no_file,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set once a shard has split.
+	Layout *Layout `protobuf:"bytes,90,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The split that is under way, if one is.
+	Splitting     *Split `protobuf:"bytes,91,opt,name=splitting,proto3" json:"splitting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -2515,6 +2519,20 @@ func (x *StatusResponse) GetWitnessKeepsNoFile() bool {
 		return x.WitnessKeepsNoFile
 	}
 	return false
+}
+
+func (x *StatusResponse) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetSplitting() *Split {
+	if x != nil {
+		return x.Splitting
+	}
+	return nil
 }
 
 // Versions says what the nodes of both regions run, and how far an upgrade has got.
@@ -2768,8 +2786,10 @@ type ShardStatus struct {
 	Writable bool `protobuf:"varint,581,opt,name=writable,proto3" json:"writable,omitempty"`
 	// It has taken over or raised its epochs, and takes writes, but has yet to list some tenants' new epochs in its log.
 	HandoversPending bool `protobuf:"varint,64,opt,name=handovers_pending,json=handoversPending,proto3" json:"handovers_pending,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How many shards the cluster had after the last split that this one has been through, or zero.
+	ShardCount    uint32 `protobuf:"varint,90,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -3024,6 +3044,13 @@ func (x *ShardStatus) GetHandoversPending() bool {
 		return x.HandoversPending
 	}
 	return false
+}
+
+func (x *ShardStatus) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 // NodeTraffic counts the requests that entered the region at one node, since that node started.
@@ -4947,6 +4974,68 @@ func (x *AuditRecord) GetDetail() string {
 	return ""
 }
 
+// SplitRequest names either a shard, to be halved, or a tenant, to be left alone in its shard.
+type SplitRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  *uint32                `protobuf:"varint,1,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Tenant string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Unless zero, the split is made only if the cluster has just so many shards. A repeat then makes no second one.
+	ShardCount    uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitRequest) Reset() {
+	*x = SplitRequest{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitRequest) ProtoMessage() {}
+
+func (x *SplitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
+func (*SplitRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *SplitRequest) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
+func (x *SplitRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *SplitRequest) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 var File_proto_homeportv1_admin_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_admin_proto_rawDesc = "" +
@@ -5122,7 +5211,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\x87\t\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xe6\t\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -5157,7 +5246,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05waits\x18G \x03(\v2\x11.homeport.v1.WaitR\x05waits\x12\x19\n" +
 	"\ahistory\x18\xc4\x04 \x01(\tR\ahistory\x12(\n" +
 	"\x0fwitness_answers\x18\xc5\x04 \x01(\bR\x0ewitnessAnswers\x122\n" +
-	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFile\"\xb3\x01\n" +
+	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFile\x12+\n" +
+	"\x06layout\x18Z \x01(\v2\x13.homeport.v1.LayoutR\x06layout\x120\n" +
+	"\tsplitting\x18[ \x01(\v2\x12.homeport.v1.SplitR\tsplitting\"\xb3\x01\n" +
 	"\bVersions\x12\x18\n" +
 	"\arunning\x18\x01 \x03(\tR\arunning\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12%\n" +
@@ -5172,7 +5263,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
 	"lagUnknown\x12(\n" +
-	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xae\b\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xcf\b\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -5211,7 +5302,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"exact_term\x18? \x01(\x04R\texactTerm\x12\x19\n" +
 	"\ahistory\x18\xc4\x04 \x01(\tR\ahistory\x12\x1b\n" +
 	"\bwritable\x18\xc5\x04 \x01(\bR\bwritable\x12+\n" +
-	"\x11handovers_pending\x18@ \x01(\bR\x10handoversPending\"\xef\x01\n" +
+	"\x11handovers_pending\x18@ \x01(\bR\x10handoversPending\x12\x1f\n" +
+	"\vshard_count\x18Z \x01(\rR\n" +
+	"shardCount\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +
@@ -5352,7 +5445,13 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail*\xa2\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"l\n" +
+	"\fSplitRequest\x12\x19\n" +
+	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1f\n" +
+	"\vshard_count\x18\x03 \x01(\rR\n" +
+	"shardCountB\b\n" +
+	"\x06_shard*\xa2\x01\n" +
 	"\rStrandedState\x12\x1e\n" +
 	"\x1aSTRANDED_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13STRANDED_STATE_OPEN\x10\x01\x12\x1b\n" +
@@ -5382,7 +5481,7 @@ func file_proto_homeportv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(StrandedState)(0),                // 0: homeport.v1.StrandedState
 	(StrandedConflict)(0),             // 1: homeport.v1.StrandedConflict
@@ -5448,58 +5547,63 @@ var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(*ListAuditRequest)(nil),          // 61: homeport.v1.ListAuditRequest
 	(*ListAuditResponse)(nil),         // 62: homeport.v1.ListAuditResponse
 	(*AuditRecord)(nil),               // 63: homeport.v1.AuditRecord
-	(Region)(0),                       // 64: homeport.v1.Region
-	(*Tenant)(nil),                    // 65: homeport.v1.Tenant
-	(*Op)(nil),                        // 66: homeport.v1.Op
-	(*CommitResponse)(nil),            // 67: homeport.v1.CommitResponse
+	(*SplitRequest)(nil),              // 64: homeport.v1.SplitRequest
+	(Region)(0),                       // 65: homeport.v1.Region
+	(*Tenant)(nil),                    // 66: homeport.v1.Tenant
+	(*Op)(nil),                        // 67: homeport.v1.Op
+	(*CommitResponse)(nil),            // 68: homeport.v1.CommitResponse
+	(*Layout)(nil),                    // 69: homeport.v1.Layout
+	(*Split)(nil),                     // 70: homeport.v1.Split
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
-	64, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
-	65, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
+	65, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
+	66, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
 	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
 	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
 	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
-	64, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
-	66, // 6: homeport.v1.StrandedWrite.asked:type_name -> homeport.v1.Op
-	67, // 7: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
+	65, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
+	67, // 6: homeport.v1.StrandedWrite.asked:type_name -> homeport.v1.Op
+	68, // 7: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
 	0,  // 8: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
 	5,  // 9: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
 	12, // 10: homeport.v1.SummarizeStrandedResponse.items:type_name -> homeport.v1.StrandedSummary
-	64, // 11: homeport.v1.DeletionStep.first_home:type_name -> homeport.v1.Region
+	65, // 11: homeport.v1.DeletionStep.first_home:type_name -> homeport.v1.Region
 	14, // 12: homeport.v1.DeletionQuery.step:type_name -> homeport.v1.DeletionStep
 	16, // 13: homeport.v1.DeletionQuery.earlier:type_name -> homeport.v1.DeletionProgress
 	22, // 14: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	64, // 15: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	65, // 15: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
 	23, // 16: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	64, // 17: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	65, // 17: homeport.v1.Loss.region:type_name -> homeport.v1.Region
 	23, // 18: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
 	24, // 19: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	64, // 20: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	65, // 20: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
 	32, // 21: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	64, // 22: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	65, // 22: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
 	33, // 23: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
 	34, // 24: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
 	30, // 25: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
 	46, // 26: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
-	64, // 27: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
-	38, // 28: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	37, // 29: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
-	65, // 30: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	64, // 31: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	64, // 32: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	64, // 33: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	64, // 34: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	50, // 35: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	53, // 36: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	64, // 37: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
-	55, // 38: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	55, // 39: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	63, // 40: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	69, // 27: homeport.v1.StatusResponse.layout:type_name -> homeport.v1.Layout
+	70, // 28: homeport.v1.StatusResponse.splitting:type_name -> homeport.v1.Split
+	65, // 29: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	38, // 30: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	37, // 31: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
+	66, // 32: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	65, // 33: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	65, // 34: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	65, // 35: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	65, // 36: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	50, // 37: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	53, // 38: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	65, // 39: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
+	55, // 40: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	55, // 41: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	63, // 42: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }
@@ -5511,13 +5615,14 @@ func file_proto_homeportv1_admin_proto_init() {
 	file_proto_homeportv1_admin_proto_msgTypes[33].OneofWrappers = []any{}
 	file_proto_homeportv1_admin_proto_msgTypes[44].OneofWrappers = []any{}
 	file_proto_homeportv1_admin_proto_msgTypes[48].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[62].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
