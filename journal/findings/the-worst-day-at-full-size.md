@@ -37,11 +37,14 @@ Steady write p99 was 4 to 17 ms, so only large differences mean anything. The ho
 | At 15,000 | about 30 | | 4.6 |
 
 **On idle cores the tail looks like the garbage collector's,** where we had blamed checkpoints. A leader allocated 3.2 KB for each event that it sent and received, and a follower 1.9 KB.
-Three changes followed. They were not timed by themselves, nor together at the rate that was kept.
+Three changes followed. They were not timed by themselves.
 
 - Batches are spaced evenly, at 40,000 a second. The busiest cell needs about that to drain in 150 s. It also bounds a cell's replays, to 20,000 a second while clients write.
 - A stream that is far behind keeps no tail. After a cut the tails were 87,000 of a leader's 208,000 objects, and marking took 82 ms of processor time with them and 26 without.
 - A received batch is encoded into memory that is used again. That was 7% of what a leader allocated.
+
+**Together they have not shown a gain.** In two runs each, in turn, 584,000 events drained in 6.0 and 5.4 s before them, and in 8.4 and 8.5 s after.
+Write p99 meanwhile was 16.6 and 12.4 ms before, and 18.4 and 7.4 ms after. Two other clusters ran on the machine's other cores for part of the time.
 
 **Not built:** using a memtable's chunks again, which are a third of what a follower allocates. Readers hold them with no lock.
 
