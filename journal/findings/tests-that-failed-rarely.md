@@ -10,6 +10,7 @@ CI twice failed on a commit that had passed it, each time in one test on real pr
 | `TestRescheduling` | `homeport recover` asked its one question from incomplete statuses (bug 320) | The command |
 | The same | It slept through a takeover, and did not wait for it | The test |
 | `TestStrangersWhoStallMakeRoomAndSilentOnesNeedNone` | [An interrupted poll](../bugs/367-an-interrupted-poll-let-silent-callers-in.md) | The node |
+| `TestADeposedRegionTakesOverOnAnOperatorsWord` | A `vouch region` came 0.2 s after the nodes started, and 0.5 s before their shards had leaders. The shards did not use it, and waited with `takeover_held_back`. Probably the mirror's `opened` had passed the word's time | Not mended. Giving a second word in the test would hide it |
 | The three that cut the link in the middle of a move | They must hit a window of 35 ms, and missed it for 90 s | Not mended |
 
 ## Where the checks are weaker than they should be
