@@ -119,7 +119,7 @@ torture:
 		-torture.for $(DURATION) -torture.mode $(MODE) -torture.seed $(SEED)
 	go test -count=1 -timeout 0 ./test/bench -run TestRecoveryUnderLoad -v -recovery.writes $(WRITES)
 
-# A second opinion, from a client and a checker that share nothing with the rest. See docs/promises.md.
+# A second opinion, from a client and a checker that share nothing with the rest. See docs/testing.md.
 # Its stories mostly wait, so three clusters share them.
 audit: BASE_PORT ?= 8100
 audit: build

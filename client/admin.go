@@ -62,8 +62,11 @@ func (c *Client) PutCredential(ctx context.Context, name, role, tenant, secret s
 	return err
 }
 
-// RotateCredential is [Client.CreateCredential] for a name that has a secret. The end of that one is provisional as in [Client.EndCredential].
-func (c *Client) RotateCredential(ctx context.Context, name, role, tenant string) (secret string, provisional bool, err error) {
+// RotateCredential is [Client.CreateCredential] for a name that has a secret. The end of that one is provisional as in
+// [Client.EndCredential].
+func (c *Client) RotateCredential(
+	ctx context.Context, name, role, tenant string,
+) (secret string, provisional bool, err error) {
 	secret = newSecret()
 	provisional, err = c.putCredential(ctx, name, role, tenant, secret)
 	return secret, provisional, err
@@ -76,11 +79,14 @@ func newSecret() string { return "hp_" + rand.Text() }
 
 func (c *Client) putCredential(ctx context.Context, name, role, tenant, secret string) (provisional bool, err error) {
 	if len(secret) < shortestSecret {
-		return false, pb.Errorf(pb.Code_CODE_INVALID, "a secret must have at least %d characters; to get a random one, use CreateCredential", shortestSecret)
+		return false, pb.Errorf(pb.Code_CODE_INVALID,
+			"a secret must have at least %d characters; to get a random one, use CreateCredential", shortestSecret)
 	}
 	hash := sha256.Sum256([]byte(secret))
 	credential := &pb.Credential{Name: name, Role: role, Tenant: tenant, SecretHash: hash[:]}
-	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_PutCredential{PutCredential: &pb.PutCredentialRequest{Credential: credential}}})
+	response, err := c.Do(ctx, &pb.Request{
+		Body: &pb.Request_PutCredential{PutCredential: &pb.PutCredentialRequest{Credential: credential}},
+	})
 	return response.GetDone().GetProvisional(), err
 }
 
@@ -90,10 +96,13 @@ func (c *Client) RevokeCredential(ctx context.Context, name string) error {
 	return err
 }
 
-// EndCredential revokes a credential, also for connections that are open. Its name cannot be used again. The revocation is provisional
-// if the other region has not recorded it: that region may still honour the secret, and so may this one if it loses its disks. Repeat it until it is not.
+// EndCredential revokes a credential, also for connections that are open. Its name cannot be used again. The revocation
+// is provisional if the other region has not recorded it: that region may still honour the secret, and so may this one
+// if it loses its disks. Repeat it until it is not.
 func (c *Client) EndCredential(ctx context.Context, name string) (provisional bool, err error) {
-	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_RevokeCredential{RevokeCredential: &pb.RevokeCredentialRequest{Name: name}}})
+	response, err := c.Do(ctx, &pb.Request{
+		Body: &pb.Request_RevokeCredential{RevokeCredential: &pb.RevokeCredentialRequest{Name: name}},
+	})
 	return response.GetDone().GetProvisional(), err
 }
 

@@ -19,22 +19,23 @@ type Call struct {
 	Request *pb.Request
 	// Prefer is the region to try first. Zero means the local one.
 	Prefer pb.Region
-	// Pinned keeps the call out of the other region.
-	// It is off, since the call then fails with its region. Set it to learn what one region holds. Gain not measured; no journal entry.
+	// Pinned keeps the call out of the other region. It is off, since the call then fails with its region. Set it to
+	// learn what one region holds. Gain not measured; no journal entry.
 	Pinned bool
-	// Once sends the request at most once, and adds no idempotency key.
-	// It is off, since a fault then reaches the caller. Set it to see each attempt's own outcome, as tests do. Gain not measured; no journal
-	// entry.
+	// Once sends the request at most once, and adds no idempotency key. It is off, since a fault then reaches the
+	// caller. Set it to see each attempt's own outcome, as tests do. Gain not measured; no journal entry.
 	Once bool
 	// Timeout covers all attempts. Zero means ten seconds. The request's own timeout_ms holds too.
 	Timeout time.Duration
-	// Expiry, if it is set and comes before the timeout, is when attempts may no longer start. One that has is still waited for.
+	// Expiry, if it is set and comes before the timeout, is when attempts may no longer start. One that has is still
+	// waited for.
 	Expiry time.Time
 	// Token is the caller's bearer token, in the client of a gateway.
 	Token string
 	// Gone, once it is closed, ends the call soon, and no further attempt is made.
 	Gone <-chan struct{}
-	// Lapsed is for the client of a gateway, and is asked before each attempt at a change. Once it is true, the call has reached its Expiry.
+	// Lapsed is for the client of a gateway, and is asked before each attempt at a change. Once it is true, the call
+	// has reached its Expiry.
 	Lapsed func() bool
 	// Borrows lends Done the response to a read: it and all its bytes and strings are overwritten once Done returns.
 	// It is off, since that is easy to get wrong. Set it if Done only looks at the answer, which is then
@@ -137,14 +138,17 @@ func (c *Client) Send(spec Call) {
 	k := spareCalls.Get().(*call)
 	*k = call{
 		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
-		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone, lapsed: spec.Lapsed,
-		isGet: request.GetGet() != nil, borrows: spec.Borrows && !request.Writes(),
+		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone,
+		lapsed: spec.Lapsed,
+		isGet:  request.GetGet() != nil, borrows: spec.Borrows && !request.Writes(),
 		started: now, deadline: now.Add(timeout), region: c.region(name), holder: request.Moment().Holder,
 	}
-	if k.expiry = k.deadline; !spec.Expiry.IsZero() && spec.Expiry.Before(k.deadline) {
+	k.expiry = k.deadline
+	if !spec.Expiry.IsZero() && spec.Expiry.Before(k.deadline) {
 		k.expiry = spec.Expiry
 	}
-	// A gateway's callers make no retries, so it holds a decision on the ledger through a takeover, as it does any write.
+	// A gateway's callers make no retries, so it holds a decision on the ledger through a takeover, as it does any
+	// write.
 	k.traits.patient = k.traits.patient || c.config.Gateway && request.GetResolve() != nil
 	if request.GetReadLog().GetWaitMs() > 0 || request.GetChanges().GetWaitMs() > 0 {
 		k.poll = request.CloneVT()
@@ -306,7 +310,10 @@ func (k *call) answered(response *pb.Response) {
 		k.cluster.budget.earn(creditPerAnswer)
 		k.cluster.borrow(k.token)
 		k.noteStall()
-		k.end(Result{Response: response, Region: k.sentTo(), Attempts: k.attempts, Unconfirmed: response.Unconfirmed, AnsweredBy: response.AnsweredBy})
+		k.end(Result{
+			Response: response, Region: k.sentTo(), Attempts: k.attempts, Unconfirmed: response.Unconfirmed,
+			AnsweredBy: response.AnsweredBy,
+		})
 	case refusal.Code.Passing() || k.mayAppeal(refusal):
 		k.refused(refusal)
 	default:

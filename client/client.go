@@ -5,14 +5,14 @@
 //
 // # Retries
 //
-// A call is retried until it succeeds, is refused for good, or its context ends (after 30 seconds
-// if that has no deadline; a digest that has begun is awaited for ten minutes). Every commit carries an idempotency key, so it is applied at most once
-// however often it is sent. If a write fails and [OutcomeUnknown] is false, no attempt of it was or
-// will be applied. To retry a write whose outcome is unknown, choose its key with [IdempotencyKey].
+// A call is retried until it succeeds, is refused for good, or its context ends (after 30 seconds if that has no
+// deadline; a digest that has begun is awaited for ten minutes). Every commit carries an idempotency key, so it is
+// applied at most once however often it is sent. If a write fails and [OutcomeUnknown] is false, no attempt of it was
+// or will be applied. To retry a write whose outcome is unknown, choose its key with [IdempotencyKey].
 //
-// No attempt at a change starts after the call's deadline, however long a cut has held it up. Nor does one start after the
-// call has returned, unless its context was cancelled or the client closed: an attempt that had been sent then has three
-// more seconds, or longer if it is large or an operator's order.
+// No attempt at a change starts after the call's deadline, however long a cut has held it up. Nor does one start after
+// the call has returned, unless its context was cancelled or the client closed: an attempt that had been sent then has
+// three more seconds, or longer if it is large or an operator's order.
 //
 // # Reading your writes
 //
@@ -60,10 +60,10 @@ type Config struct {
 	TLS *tls.Config
 	// Dial, if set, opens the connections to each region's nodes, as through a proxy. It must return when ctx ends.
 	Dial func(ctx context.Context, region pb.Region, address string) (net.Conn, error)
-	// Gateway makes a client that many callers share, as in `homeport gateway`. Each [Call] has its caller's token,
-	// and a write that a cut makes impossible is refused at once.
-	// It is off, since an application has one token and is better served by waiting. Turn it on only to write a gateway. With 48 client processes,
-	// sharing clients so took write p99 from 24 ms to between 13 and 20. See journal/decisions/a-gateway-without-a-secret.md, and
+	// Gateway makes a client that many callers share, as in `homeport gateway`. Each [Call] has its caller's token, and
+	// a write that a cut makes impossible is refused at once. It is off, since an application has one token and is
+	// better served by waiting. Turn it on only to write a gateway. With 48 client processes, sharing clients so took
+	// write p99 from 24 ms to between 13 and 20. See journal/decisions/a-gateway-without-a-secret.md, and
 	// serving-the-fleet.md beside it for the figures.
 	Gateway bool
 	// Beside is another client of the same gateway. A call that either has had served lets both ask for routes.

@@ -69,7 +69,8 @@ func (c *connection) receive() (*pb.ResponseBatch, error) {
 	if cap(c.frame) > bufferBytes {
 		c.frame = nil
 	}
-	if header, err := c.reader.Peek(frames.HeaderBytes); err == nil { // A node is taken at its word, which spares the copies of a room that doubles.
+	if header, err := c.reader.Peek(frames.HeaderBytes); err == nil {
+		// A node is taken at its word, which spares the copies of a room that doubles.
 		c.frame = slices.Grow(c.frame[:0], min(frames.Length(header), limits.BatchBytes))
 	}
 	isError, err := frames.Read(c.reader, &c.frame, 2*limits.MessageBytes)

@@ -11,7 +11,9 @@ import (
 )
 
 // Put saves a JSON document.
-func (c *Client) Put(ctx context.Context, tenant, key string, document []byte, options ...WriteOption) (*pb.CommitResponse, error) {
+func (c *Client) Put(
+	ctx context.Context, tenant, key string, document []byte, options ...WriteOption,
+) (*pb.CommitResponse, error) {
 	if len(document) == 0 {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "the document is empty; to remove a record, use Delete")
 	}
@@ -25,7 +27,9 @@ func (c *Client) Delete(ctx context.Context, tenant, key string, options ...Writ
 
 // Commit applies all the operations or none. One with no value, add or check is a delete. If a condition fails,
 // the error is a [pb.Error] whose Failed lists the operations.
-func (c *Client) Commit(ctx context.Context, tenant string, ops []*pb.Op, options ...WriteOption) (*pb.CommitResponse, error) {
+func (c *Client) Commit(
+	ctx context.Context, tenant string, ops []*pb.Op, options ...WriteOption,
+) (*pb.CommitResponse, error) {
 	request := &pb.CommitRequest{Tenant: tenant, Ops: ops}
 	for _, option := range options {
 		option(request)
@@ -102,9 +106,12 @@ func (c *Client) Records(ctx context.Context, tenant, prefix string) iter.Seq2[*
 	}
 }
 
-// listAfterOwnWrites reads a page after both the page before and the client's writes. A read takes only one token, so it is given
-// the later of the two. That stands for the other unless a takeover has come between them, which the same region is then asked.
-func (c *Client) listAfterOwnWrites(ctx context.Context, request *pb.ListRequest, before *pb.ListResponse) (*pb.ListResponse, error) {
+// listAfterOwnWrites reads a page after both the page before and the client's writes. A read takes only one token, so
+// it is given the later of the two. That stands for the other unless a takeover has come between them, which the same
+// region is then asked.
+func (c *Client) listAfterOwnWrites(
+	ctx context.Context, request *pb.ListRequest, before *pb.ListResponse,
+) (*pb.ListResponse, error) {
 	probe := &pb.ListRequest{Tenant: request.Tenant, Cursor: request.Cursor, Limit: 1}
 	own, err := c.List(ctx, probe)
 	if err != nil {
@@ -126,7 +133,9 @@ func (c *Client) listAfterOwnWrites(ctx context.Context, request *pb.ListRequest
 
 // CreateTenant returns once the tenant's owner can write it. It is safe to repeat.
 func (c *Client) CreateTenant(ctx context.Context, name string, home pb.Region) (*pb.CreateTenantResponse, error) {
-	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: name, Home: home}}})
+	response, err := c.Do(ctx, &pb.Request{
+		Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: name, Home: home}},
+	})
 	if made := response.GetCreateTenant().GetMade(); made != nil {
 		c.tokens.remember(name, made)
 	}
@@ -144,7 +153,9 @@ func (c *Client) Tenant(ctx context.Context, name string) (*pb.Tenant, error) {
 // SetQuota limits the bytes of keys and documents that a tenant may hold. Nil lifts its own quota, and leaves
 // it the cluster's default. It needs an admin's token.
 func (c *Client) SetQuota(ctx context.Context, name string, maxBytes *uint64) (*pb.Tenant, error) {
-	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_SetQuota{SetQuota: &pb.SetQuotaRequest{Tenant: name, MaxBytes: maxBytes}}})
+	response, err := c.Do(ctx, &pb.Request{
+		Body: &pb.Request_SetQuota{SetQuota: &pb.SetQuotaRequest{Tenant: name, MaxBytes: maxBytes}},
+	})
 	return response.GetTenant(), err
 }
 
@@ -177,7 +188,8 @@ func pages[T any](fetch func(cursor string) (items []*T, next string, err error)
 					return
 				}
 			}
-			if cursor = next; cursor == "" {
+			cursor = next
+			if cursor == "" {
 				return
 			}
 		}

@@ -14,14 +14,16 @@ import (
 //  2. West's own clients write the same record.
 //  3. The link heals, and the first write arrives and overwrites theirs.
 //
-// So every attempt at a change has an expiry, on the clock of the node that it is sent to. Each batch of answers brings a
-// reading of that clock, and no two clocks need agree. And a call that has given an attempt up does not end before that attempt
-// has expired. So once a call has ended, nothing of it starts any more, and what its caller does next cannot be overtaken.
+// So every attempt at a change has an expiry, on the clock of the node that it is sent to. Each batch of answers brings
+// a reading of that clock, and no two clocks need agree. And a call that has given an attempt up does not end before
+// that attempt has expired. So once a call has ended, nothing of it starts any more, and what its caller does next
+// cannot be overtaken.
 //
-// Only a caller that leaves early is not made to wait: by its context, by Close, or because it asked for one attempt only.
+// Only a caller that leaves early is not made to wait: by its context, by Close, or because it asked for one attempt
+// only.
 
-// attemptTime returns how long an attempt that leaves now has to start. It is no less than a node would give it, unless a
-// fence or a cut has sent it to the other region: it then has the time of any write that crosses the link.
+// attemptTime returns how long an attempt that leaves now has to start. It is no less than a node would give it, unless
+// a fence or a cut has sent it to the other region: it then has the time of any write that crosses the link.
 func (k *call) attemptTime(now time.Time) time.Duration {
 	left, forSize := k.expiry.Sub(now), limits.TimeForSize(len(k.encoded))
 	switch {
@@ -62,12 +64,14 @@ type nodeClock struct {
 }
 
 func (c *nodeClock) observe(reading int64) {
-	if c.readAt, c.asked = clock(), false; reading != 0 {
+	c.readAt, c.asked = clock(), false
+	if reading != 0 {
 		c.Observe(1, machine.Instant(reading), machine.Instant(c.readAt))
 	}
 }
 
-// at returns the least that the node's clock can read at an instant of the client's. It is zero for a node of a release that does not tell.
+// at returns the least that the node's clock can read at an instant of the client's. It is zero for a node of a release
+// that does not tell.
 func (c *nodeClock) at(t time.Duration) int64 {
 	if c.BootID == 0 {
 		return 0
@@ -75,8 +79,10 @@ func (c *nodeClock) at(t time.Duration) int64 {
 	return int64(c.AtLeast(machine.Instant(t)))
 }
 
-// staleFor reports whether the last reading is so old that the allowance for drift would take a good part of some attempt's time.
+// staleFor reports whether the last reading is so old that the allowance for drift would take a good part of some
+// attempt's time.
 func (c *nodeClock) staleFor(calls []*call, now time.Duration, wall time.Time) bool {
 	age := now - c.readAt
-	return age > ticksToAvoid*tick && slices.ContainsFunc(calls, func(k *call) bool { return k.traits.writes && age > 4*k.attemptTime(wall) })
+	return age > ticksToAvoid*tick &&
+		slices.ContainsFunc(calls, func(k *call) bool { return k.traits.writes && age > 4*k.attemptTime(wall) })
 }

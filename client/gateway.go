@@ -64,7 +64,8 @@ func appendBearer(request []byte, token string) []byte {
 // herald returns a frame that only shows a token. It goes before each large batch, which a node would refuse on
 // a connection that has yet to carry a valid one. No call has its id, so its answer is dropped.
 func herald(token string) []byte {
-	request, _ := (&pb.Request{Bearer: token, Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}).MarshalVT() // It cannot fail.
+	// It cannot fail.
+	request, _ := (&pb.Request{Bearer: token, Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}).MarshalVT()
 	return appendRequest(make([]byte, frames.HeaderBytes), request, 0, time.Second, 0)
 }
 
@@ -75,14 +76,15 @@ const staleCut = 2 * time.Second
 // futile reports whether a gateway should pass a refusal on at once, where a program's own client would keep trying.
 //
 // A gateway holds a write only for as long as some region may be about to take the tenant over. Say the link is cut and
-// this gateway is on East's side of it. East says link_cut and West does not answer, so a write to West's tenant is refused.
-// If East is cut off from the witness as well, and the gateway can still reach West, then West does not say link_cut,
-// and the write is held until West has taken over.
+// this gateway is on East's side of it. East says link_cut and West does not answer, so a write to West's tenant is
+// refused. If East is cut off from the witness as well, and the gateway can still reach West, then West does not say
+// link_cut, and the write is held until West has taken over.
 func (k *call) futile(refusal *pb.Error) bool {
 	other := k.elsewhere()
 	noOther := other == nil || other.condition() == unfit
 	switch refusal.Code {
-	case pb.Code_CODE_NOT_CAUGHT_UP: // The caller has said how long to wait for its token, unless a takeover is about to settle its fate.
+	case pb.Code_CODE_NOT_CAUGHT_UP:
+		// The caller has said how long to wait for its token, unless a takeover is about to settle its fate.
 		if other != nil && noOther {
 			return k.hasToken && refusal.LinkCut && other.silence() >= staleCut
 		}

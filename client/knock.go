@@ -11,7 +11,8 @@ import (
 )
 
 // Knock dials every address once. It fails as soon as each has refused the connection or turned out not to be a node's
-// gRPC port, or if none has taken it when ctx ends. A call would wait those out, which suits a program but not a person.
+// gRPC port, or if none has taken it when ctx ends. A call would wait those out, which suits a program but not a
+// person.
 func (c *Client) Knock(ctx context.Context) (err error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()

@@ -25,9 +25,11 @@ type node struct {
 	// For choosing a node without a lock.
 	owed       atomic.Int32 // calls that are queued or sent
 	speed      speed
+	slowTicks  atomic.Int64 // for which speed has been swampedSpeed or worse
 	writeSpeed speed
 	askedGaps  struct{ reads, writes atomic.Int64 }
 	behind     atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
+	busyUntil  atomic.Int64             // by clock; shortly after it last said that writes keep it busy
 	boarding   atomic.Bool              // a batch is waiting to leave
 	reads      timetable                // also for the other replicas of its shards, if it has the lowest address of them
 	quiet      atomic.Int32             // ticks since it was heard, while it owed something
@@ -102,6 +104,9 @@ func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 	n.askedGaps.reads.Store(int64(time.Duration(batch.ReadGapUs) * time.Microsecond))
 	n.askedGaps.writes.Store(int64(time.Duration(batch.WriteGapUs) * time.Microsecond))
 	n.noteBehind(batch.Behind)
+	if batch.BusyWriting {
+		n.busyUntil.Store(int64(clock() + busyMemory))
+	}
 	calls := make([]*call, len(responses))
 	n.mu.Lock()
 	if n.clock.asked {

@@ -81,6 +81,20 @@ func TestReadsShareABatchAndGoToTheLeaderOnlyIfBothFollowersAreFarBehind(t *test
 	expect("while the other owes far more", "b")
 	b.speed.mean.Store(int64(time.Second))
 	expect("while both are far behind", "leader")
+	leader.heard(&pb.ResponseBatch{BusyWriting: true})
+	if leader.busyUntil.Add(int64(time.Hour)) == int64(time.Hour) { // The word must outlast this test.
+		t.Error("the leader's word was not noted")
+	}
+	expect("while the leader is busy writing too", "b")
+	a.speed.mean.Store(int64(time.Second))
+	for range ticksToSwamp {
+		a.reviewSpeed()
+		b.reviewSpeed()
+	}
+	expect("once both have long been slow", "leader")
+	a.slowTicks.Store(0)
+	b.noteBehind([]uint32{0})
+	expect("while it has only one follower", "leader")
 }
 
 func TestAWriteThatMayHaveBeenAppliedIsNotRetriedUntilItsKeyHasExpired(t *testing.T) {
@@ -91,5 +105,34 @@ func TestAWriteThatMayHaveBeenAppliedIsNotRetriedUntilItsKeyHasExpired(t *testin
 	}
 	if k.refused(pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the key is in doubt")); !result.Err.GetOutcomeUnknown() {
 		t.Errorf("the call goes on, or ended with %v", result.Err)
+	}
+}
+
+func TestAnAmpleBatchDoesNotWaitForItsTime(t *testing.T) {
+	n := newNode(newRegion(&cluster{}, pb.East, nil), "a")
+	n.due = clock() + time.Hour
+	for range ampleRequests - 1 {
+		n.queue = append(n.queue, &call{})
+	}
+	frame, wait := n.nextBatch(nil)
+	if frame != nil || wait <= 0 {
+		t.Fatalf("%d reads did not wait for others", ampleRequests-1)
+	}
+	last := &call{}
+	n.queue = append(n.queue, last)
+	n.schedule(last)
+	if len(n.wake) == 0 {
+		t.Error("the sender was not woken")
+	}
+	n.due = clock() + time.Hour
+	n.askedGaps.reads.Store(int64(2 * usualGap))
+	frame, _ = n.nextBatch(nil)
+	if frame != nil {
+		t.Fatal("it left early for a node that had asked for a wide gap")
+	}
+	n.askedGaps.reads.Store(0)
+	frame, _ = n.nextBatch(nil)
+	if frame == nil || len(n.queue) > 0 {
+		t.Errorf("%d of %d reads still wait", len(n.queue), ampleRequests)
 	}
 }

@@ -13,7 +13,8 @@ import (
 // valid request has it.
 const empty = "\xff"
 
-// contradicted marks, in the same way, an operation that was given two different ETags. To keep either would drop the other's guard.
+// contradicted marks, in the same way, an operation that was given two different ETags. To keep either would drop the
+// other's guard.
 const contradicted = "\xfe"
 
 // A WriteOption changes a Put, Delete, Add, Merge or Commit. One that is given an empty string makes the write
@@ -35,8 +36,9 @@ func IfMatch(etag string) WriteOption {
 // IfAbsent writes only if the record does not exist. In a Commit it holds for every operation.
 func IfAbsent() WriteOption { return eachOp(func(op *pb.Op) { op.IfAbsent = true }) }
 
-// If writes only if the record holds each value at its JSON Pointer. It takes a JSON object, such as {"/status": "open"}.
-// In a Commit it holds for every operation. If one has other conditions already, the write fails with [ErrInvalid].
+// If writes only if the record holds each value at its JSON Pointer. It takes a JSON object, such as {"/status":
+// "open"}. In a Commit it holds for every operation. If one has other conditions already, the write fails with
+// [ErrInvalid].
 func If(conditions string) WriteOption {
 	return eachOp(func(op *pb.Op) {
 		if len(op.If) > 0 && string(op.If) != conditions {
@@ -74,9 +76,9 @@ func Epoch(epoch uint64) WriteOption {
 	return func(r *pb.CommitRequest) { r.Epoch = cmp.Or(epoch, math.MaxUint64) }
 }
 
-// Both answers only once both regions have the write, so that no failover can strand it.
-// It is off by default, since the write then waits for a round trip between the regions, and cannot be acknowledged in a cut. Use it for
-// writes that must not wait in the ledger. The gain was not measured, and no journal entry is about it;
+// Both answers only once both regions have the write, so that no failover can strand it. It is off by default, since
+// the write then waits for a round trip between the regions, and cannot be acknowledged in a cut. Use it for writes
+// that must not wait in the ledger. The gain was not measured, and no journal entry is about it;
 // journal/decisions/stranded-entries-stay-in-place.md has what happens without it.
 func Both() WriteOption { return func(r *pb.CommitRequest) { r.Both = true } }
 
@@ -104,7 +106,8 @@ func checkWriteOptions(r *pb.CommitRequest) error {
 		return errEmpty("IfMatch")
 	}
 	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return op.GetIfMatch() == contradicted }) {
-		return pb.Errorf(pb.Code_CODE_INVALID, "the option IfMatch differs from an ETag that an operation already has; give only one")
+		return pb.Errorf(pb.Code_CODE_INVALID,
+			"the option IfMatch differs from an ETag that an operation already has; give only one")
 	}
 	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return string(op.GetIf()) == empty }) {
 		return errEmpty("If")

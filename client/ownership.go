@@ -12,7 +12,9 @@ import (
 
 // Move starts moving tenants to a region, which becomes their home. It asks the other region, their owner.
 func (c *Client) Move(ctx context.Context, to pb.Region, tenants ...string) (*pb.Operation, error) {
-	response, err := c.order(ctx, to.Other(), &pb.Request{Body: &pb.Request_Move{Move: &pb.MoveRequest{To: to, Tenants: tenants}}})
+	response, err := c.order(ctx, to.Other(), &pb.Request{
+		Body: &pb.Request_Move{Move: &pb.MoveRequest{To: to, Tenants: tenants}},
+	})
 	return response.GetOperation(), err
 }
 
@@ -28,8 +30,8 @@ func (c *Client) Failover(ctx context.Context, from pb.Region, confirmDown bool)
 	return c.failover(ctx, &pb.FailoverRequest{From: from, ConfirmDown: confirmDown})
 }
 
-// FailoverWithoutWitness is [Client.Failover] for when the witness cannot record the order. It gives the operator's word
-// that the region is down, and also that the witness is dead or was restarted after the region went down.
+// FailoverWithoutWitness is [Client.Failover] for when the witness cannot record the order. It gives the operator's
+// word that the region is down, and also that the witness is dead or was restarted after the region went down.
 func (c *Client) FailoverWithoutWitness(ctx context.Context, from pb.Region) (*pb.Operation, error) {
 	return c.failover(ctx, &pb.FailoverRequest{From: from, ConfirmDown: true, WitnessStopped: true})
 }
@@ -90,15 +92,16 @@ func (c *Client) Operations(ctx context.Context) ([]*pb.Operation, error) {
 	return response.GetListOperations().GetItems(), err
 }
 
-// Init founds both regions of a new cluster, once all their founders are up. It needs the bootstrap token. If the cluster
-// exists already, even by an earlier attempt of this call, it changes nothing and returns false.
+// Init founds both regions of a new cluster, once all their founders are up. It needs the bootstrap token. If the
+// cluster exists already, even by an earlier attempt of this call, it changes nothing and returns false.
 func (c *Client) Init(ctx context.Context) (founded bool, _ error) {
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Init{Init: &pb.InitRequest{}}})
 	return response.GetInit().GetFounded(), err
 }
 
-// Vouch lets a waiting "region" or waiting "disks" go on, says that "replaced" machines are stopped, or gives up shards whose "damage"
-// will last. The caller accepts the risk: if the word is false, writes may be stranded or lost, or a revoked secret honoured.
+// Vouch lets a waiting "region" or waiting "disks" go on, says that "replaced" machines are stopped, or gives up shards
+// whose "damage" will last. The caller accepts the risk: if the word is false, writes may be stranded or lost, or a
+// revoked secret honoured.
 func (c *Client) Vouch(ctx context.Context, what string) error {
 	word := &pb.VouchRequest{For: what, AcceptRisk: true, UnixMs: time.Now().UnixMilli()}
 	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Vouch{Vouch: word}})
@@ -115,7 +118,9 @@ func (c *Client) Takeovers(ctx context.Context) ([]*pb.Takeover, error) {
 func (c *Client) Losses(ctx context.Context) ([]*pb.Loss, error) {
 	var losses []*pb.Loss
 	for loss, err := range pages(func(cursor string) ([]*pb.Loss, string, error) {
-		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{Cursor: cursor}}})
+		response, err := c.Do(ctx, &pb.Request{
+			Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{Cursor: cursor}},
+		})
 		return response.GetListLosses().GetItems(), response.GetListLosses().GetNext(), err
 	}) {
 		if err != nil {
@@ -146,7 +151,9 @@ func (c *Client) Ledger(ctx context.Context, tenant string, state pb.StrandedSta
 	return c.ledger(ctx, tenant, state, pb.KindAny)
 }
 
-func (c *Client) ledger(ctx context.Context, tenant string, state pb.StrandedState, kind string) iter.Seq2[*pb.StrandedWrite, error] {
+func (c *Client) ledger(
+	ctx context.Context, tenant string, state pb.StrandedState, kind string,
+) iter.Seq2[*pb.StrandedWrite, error] {
 	return pages(func(cursor string) ([]*pb.StrandedWrite, string, error) {
 		request := &pb.ListStrandedRequest{Tenant: tenant, State: state, Kind: kind, Cursor: cursor, Limit: limits.PageItems}
 		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}})

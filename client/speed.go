@@ -40,6 +40,36 @@ func (n *node) keepsUpWith(others []*node, shard uint32, s slack) bool {
 	})
 }
 
+const (
+	// busyMemory is how long a node's word that it is busy holds. It may be sent nothing more to answer.
+	busyMemory = time.Second
+	// A node whose reads have taken swampedSpeed for ticksToSwamp has more than a hiccup, and will soon refuse some.
+	swampedSpeed = 30 * time.Millisecond
+	ticksToSwamp = 20
+)
+
+// reviewSpeed runs once a tick.
+func (n *node) reviewSpeed() {
+	n.speed.fade()
+	if n.speed.get() < swampedSpeed {
+		n.slowTicks.Store(0)
+	} else {
+		n.slowTicks.Add(1)
+	}
+}
+
+// spared reports whether a leader is to get no reads, though its followers are slow. It could serve few of them, and
+// writes would wait behind those on their connection. But it must help a lone follower, or followers that are swamped.
+func (n *node) spared(followers []*node, shard uint32) bool {
+	until := time.Duration(n.busyUntil.Load())
+	if until == 0 || clock() >= until {
+		return false
+	}
+	copes := func(follower *node) bool { return follower.slowTicks.Load() < ticksToSwamp }
+	unfit := func(follower *node) bool { return !follower.serves(shard) }
+	return len(followers) > 1 && !slices.ContainsFunc(followers, unfit) && slices.ContainsFunc(followers, copes)
+}
+
 // reader returns the replica for a read. That is the follower whose batch is about to leave, since to choose again for
 // each read would fill several batches at once. A new batch goes to any follower that keeps up, or else to the leader.
 func reader(replicas []*node, shard uint32, avoid *node) *node {
@@ -47,6 +77,10 @@ func reader(replicas []*node, shard uint32, avoid *node) *node {
 		return nil
 	}
 	leader, followers := replicas[0], replicas[1:]
+	spared := leader.spared(followers, shard)
+	if spared {
+		replicas = followers
+	}
 	usable := func(n *node) bool { return n != avoid && n.serves(shard) && n.keepsUpWith(replicas, shard, muchSlack) }
 	for _, n := range followers {
 		if n.boarding.Load() && usable(n) {
@@ -62,9 +96,11 @@ func reader(replicas []*node, shard uint32, avoid *node) *node {
 			}
 		}
 	}
-	if usable(leader) {
+	if !spared && usable(leader) {
 		return leader
 	}
-	// One may be the slower while the other owes more. A replica that is behind owes nothing, and is no better for that.
-	return lessBusy(slices.DeleteFunc(slices.Clone(replicas), func(n *node) bool { return !n.serves(shard) }), avoid, answering)
+	// One may be the slower while the other owes more. A replica that is behind owes nothing, and is no better for
+	// that.
+	return lessBusy(slices.DeleteFunc(slices.Clone(replicas), func(n *node) bool { return !n.serves(shard) }), avoid,
+		answering)
 }

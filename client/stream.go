@@ -156,7 +156,7 @@ func (n *node) nextBatch(spare []byte) (frame []byte, wait time.Duration) {
 	wall := time.Now()
 	now := wall.Sub(programStart)
 	wait = n.due - now
-	if wait > 0 && len(n.queue) < batchRequests {
+	if wait > 0 && len(n.queue) < n.ample() {
 		return nil, wait
 	}
 	count, size := 0, 0
@@ -173,6 +173,8 @@ func (n *node) nextBatch(spare []byte) (frame []byte, wait time.Duration) {
 	if n.heralded = size > frames.SmallBytes && n.queue[0].token != "" && !n.heralded; n.heralded {
 		return herald(n.queue[0].token), 0
 	}
+	// Otherwise reads would wait for the lock while this batch is encoded, and so begin the next at this node again.
+	n.boarding.Store(false)
 	frame = slices.Grow(spare[:0], frames.HeaderBytes+size)[:frames.HeaderBytes]
 	for _, k := range n.queue[:count] {
 		n.lastID++

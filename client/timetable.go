@@ -15,6 +15,9 @@ const (
 	widestGap = 3 * time.Millisecond
 	// So many batches may leave ahead of time, so that a client that is seldom busy never waits.
 	spareBatches = 3
+	// A batch of so many leaves at once. Its packet is then a small part of its cost, and a node makes a batch's reads
+	// one after another, so each further one would only delay the rest.
+	ampleRequests = 96
 )
 
 var programStart = time.Now()
@@ -40,7 +43,7 @@ func (t *timetable) book(now, gap time.Duration) time.Duration {
 // schedule sees that the queue leaves in time for the call that has just joined it. The lock is held.
 func (n *node) schedule(k *call) {
 	first := len(n.queue) == 1
-	if !first && (n.writing || !k.traits.writes) && len(n.queue) != batchRequests {
+	if !first && (n.writing || !k.traits.writes) && len(n.queue) != n.ample() {
 		return
 	}
 	now := clock()
@@ -59,6 +62,14 @@ func (n *node) schedule(k *call) {
 	n.writing = k.traits.writes || n.writing && !first
 	n.boarding.Store(true)
 	n.signal()
+}
+
+// ample returns how many requests make a batch leave early. A node that asks for a wide gap has no packets to spare.
+func (n *node) ample() int {
+	if time.Duration(max(n.askedGaps.reads.Load(), n.askedGaps.writes.Load())) > usualGap {
+		return batchRequests
+	}
+	return ampleRequests
 }
 
 // writeGap is in proportion to the time that writes take. Where that is short, packets are cheap.

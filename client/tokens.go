@@ -66,7 +66,9 @@ func (t *tokens) forget(tenant string, w write, refusal *pb.Error) {
 
 // read makes a read at or after the caller's token if there is one, and otherwise after all of this
 // client's writes to the tenant.
-func (c *Client) read(ctx context.Context, tenant, after string, request func(after string) *pb.Request) (*pb.Response, error) {
+func (c *Client) read(
+	ctx context.Context, tenant, after string, request func(after string) *pb.Request,
+) (*pb.Response, error) {
 	writes := c.tokens.of(tenant)
 	if after != "" || len(writes) == 0 {
 		return c.Do(ctx, request(after))
@@ -113,7 +115,8 @@ func (c *Client) askAgain(ctx context.Context, first Result, request *pb.Request
 			return err
 		}
 	}
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s answered the read, but could not be asked about this client's earlier writes; try again", first.answerer().Name())
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+		"%s answered the read, but could not be asked about this client's earlier writes; try again", first.answerer().Name())
 }
 
 func (r Result) answerer() pb.Region { return cmp.Or(r.AnsweredBy, r.Region) }

@@ -3,7 +3,6 @@ package client
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -12,8 +11,11 @@ import (
 const (
 	// ticksToScout is how often a closed waiting room tries one of its calls.
 	ticksToScout = 4
-	// An open room lets calls go only while their node owes fewer answers than releaseWindow.
-	releaseWindow = 512
+	// An open room lets a call go while its node owes fewer answers than releaseWindow, or than overdueWindow
+	// if the call has waited as long as the room's first did, or has less than shortOfTime left.
+	releaseWindow = 64
+	overdueWindow = 512
+	shortOfTime   = time.Second
 )
 
 // waitingRooms holds the calls that no region can take just now, as between a region's death and
@@ -24,6 +26,9 @@ const (
 // of the one region that is left. So calls that wait for the same thing share a room, and only one
 // of them at a time, the scout, is sent. When a scout is answered the room opens, and its calls
 // leave no faster than their node answers, so that they do not arrive as one burst.
+//
+// Every new write waits behind what all clients' rooms have let go, so a room takes only what the node has to
+// spare. But it empties at least as fast as it filled, or its calls would run out of time.
 type waitingRooms struct {
 	mu    sync.Mutex
 	rooms map[waitReason]*waitingRoom
@@ -39,8 +44,10 @@ type waitReason struct {
 }
 
 type waitingRoom struct {
-	calls []*call // in the order of their latest refusals
-	open  atomic.Bool
+	calls []*call // in the order of their latest refusals, or the oldest first while it is open
+	open  bool
+	// longestWait is the age that its oldest call had when it opened.
+	longestWait time.Duration
 }
 
 // park takes a call that was refused because a region is fenced or out of reach.
@@ -78,12 +85,12 @@ func (w *waitingRooms) sweep(now time.Time) {
 			}
 			return ended
 		})
-		n := room.admissible(released)
+		n := room.admissible(now, released)
 		if n == 0 && w.ticks%ticksToScout == 0 {
 			n = min(1, len(room.calls))
 		}
-		leaving = append(leaving, room.calls[:n]...)
-		if room.calls = slices.Delete(room.calls, 0, n); len(room.calls) == 0 {
+		leaving = append(leaving, room.take(n)...)
+		if len(room.calls) == 0 {
 			delete(w.rooms, reason)
 		}
 	}
@@ -97,13 +104,17 @@ func (w *waitingRooms) sweep(now time.Time) {
 }
 
 // admissible returns how many of the room's first calls may leave, and counts them against their nodes.
-func (room *waitingRoom) admissible(released map[*node]int32) int {
-	if !room.open.Load() {
+func (room *waitingRoom) admissible(now time.Time, released map[*node]int32) int {
+	if !room.open {
 		return 0
 	}
 	for i, k := range room.calls {
+		window := int32(releaseWindow)
+		if now.Sub(k.started) >= room.longestWait || k.expiry.Sub(now) < shortOfTime {
+			window = overdueWindow
+		}
 		n := k.region.choose(k, answering)
-		if n != nil && n.owed.Load()+released[n] >= releaseWindow {
+		if n != nil && n.owed.Load()+released[n] >= window {
 			return i
 		}
 		released[n]++
@@ -111,9 +122,32 @@ func (room *waitingRoom) admissible(released map[*node]int32) int {
 	return len(room.calls)
 }
 
+// take removes the room's first calls.
+func (room *waitingRoom) take(n int) []*call {
+	taken := slices.Clone(room.calls[:n])
+	clear(room.calls[:n])
+	room.calls = room.calls[n:]
+	return taken
+}
+
+// hear opens or closes a room, and returns the calls that may leave it now.
+func (w *waitingRooms) hear(room *waitingRoom, accepted bool, now time.Time) []*call {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if accepted && !room.open && len(room.calls) > 0 {
+		slices.SortStableFunc(room.calls, func(a, b *call) int { return a.started.Compare(b.started) })
+		room.longestWait = now.Sub(room.calls[0].started)
+	}
+	room.open = accepted
+	return room.take(room.admissible(now, map[*node]int32{}))
+}
+
 // leaveWord tells the room that the call last waited in whether the cluster now accepts such calls.
 func (k *call) leaveWord(accepted bool) {
-	if k.room != nil {
-		k.room.open.Store(accepted)
+	if k.room == nil {
+		return
+	}
+	for _, next := range k.cluster.waiting.hear(k.room, accepted, time.Now()) {
+		next.dispatch()
 	}
 }

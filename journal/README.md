@@ -37,6 +37,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [One write, one fate](decisions/one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
 - [The change feed](decisions/the-change-feed.md): a cursor of two offsets a shard, and resets that wait for the logs
 - [Reconciling in bulk](decisions/reconciling-in-bulk.md): steps that judge as one replay does, and a summary by trial
+- [A cheaper replay](decisions/a-cheaper-replay.md): what a step remembers and prefetches, and what is left in filing
 - [Deleting a tenant](decisions/deleting-a-tenant.md): an order that nothing undoes, a tombstone that can be, and a purge that waits for both regions
 - [Old and empty disks](decisions/old-and-empty-disks.md): one way back into a Raft group, for any disk (*partly superseded*)
 - [A directory that may have forgotten](decisions/a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it
@@ -53,6 +54,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Repair never destroys](decisions/repair-never-destroys.md): mending a value by its checksum, and what to do when no replica has it
 - [A shard that cannot be repaired](decisions/a-shard-that-cannot-be-repaired.md): putting three damaged replicas together, to hand their writes to the other region
 - [Tables and kinds, each declared once](decisions/tables-and-kinds.md): making the compiler ask for every part of a new kind of entry
+- [Packages out of `replica` and `shard`](decisions/packages-out-of-replica-and-shard.md): the log, the keys and salvage moved, and why conflicts and replays did not
 - [Entries that leave a log](decisions/entries-that-leave-a-log.md): one rule for keeping them, and a way from a damaged Raft log to the ledger
 
 ### Speed and size
@@ -69,6 +71,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What it costs to wake up](decisions/waking-up.md): fewer threads, and a log write that none waits for
 - [The write path](decisions/the-write-path.md): commits by the batch, waits in proportion, and why writes still do not scale with threads
 - [What is left in a write](decisions/what-is-left-in-a-write.md): less garbage, fewer batches on the link, and the designs that saved cores only by making writes wait
+- [Smaller batches of reads, and what is left of the tail](decisions/smaller-batches-of-reads.md): half the wait for reads, the designs that lost, and why each target on one machine is missed
 - [The Raft log](decisions/raft-log.md): in Pebble, or on its own (*partly superseded*)
 - [A store without a memtable](decisions/no-memtable.md): recent changes in a hash table, and whole tables for Pebble (*partly superseded*)
 - [The store](decisions/the-store.md): Pebble, bbolt and our own, alone and on a cluster
@@ -92,6 +95,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Waiting in front of Raft](decisions/admission.md): a lease lost to an overload; fairness between tenants; short pauses (*partly superseded*)
 - [Pacing catch-up](decisions/pacing-catch-up.md): fixed against adaptive (*superseded*)
 - [Catching up beside clients](decisions/catching-up-beside-clients.md): the window that closed on a survivor, what an event costs, and how fast to drain
+- [Sparing a full leader](decisions/sparing-a-full-leader.md): what writes waited for in a drain and a takeover, and the larger share that lost
 - [Bounding the lag of a healthy link](decisions/bounding-lag.md): windows that follow what is delivered, and who waits
 - [Room for the heal](decisions/room-for-the-heal.md): what a cut must leave on the disks
 - [A long outage](decisions/a-long-outage.md): budgets by need, a window for a re-seed, and what fifteen hours would take
@@ -192,9 +196,27 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What stays undefended, and why](findings/loose-ends-door.md): the limits of the front door that were looked at again
 - [Figures from before the dictionaries returned](findings/figures-before-the-dictionaries-returned.md)
 - [The peak on small machines, with dictionaries back](findings/the-peak-on-small-machines.md)
+- [Six times the load](findings/six-times-the-load.md): the peak is held, and a region's death is not
+- [Where a loaded node's bytes are](findings/where-a-loaded-nodes-bytes-are.md): a third is the replay window
+- [Figures from around the first release](findings/figures-of-the-first-release.md)
 - [The worst day at full size](findings/the-worst-day-at-full-size.md)
 - [What stays undefended, and why](findings/loose-ends-door.md)
 - [Loose ends about moves and rival takeovers](findings/loose-ends-moves.md): which of the undone answers no design avoids
+- [Six seeds with copies](findings/six-seeds-with-copies.md): what the checker did not know about giving a region up
+- [Ten thousand seeds](findings/ten-thousand-seeds.md)
+- [Earlier audits](findings/earlier-audits.md): the audit on 17 machines, and old sweeps and torture runs
+
+## Details
+
+The rules and thresholds that are too fine for the manual.
+
+- [The lease protocol](details/the-lease-protocol.md): each rule, each combination of faults, and each exception
+- [The ledger and retries](details/the-ledger.md): successive takeovers, rescued writes, keys in doubt and stranded quotas
+- [Repairing damage](details/repairing-damage.md): each mechanism, and what each kind of damage leads to
+- [Sharing a node](details/sharing-a-node.md): the gate, the pools of memory, the lobby, and credentials in a fault
+- [Counters and words](details/counters-and-words.md): every number that tells new from old, and the code's own terms
+- [The checker](details/the-checker.md): its rules, what each fault excuses, and the fuzz targets
+- [Checking each promise](details/checking-each-promise.md): a test for each id of the checklist
 
 ## Bugs
 
@@ -441,12 +463,22 @@ what that cost, which test shows it and who found it.
 - [313. A witness on an old disk hides a successor](bugs/313-a-witness-on-an-old-disk-hid-a-successor.md)
 - [320. `recover` asked its question from an incomplete status](bugs/320-recover-asked-from-an-incomplete-status.md)
 - [340. A stranded write was replayed into another tenant of its name](bugs/340-a-stranded-write-entered-a-namesake.md)
-- [341. Writes to a revived tenant outlive its deletion (open)](bugs/341-writes-to-a-revived-tenant-outlive-its-deletion.md)
+- [341. Writes to a revived tenant outlive its deletion](bugs/341-writes-to-a-revived-tenant-outlive-its-deletion.md)
 - [321. A rival was never outvoted](bugs/321-a-rival-was-never-outvoted.md)
 - [365. A deletion was answered with an earlier one](bugs/365-a-deletion-was-answered-with-an-earlier-one.md)
-- [366. A repeat in the other region deletes the next tenant (open)](bugs/366-a-repeat-in-the-other-region-deletes-the-next-tenant.md)
+- [366. A repeat in the other region deletes the next tenant](bugs/366-a-repeat-in-the-other-region-deletes-the-next-tenant.md)
 - [367. An interrupted poll let silent callers in](bugs/367-an-interrupted-poll-let-silent-callers-in.md)
+- [370. A creation got a tenant whose deletion had been accepted](bugs/370-a-creation-got-a-condemned-tenant.md)
+- [371. Old disks gave an operation's id to another](bugs/371-old-disks-reused-an-operations-id.md)
+- [372. An abandoned log gave way to an epoch bump](bugs/372-an-abandoned-log-gave-way-to-an-epoch-bump.md)
+- [373. A re-seed listed only one of two losses](bugs/373-a-re-seed-listed-one-of-two-losses.md)
+- [374. A killed process still had its memory](bugs/374-a-killed-process-still-had-its-memory.md)
 - [322. An outdated state filed writes that were in force](bugs/322-an-outdated-state-filed-writes-that-were-in-force.md)
+- [420. An overwritten record is filed after damage](bugs/420-an-overwritten-record-is-filed-after-damage.md)
+- [450. A deserted rival in a later term never rejoined](bugs/450-a-deserted-rival-in-a-later-term-never-rejoined.md)
+- [451. A group waited for a founder that never led](bugs/451-a-group-waited-for-a-founder-that-never-led.md)
+- [470. A voter gave way to a leader that had only been paused](bugs/470-a-voter-gave-way-to-a-leader-that-had-only-been-paused.md)
+- [471. A lost value was waited for twice](bugs/471-a-lost-value-was-waited-for-twice.md)
 
 ## Old words and new
 
@@ -497,3 +529,18 @@ Names in the API, the flags, the metrics and on disk did not change, so `far`, `
 | trust | credential lease |
 | twin | peer shard |
 | unborn | uncreated tenants |
+- [390. An accepted vouch was ignored](bugs/390-an-accepted-vouch-was-ignored.md)
+- [391. One old disk undid a move that a voter had missed](bugs/391-one-old-disk-undid-a-move.md)
+- [392. Logs of two histories seemed to match](bugs/392-logs-of-two-histories-seemed-to-match.md)
+- [393. Voters kept a rival that could not lead](bugs/393-voters-kept-a-rival-that-could-not-lead.md)
+- [394. An unconfirmed takeover ignored its date](bugs/394-an-unconfirmed-takeover-ignored-its-date.md)
+- [395. An erased replica blocked every election](bugs/395-an-erased-replica-blocked-every-election.md)
+- [396. A woken node ended a sound process](bugs/396-a-woken-node-ended-a-sound-process.md)
+- [397. `recover` offered a takeover from serving machines](bugs/397-recover-offered-a-takeover-from-serving-machines.md)
+- [398. Two regions' lapses had one id](bugs/398-two-regions-lapses-had-one-id.md)
+- [480. A loss that was dated ahead hid a later one](bugs/480-a-loss-dated-ahead-hid-a-later-one.md)
+- [481. A lapse that is dated behind is not listed](bugs/481-a-lapse-dated-behind-is-not-listed.md)
+- [482. One region lists a loss of the other's copies](bugs/482-one-region-lists-a-loss-of-the-others-copies.md)
+- [400. The first shard to drain had the others' writes held back](bugs/400-a-drained-shard-held-back-the-others.md)
+- [500. Logs that share an empty entry seem to match](bugs/500-logs-that-share-an-empty-entry-seem-to-match.md)
+- [501. An upgraded replica missed a false match](bugs/501-an-upgraded-replica-missed-a-false-match.md)

@@ -58,9 +58,7 @@ func start(dir string, threads int) error {
 	if *shards > 0 {
 		up.Args = append(up.Args, "--shards", strconv.Itoa(*shards))
 	}
-	if threads > 0 {
-		up.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threads))
-	}
+	up.Env = environmentFor(threads)
 	if err := execute(up); err != nil {
 		return err
 	}
@@ -69,22 +67,50 @@ func start(dir string, threads int) error {
 
 // pin starts each node again on cores of its own, so that it takes them for its whole machine.
 func pin(dir string, environment []string) error {
-	nodes := []string{"east-0", "east-1", "east-2", "west-0", "west-1", "west-2"}
 	sets := strings.Fields(*cores)
-	if len(sets) > 0 && len(sets) != len(nodes) {
-		return fmt.Errorf("-cores must have a list for each of %d nodes", len(nodes))
+	if len(sets) > 0 && len(sets) != len(nodeNames) {
+		return fmt.Errorf("-cores must have a list for each of %d nodes", len(nodeNames))
 	}
-	for i, set := range sets {
-		if err := execute(exec.Command(*binary, "local", "kill", nodes[i], "--dir", dir)); err != nil {
+	for i := range sets {
+		if err := execute(exec.Command(*binary, "local", "kill", nodeNames[i], "--dir", dir)); err != nil {
 			return err
 		}
-		again := exec.Command("taskset", "-c", set, *binary, "local", "start", nodes[i], "--dir", dir)
-		again.Env = environment
-		if err := execute(again); err != nil {
+		if err := startNode(dir, i, environment); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+var nodeNames = []string{"east-0", "east-1", "east-2", "west-0", "west-1", "west-2"}
+
+// startNode starts one that was killed, on its own cores if it has any.
+func startNode(dir string, node int, environment []string) error {
+	args := []string{*binary, "local", "start", nodeNames[node], "--dir", dir}
+	if *cores != "" {
+		args = append([]string{"taskset", "-c", strings.Fields(*cores)[node]}, args...)
+	}
+	command := exec.Command(args[0], args[1:]...)
+	command.Env = environment
+	return execute(command)
+}
+
+// startEast starts the nodes of East, which was killed, and learns their new process ids.
+func (c *cluster) startEast() (err error) {
+	for node := range len(nodeNames) / 2 {
+		if err := startNode(c.dir, node, environmentFor(*threads)); err != nil {
+			return err
+		}
+	}
+	c.layout, err = clusterfile.Read(filepath.Join(c.dir, "cluster.json"))
+	return err
+}
+
+func environmentFor(threads int) []string {
+	if threads == 0 {
+		return nil
+	}
+	return append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threads))
 }
 
 func (c *cluster) connect(clusterFile string) (disconnect func(), err error) {

@@ -42,16 +42,13 @@ func (u nodeUsage) role() string {
 
 // watchNodes reads every node's metrics now and after a time, and profiles a node of each role in between.
 func (c *cluster) watchNodes(ctx context.Context, trial string, length time.Duration) ([]nodeUsage, error) {
-	var nodes []nodeUsage
+	nodes, err := c.beginUsage(ctx)
+	if err != nil {
+		return nil, err
+	}
 	byRole := map[string]clusterfile.Node{}
-	for _, node := range c.layout.Nodes() {
-		before, err := c.metrics(ctx, node)
-		if err != nil {
-			return nil, err
-		}
-		u := nodeUsage{node: node, before: before}
-		nodes = append(nodes, u)
-		byRole[u.role()] = node
+	for _, u := range nodes {
+		byRole[u.role()] = u.node
 	}
 	var watchers errgroup.Group
 	if *profiles != "" {
@@ -62,13 +59,29 @@ func (c *cluster) watchNodes(ctx context.Context, trial string, length time.Dura
 		}
 	}
 	clock.Sleep(ctx, length)
+	return nodes, errors.Join(c.endUsage(ctx, nodes), watchers.Wait())
+}
+
+func (c *cluster) beginUsage(ctx context.Context) (nodes []nodeUsage, _ error) {
+	for _, node := range c.layout.Nodes() {
+		before, err := c.metrics(ctx, node)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, nodeUsage{node: node, before: before})
+	}
+	return nodes, nil
+}
+
+func (c *cluster) endUsage(ctx context.Context, nodes []nodeUsage) error {
+	var readers errgroup.Group
 	for i := range nodes {
-		watchers.Go(func() (err error) {
+		readers.Go(func() (err error) {
 			nodes[i].after, err = c.metrics(ctx, nodes[i].node)
 			return err
 		})
 	}
-	return nodes, watchers.Wait()
+	return readers.Wait()
 }
 
 func printUsage(nodes []nodeUsage, p results.Phase) {

@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
 	"tidewell.dev/homeport/internal/system/clock"
+	sysmemory "tidewell.dev/homeport/internal/system/memory"
 )
 
 // phase returns a workload's phase, as JSON.
@@ -48,7 +49,8 @@ func (c *cluster) offer(ctx context.Context, phases []string, meanwhile func()) 
 	}
 	running, ended := context.WithCancel(ctx)
 	defer ended()
-	go config.LeaveRoom(running)
+	// A collection here takes the servers' cores too, so it must be far rarer than the slowest percent of writes.
+	go sysmemory.LeaveRoom(running, sysmemory.Share(8))
 	raw, err := bench.Run(ctx, config)
 	if err != nil {
 		return nil, err

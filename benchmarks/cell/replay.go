@@ -93,8 +93,8 @@ func (c *cluster) strand(ctx context.Context, admin *client.Client, writers []*w
 		func() error { return each(writers, func(w *writer) error { return c.write(ctx, east, w) }) },
 		local("kill", "east"),
 		until(west, func(s *pb.StatusResponse) bool { return s.TenantsOwned == s.Tenants && s.ShardsSilent == 0 }),
-		local("heal"), local("start", "east"),
-		until(west, calm), until(east, calm),
+		local("heal"), c.startEast,
+		func() error { return c.timeRejoin(ctx, until(west, calm), until(east, calm)) },
 		func() error { return insist(ctx, func() (any, error) { return west.Failback(ctx, pb.East) }) },
 		until(west, func(s *pb.StatusResponse) bool { return s.TenantsAway == 0 && calm(s) }),
 	} {
@@ -103,6 +103,33 @@ func (c *cluster) strand(ctx context.Context, admin *client.Client, writers []*w
 		}
 	}
 	return nil
+}
+
+// timeRejoin prints how long the stranded writes take to reach both ledgers, with no other load.
+func (c *cluster) timeRejoin(ctx context.Context, awaitWest, awaitEast func() error) error {
+	var nodes []nodeUsage
+	err := insist(ctx, func() (_ any, err error) { // East has only just been started.
+		nodes, err = c.beginUsage(ctx)
+		return nil, err
+	})
+	var profilers errgroup.Group
+	for _, u := range nodes {
+		if *profiles != "" {
+			length, file := time.Duration(*seconds)*time.Second, "rejoin-"+u.node.Name+"-cpu.pprof"
+			profilers.Go(func() error { return c.profile(ctx, u.node, "profile", length, file) })
+		}
+	}
+	began := time.Now()
+	if err := errors.Join(err, awaitWest(), awaitEast()); err != nil {
+		return err
+	}
+	fmt.Printf("Rejoin: %.0f writes a second; us of CPU each:", float64(*stranded)/time.Since(began).Seconds())
+	err = c.endUsage(ctx, nodes)
+	for _, u := range nodes {
+		fmt.Printf(" %s %.1f", u.node.Name, 1e6*u.rise("process_cpu_seconds_total")/float64(*stranded))
+	}
+	fmt.Println()
+	return errors.Join(err, profilers.Wait())
 }
 
 func awaitStatus(ctx context.Context, region *client.Client, holds func(*pb.StatusResponse) bool) error {

@@ -82,7 +82,9 @@ func (s *session) backUpToOutput(cluster archive.Cluster, tenants []string) erro
 
 func (s *session) archive() archive.Cluster {
 	progress := s.progress()
-	return archive.Cluster{Client: s.client, Regions: s.regions, Progress: func(t archive.Totals) { progress("%s", describeTotals(t)) }}
+	return archive.Cluster{
+		Client: s.client, Regions: s.regions, Progress: func(t archive.Totals) { progress("%s", describeTotals(t)) },
+	}
 }
 
 // source leaves out a region that does not serve, and says if that makes what is read old.
@@ -107,7 +109,8 @@ func (s *session) source() (archive.Cluster, error) {
 		cluster.Regions = s.regions
 	case len(cluster.Regions) == 1 && only.Deposed != only.Region.Other():
 		if age, arrived := s.awaitCopy(only, began); !arrived {
-			s.note("Warning: only %s is read, and the age of its copy of %s's tenants is %s.", only.Region.Name(), only.Region.Other().Name(), lag(age))
+			s.note("Warning: only %s is read, and the age of its copy of %s's tenants is %s.", only.Region.Name(),
+				only.Region.Other().Name(), lag(age))
 		}
 	}
 	return cluster, nil
@@ -125,7 +128,8 @@ func (s *session) awaitCopy(status *pb.StatusResponse, moment time.Time) (lagSec
 		if err != nil {
 			return lagSeconds, false
 		}
-		if lagSeconds = status.Link.GetLagSeconds(); lagSeconds <= asked.Seconds() || !status.Link.GetUp() {
+		lagSeconds = status.Link.GetLagSeconds()
+		if lagSeconds <= asked.Seconds() || !status.Link.GetUp() {
 			return lagSeconds, lagSeconds <= asked.Seconds()
 		}
 		time.Sleep(50 * time.Millisecond)

@@ -51,12 +51,12 @@ regions ended up different. docs/benchmark.md describes the workloads and the fi
 	flags.StringVar(&f.cluster, "cluster", "", "the cluster.json that says where the nodes are")
 	flags.StringVar(&f.workload, "workload", "", "the workload file")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply tenants, rates, move counts and large tenants' records")
-	// This lets a workload with faults run on real machines. Off, since bench makes them itself in a local cluster. Turn it on when your own
-	// script cuts and kills. Gain not measured; no journal entry.
+	// This lets a workload with faults run on real machines. Off, since bench makes them itself in a local cluster.
+	// Turn it on when your own script cuts and kills. Gain not measured; no journal entry.
 	flags.BoolVar(&f.externalFaults, "external-faults", false, "leave the events of links and processes to someone else")
 	flags.StringVar(&f.via, "via", "nodes", "how buyers send: nodes (the Go client), gateways (the Go client, through those in the cluster.json) or http (plain HTTP, through them)")
-	// This lets several generators all load before any starts. Off, since one alone need not wait. Give it before a run with --start-at. Gain not
-	// measured; no journal entry.
+	// This lets several generators all load before any starts. Off, since one alone need not wait. Give it before a run
+	// with --start-at. Gain not measured; no journal entry.
 	flags.BoolVar(&f.loadOnly, "load-only", false, "load the data and stop")
 	flags.StringVar(&f.part, "part", "0/1", "be generator i, from 0, of n")
 	flags.StringVar(&f.startAt, "start-at", "", "begin the first phase at this time, as Unix seconds or RFC 3339")
@@ -115,7 +115,8 @@ func (f *benchFlags) config() (bench.Config, error) {
 	if err != nil {
 		return c, err
 	}
-	if c.Workload, err = w.Scaled(f.scale); err != nil {
+	c.Workload, err = w.Scaled(f.scale)
+	if err != nil {
 		return c, err
 	}
 	_, _ = fmt.Sscanf(f.part, "%d/%d", &c.Part, &c.Parts) // The next line sees an error, and anything left over.
@@ -125,7 +126,8 @@ func (f *benchFlags) config() (bench.Config, error) {
 	if seconds, err := strconv.ParseInt(f.startAt, 10, 64); err == nil {
 		c.StartAt = time.Unix(seconds, 0)
 	} else if f.startAt != "" {
-		if c.StartAt, err = time.Parse(time.RFC3339, f.startAt); err != nil {
+		c.StartAt, err = time.Parse(time.RFC3339, f.startAt)
+		if err != nil {
 			return c, fmt.Errorf("--start-at is %q, but must be Unix seconds or RFC 3339", f.startAt)
 		}
 	}
@@ -156,7 +158,8 @@ func (o *benchOutput) check() error {
 
 func (o *benchOutput) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.report, "json", "", "write the report to this file")
-	command.Flags().StringVar(&o.raw, "raw", "", "write the raw results, for merge and plot, to this file (compressed if it ends in .gz)")
+	command.Flags().StringVar(&o.raw, "raw", "",
+		"write the raw results, for merge and plot, to this file (compressed if it ends in .gz)")
 }
 
 func (o *benchOutput) deliver(command *cobra.Command, raw *results.Raw) error {

@@ -43,9 +43,11 @@ add or renew the processes that are named. Keep ca.key off the cluster's machine
 	command.Flags().StringVar(&f.dir, "dir", "certs", "the folder of the set")
 	command.Flags().StringVar(&f.cluster, "cluster", "homeport", "the cluster's name")
 	for i, site := range sites {
-		command.Flags().StringArrayVar(&f.holders[i], site.String(), nil, "a process at that site, as NAME=HOST[,HOST...]; may be repeated")
+		command.Flags().StringArrayVar(&f.holders[i], site.String(), nil,
+			"a process at that site, as NAME=HOST[,HOST...]; may be repeated")
 	}
-	command.Flags().StringArrayVar(&f.gateways, "gateway", nil, "a gateway, likewise; its certificate is good only for serving clients")
+	command.Flags().StringArrayVar(&f.gateways, "gateway", nil,
+		"a gateway, likewise; its certificate is good only for serving clients")
 	return command
 }
 

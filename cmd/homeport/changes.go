@@ -83,6 +83,9 @@ func (s *session) printChanges(pages iter.Seq2[*pb.ChangesResponse, error]) (cur
 		for _, c := range page.Items {
 			s.result(c, "%-7s %s", c.Kind, describeChange(c))
 		}
+		if page.Undone {
+			s.note(`Some of what the feed gave was undone. Drop the tenants that "homeport tenant list" no longer has.`)
+		}
 		if err := s.flush(); err != nil {
 			return cursor, err
 		}

@@ -37,7 +37,8 @@ and prints the least evidence for each violation. "homeport record" makes such a
 			return printVerdict(command.OutOrStdout(), history.Check(h))
 		},
 	}
-	command.Flags().StringVar(&tenant, "show", "", `instead of judging, list this tenant's calls ("" for the calls that name none)`)
+	command.Flags().StringVar(&tenant, "show", "",
+		`instead of judging, list this tenant's calls ("" for the calls that name none)`)
 	return command
 }
 

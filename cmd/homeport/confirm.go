@@ -10,8 +10,8 @@ import (
 )
 
 func yesFlag(command *cobra.Command) *bool {
-	// This lets a script run the command. Off, since what it does cannot be undone. Give it where nobody can answer. Gain not measured; no journal
-	// entry.
+	// This lets a script run the command. Off, since what it does cannot be undone. Give it where nobody can answer.
+	// Gain not measured; no journal entry.
 	return command.Flags().BoolP("yes", "y", false, "go ahead without asking")
 }
 

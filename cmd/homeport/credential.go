@@ -72,8 +72,8 @@ func credentialRotateCommand() *cobra.Command {
 	})
 }
 
-// findCredential returns the credential of that name, if any, and a region that has it, or else one that answers.
-// It fails if the regions disagree on what the name may do, since a new token could then give its holder another's rights.
+// findCredential returns the credential of that name, if any, and a region that has it, or else one that answers. It
+// fails if the regions disagree on what the name may do, since a new token could then give its holder another's rights.
 func findCredential(s *session, name string) (*client.Client, *pb.Credential, error) {
 	lists, err := askForLists(s, (*client.Client).Credentials)
 	if err != nil {
@@ -90,7 +90,8 @@ func findCredential(s *session, name string) (*client.Client, *pb.Credential, er
 	return s.client.In(first.region), first.value, nil
 }
 
-// credentialsByName has what each region lists under a name. A revocation comes first, since it will prevail when the regions next meet.
+// credentialsByName has what each region lists under a name. A revocation comes first, since it will prevail when the
+// regions next meet.
 func credentialsByName(lists []answer[[]*pb.Credential]) map[string][]answer[*pb.Credential] {
 	byName := map[string][]answer[*pb.Credential]{}
 	for _, list := range lists {
@@ -192,7 +193,8 @@ func listCredential(s *session, table *table, named []answer[*pb.Credential]) {
 	case first.value.Revoked:
 		s.note("%s has not heard that %s is revoked, and may honour its token until the link heals. `homeport credential revoke %[2]s` tells it now.", last.region.Name(), first.value.Name)
 	default:
-		s.note("The regions honour different tokens named %s. Once the link heals, only the later is valid.", first.value.Name)
+		s.note("The regions honour different tokens named %s. Once the link heals, only the later is valid.",
+			first.value.Name)
 	}
 	for _, item := range named {
 		c, state := item.value, "active"

@@ -14,7 +14,8 @@ and changes nothing, until the region has rejoined and caught up. It is safe to 
 	to := requiredRegionFlag(command, "to", "the region that is back")
 	return remote(command, func(s *session, _ []string) error {
 		operation, err := s.client.Failback(s.ctx, *to)
-		if operation, err = follow(s, to.Other(), operation, err); err != nil {
+		operation, err = follow(s, to.Other(), operation, err)
+		if err != nil {
 			return err
 		}
 		s.result(operation, "Moved %s home to %s.", count(operation.Total, "tenant"), to.Name())

@@ -27,13 +27,15 @@ or it could renew the region's lease later. If it cannot, stop or restart it, an
 		Args:    cobra.NoArgs,
 	}
 	from := requiredRegionFlag(command, "from", "the region that is down")
-	// This shows the effect first. Off, since the command is given to act. Turn it on when in doubt. Gain not measured; no journal entry.
+	// This shows the effect first. Off, since the command is given to act. Turn it on when in doubt. Gain not measured;
+	// no journal entry.
 	dryRun := command.Flags().Bool("dry-run", false, "say what would happen, and change nothing")
-	// This allows a takeover that no witness has voted for. Off, since a false word gives two writers. Give it only once you have seen that the
-	// region is down. Gain not measured. See journal/decisions/what-no-design-can-do.md.
+	// This allows a takeover that no witness has voted for. Off, since a false word gives two writers. Give it only
+	// once you have seen that the region is down. Gain not measured. See journal/decisions/what-no-design-can-do.md.
 	confirmDown := command.Flags().Bool("confirm-down", false, "your word that it is down, and not merely cut off")
-	// This allows a takeover that the witness cannot record. Off, since a running witness could still give the other region a lease. Give it only
-	// once you have stopped or restarted the witness. Gain not measured. See journal/decisions/a-survivor-needs-no-human.md.
+	// This allows a takeover that the witness cannot record. Off, since a running witness could still give the other
+	// region a lease. Give it only once you have stopped or restarted the witness. Gain not measured. See
+	// journal/decisions/a-survivor-needs-no-human.md.
 	witnessStopped := command.Flags().Bool("witness-stopped", false,
 		"with --confirm-down, your word that the witness is dead, or was restarted after the region went down")
 	yes := yesFlag(command)
@@ -60,7 +62,8 @@ or it could renew the region's lease later. If it cannot, stop or restart it, an
 		} else {
 			operation, err = s.client.Failover(s.ctx, *from, *confirmDown)
 		}
-		if operation, err = follow(s, from.Other(), operation, err); err != nil {
+		operation, err = follow(s, from.Other(), operation, err)
+		if err != nil {
 			return err
 		}
 		s.result(operation, "%s has taken over %s. Send all clients there, and do not wipe %s's disks.\n"+

@@ -39,7 +39,8 @@ func encode(value any) []byte {
 	return encoded
 }
 
-// encodeItem also gives, as a string, each document that a line of JSON cannot hold as it is: one with a line break, or with space around it.
+// encodeItem also gives, as a string, each document that a line of JSON cannot hold as it is: one with a line break, or
+// with space around it.
 func encodeItem(item *pb.StrandedWrite) []byte {
 	var ops [][]byte
 	for _, op := range item.Ops {

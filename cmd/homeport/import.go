@@ -39,7 +39,8 @@ It is fastest with each tenant's lines together. The input may be gzipped.`,
 		}
 		totals, err := s.archive().Import(s.ctx, text)
 		if err != nil {
-			return fmt.Errorf("the import stopped after %s; mend the cause and run it again: %w", count(totals.Records, "record"), err)
+			return fmt.Errorf("the import stopped after %s; mend the cause and run it again: %w",
+				count(totals.Records, "record"), err)
 		}
 		s.result(totals, "Imported %s.", describeTotals(totals))
 		return nil

@@ -1,13 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/system/clock"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 func initCommand() *cobra.Command {
@@ -24,6 +30,9 @@ Do not put it in a script that runs at every start.`,
 	}
 	return remote(command, func(s *session, _ []string) error {
 		founded, err := s.client.Init(s.ctx)
+		if client.Code(err) == pb.Code_CODE_UNAVAILABLE && s.ctx.Err() == nil {
+			return errors.Join(err, unreachableNodes(s))
+		}
 		if err != nil {
 			return err
 		}
@@ -38,6 +47,26 @@ Do not put it in a script that runs at every start.`,
 		s.result(result, "The cluster is founded, and both regions take writes.")
 		return nil
 	})
+}
+
+// unreachableNodes names the nodes of the cluster's file that take no connection. A region that lacks a founder has no
+// directory yet, and so cannot say which it lacks.
+func unreachableNodes(s *session) error {
+	failed := make([]error, len(s.nodes))
+	dialer := net.Dialer{Timeout: regionTimeout}
+	var dialing sync.WaitGroup
+	for i, node := range s.nodes {
+		dialing.Go(func() {
+			connection, err := dialer.DialContext(s.ctx, "tcp", node.GRPC)
+			if err != nil {
+				failed[i] = fmt.Errorf("%s cannot be reached: %w", cmp.Or(node.Name, "a node"), err)
+				return
+			}
+			_ = connection.Close()
+		})
+	}
+	dialing.Wait()
+	return errors.Join(failed...)
 }
 
 func awaitFirstLease(s *session) error {

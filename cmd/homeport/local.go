@@ -34,9 +34,12 @@ A TARGET is a node such as east-0, a region, witness, or a gateway such as gatew
 		return localAction(&dir, use, "", short, cobra.NoArgs, func(c *local.Cluster, _ []string) error { return do(c) })
 	}
 	part := func(use, example, short string, do func(*local.Cluster, string) error) *cobra.Command {
-		return localAction(&dir, use, " "+example, short, cobra.ExactArgs(1), func(c *local.Cluster, args []string) error { return do(c, args[0]) })
+		return localAction(&dir, use, " "+example, short, cobra.ExactArgs(1),
+			func(c *local.Cluster, args []string) error { return do(c, args[0]) })
 	}
-	link := whole("link", "Be the link (up starts this)", func(c *local.Cluster) error { return c.RunLink(command.Root().Context()) })
+	link := whole("link", "Be the link (up starts this)", func(c *local.Cluster) error {
+		return c.RunLink(command.Root().Context())
+	})
 	link.Hidden = true
 	command.AddCommand(
 		localUpCommand(&dir),
@@ -60,7 +63,9 @@ A TARGET is a node such as east-0, a region, witness, or a gateway such as gatew
 	return command
 }
 
-func localAction(dir *string, use, example, short string, args cobra.PositionalArgs, do func(*local.Cluster, []string) error) *cobra.Command {
+func localAction(
+	dir *string, use, example, short string, args cobra.PositionalArgs, do func(*local.Cluster, []string) error,
+) *cobra.Command {
 	command := &cobra.Command{
 		Use:   use,
 		Short: short,
@@ -92,9 +97,12 @@ func localUpCommand(dir *string) *cobra.Command {
 				options.RTT = time.Nanosecond // zero would mean the default
 			}
 			cluster, err := local.Up(command.Context(), options)
-			if errors.Is(err, local.ErrNeedsOperator) && !detach {
+			switch {
+			case err == nil:
+				fmt.Fprintln(command.OutOrStdout(), "Both regions serve.")
+			case errors.Is(err, local.ErrNeedsOperator) && !detach:
 				fmt.Fprintln(command.ErrOrStderr(), err)
-			} else if err != nil {
+			default:
 				return err
 			}
 			if err := printLocal(command.OutOrStdout(), cluster); err != nil || detach {
@@ -111,25 +119,27 @@ func localUpCommand(dir *string) *cobra.Command {
 	flags.IntVar(&options.Zones, "zones", 0, "zones to deal each region's nodes into")
 	flags.IntVar(&options.BasePort, "base-port", 0, "the first of the 1,000 ports that it may use (default 7100)")
 	flags.DurationVar(&options.RTT, "rtt", 70*time.Millisecond, "the round trip between sites")
-	// A limit shows what a narrow link does to large writes: four of 4 MiB took 1.8 s at 100 Mbit/s, and 7.3 s at 20. Off, since it only slows the
-	// cluster. Set it to try your own link. See journal/decisions/large-far-writes.md.
-	flags.IntVar(&options.LinkMbit, "link-mbit", 0, "the megabits a second that the link carries each way (default: no limit)")
-	// This shows a cluster with no third site. Off, since every takeover then needs an operator. Turn it on to rehearse such a cluster. Gain not
-	// measured. See journal/decisions/why-a-witness-with-no-disk.md.
+	// A limit shows what a narrow link does to large writes: four of 4 MiB took 1.8 s at 100 Mbit/s, and 7.3 s at 20.
+	// Off, since it only slows the cluster. Set it to try your own link. See journal/decisions/large-far-writes.md.
+	flags.IntVar(&options.LinkMbit, "link-mbit", 0,
+		"the megabits a second that the link carries each way (default: no limit)")
+	// This shows a cluster with no third site. Off, since every takeover then needs an operator. Turn it on to rehearse
+	// such a cluster. Gain not measured. See journal/decisions/why-a-witness-with-no-disk.md.
 	flags.BoolVar(&options.NoWitness, "no-witness", false, "run on two sites")
 	// This is the nodes' setting, which nodeCommand explains. Turn it on to rehearse a failover by hand.
 	flags.BoolVar(&options.ManualFailover, "manual-failover", false, "take over a region only on an operator's order")
-	// This makes clients pay for TLS, as they would in production. Off, so that curl and a browser need no certificate. Turn it on to measure. Its
-	// cost was not measured apart; no journal entry.
+	// This makes clients pay for TLS, as they would in production. Off, so that curl and a browser need no certificate.
+	// Turn it on to measure. Its cost was not measured apart; no journal entry.
 	flags.BoolVar(&options.TLS, "tls", false, "serve clients over TLS too; peers always use it")
-	// Gateways route, retry and batch for any client: with 48 client processes, write p99 was 13 to 20 ms through them and 24 ms without, for 4.7
-	// more cores. Off, since a few Go clients are quicker without. Turn it on to try other languages, or many processes. See
-	// journal/decisions/serving-the-fleet.md.
+	// Gateways route, retry and batch for any client: with 48 client processes, write p99 was 13 to 20 ms through them
+	// and 24 ms without, for 4.7 more cores. Off, since a few Go clients are quicker without. Turn it on to try other
+	// languages, or many processes. See journal/decisions/serving-the-fleet.md.
 	flags.BoolVar(&options.Gateways, "gateways", false, "start a gateway for each region too")
-	flags.StringVar(&options.Memory, "memory", "", "each node's memory budget, such as 512MiB (default: a share of half the machine's)")
+	flags.StringVar(&options.Memory, "memory", "",
+		"each node's memory budget, such as 512MiB (default: a share of half the machine's)")
 	flags.StringArrayVar(&options.Settings, "set", nil, "a setting for every node, as NAME=VALUE; see homeport node --help")
-	// This frees the terminal. Off, so that no process is left behind unasked. Turn it on in scripts. Gain not measured. See
-	// journal/decisions/local-cluster.md.
+	// This frees the terminal. Off, so that no process is left behind unasked. Turn it on in scripts. Gain not
+	// measured. See journal/decisions/local-cluster.md.
 	flags.BoolVar(&detach, "detach", false, "return once both regions serve, and leave them running")
 	return command
 }
@@ -160,7 +170,6 @@ func printLocal(w io.Writer, cluster *local.Cluster) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(w, "Both regions serve.")
 	for _, region := range []string{"east", "west"} {
 		fmt.Fprintf(w, "  %s  %s  (%d nodes)\n", region, layout.Regions[region][0].HTTP, len(layout.Regions[region]))
 		if gateway, has := layout.Gateways[region]; has {

@@ -32,7 +32,8 @@ says what to check first. With --json, each row names all the tenants that may b
 		table := s.table("LOG", "AFTER OFFSET", "FROM", "TO", "CAUSE", "CLEARED BY", "ID", "TENANTS")
 		for _, loss := range allLosses(lists) {
 			if w := loss.Window; *all || !loss.Cleared {
-				table.row(loss, w.Log, w.AfterOffset, edge(w.FromUnixMs), edge(w.ToUnixMs), loss.Cause, loss.ClearedBy, loss.Id, someNames(loss.Tenants))
+				table.row(loss, w.Log, w.AfterOffset, edge(w.FromUnixMs), edge(w.ToUnixMs), loss.Cause, loss.ClearedBy,
+					loss.Id, someNames(loss.Tenants))
 			}
 		}
 		return table.end(noneIn(s, lists, "No possible loss awaits an operator"), err)
@@ -44,7 +45,9 @@ func allLosses(lists []answer[[]*pb.Loss]) (losses []*pb.Loss) {
 	for _, loss := range union(lists, (*pb.Loss).GetId, func(later, first answer[*pb.Loss]) bool { return first.value.Cleared && !later.value.Cleared }) {
 		losses = append(losses, loss.value)
 	}
-	slices.SortStableFunc(losses, func(a, b *pb.Loss) int { return cmp.Compare(a.GetWindow().GetToUnixMs(), b.GetWindow().GetToUnixMs()) })
+	slices.SortStableFunc(losses, func(a, b *pb.Loss) int {
+		return cmp.Compare(a.GetWindow().GetToUnixMs(), b.GetWindow().GetToUnixMs())
+	})
 	return losses
 }
 

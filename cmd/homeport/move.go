@@ -43,7 +43,8 @@ For "-", the names are read from standard input.`,
 				continue
 			}
 			operation, err := s.client.In(owner).Move(s.ctx, *to, owned[owner]...)
-			if operation, err = follow(s, owner, operation, err); err != nil {
+			operation, err = follow(s, owner, operation, err)
+			if err != nil {
 				return err
 			}
 			if owner == *to {

@@ -22,8 +22,8 @@ func nodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node of a region",
-		Long: `Runs one node until SIGTERM or Ctrl-C. A region is created when all its founders have started on
-empty folders. A later node takes the same settings, and joins on "homeport node add".`,
+		Long: `Runs one node until SIGTERM or Ctrl-C. A cluster is created by "homeport init", once all its founders
+have started on empty folders. A later node takes the same settings, and joins on "homeport node add".`,
 		Example: `  homeport node --config /etc/homeport/node.yaml
 
   homeport node --name east-0 --region east --data /var/lib/homeport \

@@ -29,7 +29,8 @@ yet added). A copy is behind while it is being built or is catching up, or its n
 	}
 	return remote(command, func(s *session, _ []string) error {
 		answers := askEach(s, (*client.Client).Nodes)
-		table := s.table("REGION", "NODE", "STATE", "ZONE", "COPIES", "BEHIND", "LEADS", "DIRECTORY", "DISK FREE", "PEER", "VERSION")
+		table := s.table("REGION", "NODE", "STATE", "ZONE", "COPIES", "BEHIND", "LEADS", "DIRECTORY", "DISK FREE",
+			"PEER", "VERSION")
 		for _, a := range answers {
 			for _, n := range a.value {
 				directory, disk := "", ""
@@ -37,9 +38,11 @@ yet added). A copy is behind while it is being built or is catching up, or its n
 					directory = "yes"
 				}
 				if n.DiskTotalBytes > 0 {
-					disk = fmt.Sprintf("%.1f GiB (%d%%)", float64(n.DiskFreeBytes)/(1<<30), 100*n.DiskFreeBytes/n.DiskTotalBytes)
+					disk = fmt.Sprintf("%.1f GiB (%d%%)", float64(n.DiskFreeBytes)/(1<<30),
+						100*n.DiskFreeBytes/n.DiskTotalBytes)
 				}
-				table.row(ofRegion(a.region, n), a.region, n.Name, n.State, n.Zone, n.Copies, n.CopiesBehind, n.Leaders, directory, disk, n.Peer, n.Version)
+				table.row(ofRegion(a.region, n), a.region, n.Name, n.State, n.Zone, n.Copies, n.CopiesBehind, n.Leaders,
+					directory, disk, n.Peer, n.Version)
 			}
 		}
 		return table.end("", failures(answers))
@@ -72,8 +75,8 @@ func nodeDrainCommand() *cobra.Command {
 if this command is interrupted; "homeport node add" undoes it. A restart needs no drain.`,
 		Example: "  homeport node drain east-0 && homeport node remove east-0",
 	}
-	// This frees the terminal. Off, so that success means that the node may be stopped. Give it if you will watch the drain yourself. Gain not
-	// measured; no journal entry.
+	// This frees the terminal. Off, so that success means that the node may be stopped. Give it if you will watch the
+	// drain yourself. Gain not measured; no journal entry.
 	noWait := command.Flags().Bool("no-wait", false, "return once the drain has begun")
 	return changeCommand(command, func(s *session, c *client.Client, names []string) error {
 		if *noWait {
@@ -130,7 +133,8 @@ func regionOf(s *session, name string) (pb.Region, error) {
 		}
 	}
 	if len(found) != 1 {
-		return 0, errors.Join(failures(answers), fmt.Errorf("cannot tell which region %s is in: check that it runs, or give --region", name))
+		return 0, errors.Join(failures(answers),
+			fmt.Errorf("cannot tell which region %s is in: check that it runs, or give --region", name))
 	}
 	return found[0], nil
 }

@@ -24,7 +24,8 @@ failover if need be, and the write is made at most once.`,
 		Args:              cobra.RangeArgs(2, 3),
 		ValidArgsFunction: completeTenant,
 	}
-	// This keeps a put from overwriting. Off, since a put usually should. Give it to create a record. Gain not measured; no journal entry.
+	// This keeps a put from overwriting. Off, since a put usually should. Give it to create a record. Gain not
+	// measured; no journal entry.
 	ifAbsent := command.Flags().Bool("if-absent", false, "only if there is no such record")
 	options := writeFlags(command)
 	return remote(command, func(s *session, args []string) error {
@@ -58,9 +59,10 @@ func writeFlags(command *cobra.Command) func() []client.WriteOption {
 	holds := flags.String("if", "", "only if the record holds each value of this JSON `object` at its JSON Pointer")
 	epoch := flags.Uint64("epoch", 0, "only under this epoch")
 	key := flags.String("idempotency-key", "", "a `name` for the write; a repeat of it writes nothing")
-	// With this no failover strands the write. Off, since the write then waits for a round trip between the regions, and cannot be acknowledged in
-	// a cut. Use it for writes that must not wait in the ledger. The gain was not measured, and no journal entry is about it;
-	// journal/decisions/stranded-entries-stay-in-place.md has what happens without it.
+	// With this no failover strands the write. Off, since the write then waits for a round trip between the regions,
+	// and cannot be acknowledged in a cut. Use it for writes that must not wait in the ledger. The gain was not
+	// measured, and no journal entry is about it; journal/decisions/stranded-entries-stay-in-place.md has what happens
+	// without it.
 	both := flags.Bool("both", false, "answer only once both regions have it, so that no failover can strand it")
 	resolves := flags.StringArray("resolves", nil, "take the place of the stranded write with this `id`, and close it")
 	return func() []client.WriteOption {

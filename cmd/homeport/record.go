@@ -51,8 +51,8 @@ Only this machine's clock is used. Nothing else may write to the cluster while i
 	flags.BoolVar(&r.load.Stock, "stock", true, "also add to, merge into and check records; release 0.1.0 cannot")
 	flags.StringSliceVar(&r.lostDisks, "lost-disks", nil,
 		"regions in which you will destroy most copies of a shard; reported losses there are then allowed")
-	// This lets a run with two writers be judged on the other promises. Off, since it would hide a real second writer. Give it only if you will
-	// give that false word. Gain not measured; no journal entry.
+	// This lets a run with two writers be judged on the other promises. Off, since it would hide a real second writer.
+	// Give it only if you will give that false word. Gain not measured; no journal entry.
 	flags.BoolVar(&r.falseWord, "false-word", false, "you will confirm a live region down, so P2 is not promised")
 	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	return command

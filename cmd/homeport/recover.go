@@ -35,7 +35,8 @@ Mending the cause, such as the link or a machine that is down, is always safer. 
 	}
 	r := &recoverer{}
 	keep := regionFlag(command, "keep", "the region whose side of a fork stays in force")
-	// Off, since the command is given to act. Give it to see the plan from a script. Gain not measured; no journal entry.
+	// Off, since the command is given to act. Give it to see the plan from a script. Gain not measured; no journal
+	// entry.
 	command.Flags().BoolVar(&r.dryRun, "dry-run", false, "show the plan, and change nothing")
 	command.Flags().DurationVar(&r.patience, "timeout", 2*time.Minute, "how long to wait for writes after the last step")
 	yes := yesFlag(command)

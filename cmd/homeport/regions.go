@@ -26,7 +26,9 @@ func askEach[T any](s *session, ask func(*client.Client, context.Context) (T, er
 	return askEachWithin(s, regionTimeout, ask)
 }
 
-func askEachWithin[T any](s *session, timeout time.Duration, ask func(*client.Client, context.Context) (T, error)) []answer[T] {
+func askEachWithin[T any](
+	s *session, timeout time.Duration, ask func(*client.Client, context.Context) (T, error),
+) []answer[T] {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	answers := make([]answer[T], len(s.regions))
@@ -56,15 +58,17 @@ func failures[T any](answers []answer[T]) (err error) {
 	return err
 }
 
-// askForLists returns the list of each region that answers, and fails only if none does. In a cut each may know what the other does not,
-// so it warns of one that is silent. To answer something else is not enough: a region that has lost its quorum still has routes.
+// askForLists returns the list of each region that answers, and fails only if none does. In a cut each may know what
+// the other does not, so it warns of one that is silent. To answer something else is not enough: a region that has lost
+// its quorum still has routes.
 func askForLists[T any](s *session, ask func(*client.Client, context.Context) ([]T, error)) ([]answer[[]T], error) {
 	var answers []answer[[]T]
 	for _, timeout := range []time.Duration{regionTimeout, limits.CallTimeout} {
 		answers = askEachWithin(s, timeout, ask)
 		if lists := slices.DeleteFunc(slices.Clone(answers), func(a answer[[]T]) bool { return a.err != nil }); len(lists) > 0 {
 			if err := failures(answers); err != nil {
-				s.note("Only %s answered, and it may not know all that the other region does (%v).", lists[0].region.Name(), err)
+				s.note("Only %s answered, and it may not know all that the other region does (%v).",
+					lists[0].region.Name(), err)
 			}
 			return lists, nil
 		}
@@ -73,7 +77,9 @@ func askForLists[T any](s *session, ask func(*client.Client, context.Context) ([
 }
 
 // union has one item for each key in the regions' lists: the first, unless a later one is preferred to it.
-func union[T any, K comparable](lists []answer[[]T], key func(T) K, prefer func(later, first answer[T]) bool) (merged []answer[T]) {
+func union[T any, K comparable](
+	lists []answer[[]T], key func(T) K, prefer func(later, first answer[T]) bool,
+) (merged []answer[T]) {
 	index := map[K]int{}
 	for _, list := range lists {
 		for _, value := range list.value {

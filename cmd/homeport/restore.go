@@ -44,8 +44,8 @@ For "-", the backup is read from standard input into a temporary file; that need
 	var f restoreFlags
 	tenantsFlag(command, &f.tenants)
 	command.Flags().StringVar(&f.as, "as", "", "restore the one tenant under this `name`")
-	// This checks a backup without using it. Off, since the command is given to restore. Turn it on to test your backups. Gain not measured.
-	// Backups are in journal/decisions/backups-from-outside.md.
+	// This checks a backup without using it. Off, since the command is given to restore. Turn it on to test your
+	// backups. Gain not measured. Backups are in journal/decisions/backups-from-outside.md.
 	command.Flags().BoolVar(&f.dryRun, "dry-run", false, "check the file, say what would happen, and change nothing")
 	f.yes = yesFlag(command)
 	return remote(command, func(s *session, args []string) error { return f.run(s, args[0]) })
@@ -129,13 +129,16 @@ func describeSkipped(tenants []string) string {
 func unusable(backup *archive.Backup) error {
 	var flaws []error
 	for _, tenant := range slices.Sorted(maps.Keys(backup.Unusable)) {
-		flaws = append(flaws, fmt.Errorf("tenant %q cannot be restored from this backup: %w", tenant, backup.Unusable[tenant]))
+		flaws = append(flaws, fmt.Errorf("tenant %q cannot be restored from this backup: %w", tenant,
+			backup.Unusable[tenant]))
 	}
 	return errors.Join(flaws...)
 }
 
 // chooseTargets maps the backup's tenants that are to be restored to the names that they get.
-func chooseTargets(backup *archive.Backup, tenants []string, as string) (targets map[string]string, planned archive.Totals, _ error) {
+func chooseTargets(
+	backup *archive.Backup, tenants []string, as string,
+) (targets map[string]string, planned archive.Totals, _ error) {
 	if as != "" && len(tenants) != 1 {
 		return nil, planned, errors.New("--as needs exactly one --tenant")
 	}

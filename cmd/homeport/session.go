@@ -25,6 +25,8 @@ type session struct {
 	client *client.Client
 	// regions are the one that --region names, or else all that the cluster's file has.
 	regions []pb.Region
+	// nodes are all that the cluster's file lists.
+	nodes []clusterfile.Node
 }
 
 // remote gives a command the flags that find a cluster, and runs it in a session.
@@ -32,7 +34,8 @@ func remote(command *cobra.Command, run func(s *session, args []string) error) *
 	command.Annotations = map[string]string{actsOnCluster: "true"}
 	command.Flags().SortFlags = false
 	regionFlag(command, "region", "ask only this region")
-	// Off, since people read tables more easily. Give it in scripts, to parse the output. Gain not measured; no journal entry.
+	// Off, since people read tables more easily. Give it in scripts, to parse the output. Gain not measured; no journal
+	// entry.
 	command.Flags().Bool("json", false, "print JSON, one object a line")
 	command.Flags().String("cluster", cmp.Or(os.Getenv("HOMEPORT_CLUSTER"), ".homeport/cluster.json"),
 		"the `file` that says where the nodes are; HOMEPORT_CLUSTER sets the default")
@@ -67,6 +70,7 @@ func connect(command *cobra.Command) (*session, error) {
 		return nil, err
 	}
 	s := &session{ctx: command.Context(), terminal: newTerminal(command, flag("json") == "true")}
+	s.nodes = layout.Nodes()
 	seeds := map[pb.Region][]string{}
 	for _, region := range []pb.Region{pb.East, pb.West} {
 		if only := flag("region"); only == "" || only == region.Name() {
@@ -80,7 +84,8 @@ func connect(command *cobra.Command) (*session, error) {
 		return nil, fmt.Errorf("%s lists no node in %s", flag("cluster"), flag("region"))
 	}
 	token := s.bearerToken(layout)
-	if s.client, err = client.New(client.Config{East: seeds[pb.East], West: seeds[pb.West], Token: token, TLS: tls}); err != nil {
+	s.client, err = client.New(client.Config{East: seeds[pb.East], West: seeds[pb.West], Token: token, TLS: tls})
+	if err != nil {
 		return nil, err
 	}
 	knocking, cancel := context.WithTimeout(s.ctx, regionTimeout)

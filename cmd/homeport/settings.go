@@ -31,20 +31,23 @@ func processFlags(command *cobra.Command, c *node.Common, defaultName string) {
 	flags.StringVar(&c.Peer, "peer", "127.0.0.1:7102", "the address at which the cluster's other processes reach this one")
 	flags.StringVar(&c.HTTP, "http", "127.0.0.1:7100", "the address at which HTTP clients reach it")
 	flags.StringVar(&c.Bind, "bind", "", "the host to listen on, such as 0.0.0.0, if not that of each address")
-	// TLS keeps strangers from reading traffic or passing for a peer. Off, since it needs your own keys. Set it for anything beyond loopback. Its
-	// cost was not measured apart. See journal/decisions/transport.md and docs/security.md.
+	// TLS keeps strangers from reading traffic or passing for a peer. Off, since it needs your own keys. Set it for
+	// anything beyond loopback. Its cost was not measured apart. See journal/decisions/transport.md and
+	// docs/security.md.
 	flags.StringVar(&c.Certs, "certs", "", "this process's folder from homeport certs; turns on TLS")
-	// This lets a load balancer terminate the clients' TLS. Off, since tokens and documents then reach the node in plain text. Turn it on only
-	// behind one, with --insecure. Gain not measured; no journal entry.
+	// This lets a load balancer terminate the clients' TLS. Off, since tokens and documents then reach the node in
+	// plain text. Turn it on only behind one, with --insecure. Gain not measured; no journal entry.
 	flags.BoolVar(&c.PlainClients, "plain-clients", false, "use TLS with peers only")
-	// This allows plain text where something else secures the network. Off, so that a forgotten --certs exposes no token. Turn it on only behind a
-	// load balancer that terminates TLS, or on a network that you trust. Gain not measured; no journal entry.
+	// This allows plain text where something else secures the network. Off, so that a forgotten --certs exposes no
+	// token. Turn it on only behind a load balancer that terminates TLS, or on a network that you trust. Gain not
+	// measured; no journal entry.
 	flags.BoolVar(&c.Insecure, "insecure", false, "allow a listener without TLS beyond loopback")
-	// A proxy lets `homeport local` delay and cut the link without root. Off, since it hides a dead link from the kernel. Set it if the other
-	// sites can be reached in no other way. Gain not measured. See journal/decisions/local-cluster.md.
+	// A proxy lets `homeport local` delay and cut the link without root. Off, since it hides a dead link from the
+	// kernel. Set it if the other sites can be reached in no other way. Gain not measured. See
+	// journal/decisions/local-cluster.md.
 	flags.StringVar(&c.Proxy, "proxy", "", "an HTTP CONNECT proxy, HOST:PORT, through which to reach the other sites")
-	// This lets a test cut the nodes of one region apart. Off, since it adds a hop to every commit. Turn it on only for such tests. Gain not
-	// measured. journal/decisions/local-cluster.md has the proxy.
+	// This lets a test cut the nodes of one region apart. Off, since it adds a hop to every commit. Turn it on only for
+	// such tests. Gain not measured. journal/decisions/local-cluster.md has the proxy.
 	flags.BoolVar(&c.ProxyOwnSite, "proxy-own-site", false, "reach this site's processes through the proxy too")
 	flags.StringVar(&c.LogLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&c.LogFormat, "log-format", "text", "text or json")

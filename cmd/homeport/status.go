@@ -28,8 +28,10 @@ send. The command fails only if no region answers.`,
   homeport status --region west --shards`,
 		Args: cobra.NoArgs,
 	}
-	wait := command.Flags().Duration("wait", 0, "first wait, at most this long, until the regions serve, are linked and have caught up")
-	// Off, since there may be thousands. Give it to find the shard behind an alarm. Gain not measured; no journal entry.
+	wait := command.Flags().Duration("wait", 0,
+		"first wait, at most this long, until the regions serve, are linked and have caught up")
+	// Off, since there may be thousands. Give it to find the shard behind an alarm. Gain not measured; no journal
+	// entry.
 	shards := command.Flags().Bool("shards", false, "show every shard too")
 	return remote(command, func(s *session, _ []string) error {
 		ask := func(c *client.Client, ctx context.Context) (*pb.StatusResponse, error) {
@@ -91,7 +93,8 @@ func (regions statuses) printRegions(s *session, shards bool) error {
 	table := s.table("REGION", "STATE", "OWNS", "TERM", "LINK", "LAG", "BACKLOG", "WITNESS", "STRANDED")
 	for _, a := range regions {
 		if a.err != nil {
-			table.row(silence{a.region.Name(), "unreachable", a.err.Error()}, a.region, "unreachable", "", "", "", "", "", "", "")
+			table.row(silence{a.region.Name(), "unreachable", a.err.Error()}, a.region, "unreachable", "", "", "", "",
+				"", "", "")
 			continue
 		}
 		r, link := a.value.CloneVT(), "down"
@@ -102,7 +105,8 @@ func (regions statuses) printRegions(s *session, shards bool) error {
 			r.Shards = nil
 		}
 		table.row(r, a.region, r.State, number(r.TenantsOwned)+" of "+number(r.Tenants), r.Term,
-			link, lag(r.Link.GetLagSeconds()), number(r.Link.GetBacklogEvents()), r.Witness, bounded(r.ItemsOpen(), r.StrandedComplete))
+			link, lag(r.Link.GetLagSeconds()), number(r.Link.GetBacklogEvents()), r.Witness,
+			bounded(r.ItemsOpen(), r.StrandedComplete))
 	}
 	return table.end("", nil)
 }
@@ -118,7 +122,8 @@ func (regions statuses) concerns() (lines []string) {
 			lines = append(lines, fmt.Sprintf("%s: no answer from %s", a.region.Name(), strings.Join(silent, ", ")))
 		}
 		if unused := a.value.NodesUnused; len(unused) > 0 {
-			lines = append(lines, fmt.Sprintf("%s: these nodes hold nothing: %s", a.region.Name(), strings.Join(unused, ", ")))
+			lines = append(lines, fmt.Sprintf("%s: these nodes hold nothing: %s", a.region.Name(),
+				strings.Join(unused, ", ")))
 		}
 		if a.value.WitnessKeepsNoFile {
 			lines = append(lines, a.region.Name()+": the witness forgets retired histories when it restarts; give it --data")
@@ -140,7 +145,8 @@ func (regions statuses) printShards(s *session) error {
 	for _, a := range regions {
 		for _, r := range a.value.GetShards() {
 			table.row(r, a.region, r.Shard, r.Leader, r.State, number(r.TenantsOwned)+" of "+number(r.Tenants), r.Term,
-				lag(r.LagSeconds), number(r.BacklogEvents), bounded(r.StrandedOpen+r.CreationsOpen, r.StrandedComplete && !a.value.Deposed.Valid()))
+				lag(r.LagSeconds), number(r.BacklogEvents),
+				bounded(r.StrandedOpen+r.CreationsOpen, r.StrandedComplete && !a.value.Deposed.Valid()))
 		}
 	}
 	return table.end("No shard reported.", nil)

@@ -29,7 +29,7 @@ type finding struct {
 var findings = []finding{
 	{"needs-a-human", "%[1]s's disks are empty. If this is a new cluster, run `homeport init`.",
 		func(r, other *status) bool {
-			return waitsFor(r, pb.WaitNotFounded) && (other == nil || waitsFor(other, pb.WaitNotFounded))
+			return waitsFor(r, pb.WaitNotFounded) && (showsNoCluster(other) || waitsFor(other, pb.WaitNotFounded))
 		}},
 	{"needs-a-human", "%[1]s waits for you. Mend what its alarms name, or run `homeport recover`.",
 		func(r, _ *status) bool { return len(r.GetWaits()) > 0 && !alarm.ReleaseMismatch.In(r.GetAlarms()) }},
@@ -84,11 +84,16 @@ var risks = []finding{
 		func(r, _ *status) bool { return alarm.WitnessRefuses.In(r.GetAlarms()) }},
 	{"witness-gone", "But %[1]s cannot reach the witness.",
 		func(r, _ *status) bool { return r.Witness == "down" }},
+	{"reconciling", "But %[1]s lists stranded writes.",
+		func(r, _ *status) bool { return r.ItemsOpen() > 0 }},
 }
 
 func waitsFor(r *status, code string) bool {
 	return slices.ContainsFunc(r.GetWaits(), func(w *pb.Wait) bool { return w.Code == code })
 }
+
+// showsNoCluster reports whether a region is silent, or has yet to form, as when one of its founders is missing.
+func showsNoCluster(r *status) bool { return r.GetTerm() == 0 && len(r.GetWaits()) == 0 }
 
 func halted(r *status) bool {
 	return slices.ContainsFunc(r.Shards, func(s *pb.ShardStatus) bool { return s.State == "halted" })
@@ -161,7 +166,8 @@ func (regions statuses) failbackAdvice() string {
 			away += shard.TenantsAway
 		}
 		if home := r.region.Other().Name(); away > 0 {
-			return fmt.Sprintf("%s owns %s of %s. When you trust %[3]s again: homeport failback --to %[3]s", r.region.Name(), count(away, "tenant"), home)
+			return fmt.Sprintf("%s owns %s of %s. When you trust %[3]s again: homeport failback --to %[3]s",
+				r.region.Name(), count(away, "tenant"), home)
 		}
 	}
 	return ""

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -17,6 +18,7 @@ func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
 		{"a node is down", "disk-lost", true, func(east, _ *status) { east.NodesSilent = []string{"east-1"} }},
 		{"the witness is gone", "witness-gone", true, func(_, west *status) { west.Witness = "down" }},
 		{"writes may have been lost", "possible-loss", true, func(_, west *status) { west.LossesOpen = 1 }},
+		{"writes are stranded", "reconciling", true, func(east, _ *status) { east.StrandedOpen = 3 }},
 		{"a cut caught a move", "tenants-in-transit", false, func(east, west *status) {
 			east.Link.Up, west.Link.Up, west.TenantsInTransit = false, false, 1
 		}},
@@ -61,5 +63,20 @@ func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
 		if want := "What to do: docs/runbooks/" + c.runbook + ".md"; regions.next() != want || regions.well() != c.well {
 			t.Errorf("%s: %s %s; well: %v", c.name, regions.headline(), regions.next(), regions.well())
 		}
+	}
+}
+
+func TestANewClusterThatLacksAFounderIsNotSentToRecover(t *testing.T) {
+	west := &status{State: "fenced", ShardsSilent: 48}
+	regions := statuses{
+		{region: pb.East, value: &status{State: "fenced", Term: 1, Waits: []*pb.Wait{{Code: pb.WaitNotFounded}}}},
+		{region: pb.West, value: west},
+	}
+	if headline := regions.headline(); !strings.Contains(headline, "homeport init") {
+		t.Errorf("while west has yet to form: %s", headline)
+	}
+	west.Waits = []*pb.Wait{{Code: pb.WaitVotersMissing}}
+	if headline := regions.headline(); !strings.Contains(headline, "homeport recover") {
+		t.Errorf("while west remembers a cluster, and waits: %s", headline)
 	}
 }

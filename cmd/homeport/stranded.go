@@ -81,7 +81,8 @@ func strandedListCommand() *cobra.Command {
 				defer s.note("There are more. Narrow them with --tenant, or see them all with --limit 0.")
 				break
 			}
-			table.row(w, w.Tenant, w.Seq, moment(w.WrittenUnixMs), w.State.Name(), cmp.Or(w.Conflict.Name(), "-"), describeItem(w), w.Id)
+			table.row(w, w.Tenant, w.Seq, moment(w.WrittenUnixMs), w.State.Name(), cmp.Or(w.Conflict.Name(), "-"),
+				describeItem(w), w.Id)
 		}
 		if caveat != "" && table.rows > 0 {
 			defer s.note("%s", caveat)
@@ -117,15 +118,18 @@ func (s *session) ledgerCaveat(filter *reconcile.Filter) string {
 	case complete:
 		return ""
 	case status.GetDeposed().Valid():
-		return fmt.Sprintf("The ledger is not complete: what %s stranded is not known until it has rejoined.", status.Deposed.Name())
+		return fmt.Sprintf("The ledger is not complete: what %s stranded is not known until it has rejoined.",
+			status.Deposed.Name())
 	}
 	return "The ledger may not be complete; `homeport status` shows what is wrong."
 }
 
 // warnOfCut says so if the region that lists the ledger may not know what the other has written since.
 func (s *session) warnOfCut() {
-	if status, err := s.client.Status(s.ctx, &pb.StatusRequest{}); err == nil && !status.GetLink().GetUp() && status.Deposed != status.Region.Other() {
-		s.note("The link is down, so for %s's tenants the current records, the states and the conflicts may be old.", status.Region.Other().Name())
+	if status, err := s.client.Status(s.ctx, &pb.StatusRequest{}); err == nil && !status.GetLink().GetUp() &&
+		status.Deposed != status.Region.Other() {
+		s.note("The link is down, so for %s's tenants the current records, the states and the conflicts may be old.",
+			status.Region.Other().Name())
 	}
 }
 
@@ -142,7 +146,9 @@ func strandedExportCommand() *cobra.Command {
 		s.json = true
 		caveat := s.ledgerCaveat(filter)
 		s.warnOfCut()
-		exported, abridged, progress := 0, 0, s.progress()
+		exported := 0
+		abridged := 0
+		progress := s.progress()
 		for w, err := range reconcile.Writes(s.ctx, s.client, *filter) {
 			if err != nil {
 				return fmt.Errorf("the export is incomplete: %w", err)
@@ -185,7 +191,8 @@ func strandedShowCommand() *cobra.Command {
 func describeStranded(w *pb.StrandedWrite) string {
 	var text strings.Builder
 	if w.OutcomeUnknown {
-		fmt.Fprintf(&text, "%s: sent %s, and rescued from a damaged log; its client may have been refused\n", w.Tenant, moment(w.WrittenUnixMs))
+		fmt.Fprintf(&text, "%s: sent %s, and rescued from a damaged log; its client may have been refused\n", w.Tenant,
+			moment(w.WrittenUnixMs))
 	} else {
 		fmt.Fprintf(&text, "%s, epoch %d, seq %d: written %s, stranded in term %d\n",
 			w.Tenant, w.Epoch, w.Seq, moment(w.WrittenUnixMs), w.Term)
@@ -226,9 +233,11 @@ func describeStranded(w *pb.StrandedWrite) string {
 	}
 	switch {
 	case w.State != reconcile.Open:
-		fmt.Fprintf(&text, "\nIt was %s by %s at %s.", w.State.Name(), cmp.Or(w.ResolvedBy, "its client"), moment(w.ResolvedUnixMs))
+		fmt.Fprintf(&text, "\nIt was %s by %s at %s.", w.State.Name(), cmp.Or(w.ResolvedBy, "its client"),
+			moment(w.ResolvedUnixMs))
 	case w.Conflict != 0:
-		fmt.Fprintf(&text, "\nIt is open, and a replay without --force would be refused: %s.", w.Conflict.Explain(w.ConflictKey))
+		fmt.Fprintf(&text, "\nIt is open, and a replay without --force would be refused: %s.",
+			w.Conflict.Explain(w.ConflictKey))
 	default:
 		text.WriteString("\nIt is open, and a replay would undo nothing that was done since.")
 	}

@@ -22,8 +22,8 @@ So is a creation on another tenant of its name.
 With an admin's token, --all or --tenant alone has the servers do the work, and they go on if you interrupt.`,
 		Example: "  homeport stranded replay --tenant acme\n  homeport stranded replay --all --yes\n  homeport stranded replay ID --force",
 	}
-	// This replays a write that has a conflict. Off, since it can undo a client's later write. Give it for an item whose records you have
-	// compared. Gain not measured. See journal/decisions/a-replay-undoes-nothing.md.
+	// This replays a write that has a conflict. Off, since it can undo a client's later write. Give it for an item
+	// whose records you have compared. Gain not measured. See journal/decisions/a-replay-undoes-nothing.md.
 	force := command.Flags().Bool("force", false, "overwrite records that have changed since")
 	return resolveCommand(command, func() (reconcile.Action, string) {
 		if *force {
@@ -47,8 +47,8 @@ func strandedDiscardCommand() *cobra.Command {
 // resolveCommand chooses writes, says what decide will do to them, asks, and does it.
 func resolveCommand(command *cobra.Command, decide func() (action reconcile.Action, plan string)) *cobra.Command {
 	filter := filterFlags(command)
-	// This saves naming each item. Off, so that nobody decides the whole ledger by accident. Give it once you have read the list. Gain not
-	// measured; no journal entry.
+	// This saves naming each item. Off, so that nobody decides the whole ledger by accident. Give it once you have read
+	// the list. Gain not measured; no journal entry.
 	all := command.Flags().Bool("all", false, "every open write")
 	yes := yesFlag(command)
 	command.Args = func(_ *cobra.Command, ids []string) error {
@@ -65,7 +65,9 @@ func resolveCommand(command *cobra.Command, decide func() (action reconcile.Acti
 		progress, caveat := s.progress(), s.ledgerCaveat(filter)
 		chosen, err := reconcile.Named(ids)
 		if len(ids) == 0 {
-			chosen, err = reconcile.Matching(s.ctx, s.client, *filter, func(n int) { progress("found %s", count(n, "write")) })
+			chosen, err = reconcile.Matching(s.ctx, s.client, *filter, func(n int) {
+				progress("found %s", count(n, "write"))
+			})
 		}
 		if err != nil {
 			return err
@@ -92,7 +94,9 @@ func resolveCommand(command *cobra.Command, decide func() (action reconcile.Acti
 				return err
 			}
 		}
-		tally, err := chosen.Resolve(s.ctx, s.client, action, func(n int) { progress("%s of %s", number(n), count(total, "write")) })
+		tally, err := chosen.Resolve(s.ctx, s.client, action, func(n int) {
+			progress("%s of %s", number(n), count(total, "write"))
+		})
 		return errors.Join(reportTally(s, tally), err)
 	})
 }

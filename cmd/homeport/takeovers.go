@@ -26,17 +26,20 @@ is a stretch of a log that went with its disks; only the clients can say what it
 		table := s.table("WHEN", "TERM", "FROM", "TENANTS", "STRANDED WRITES", "UNDONE MOVES", "UNDONE CREATIONS", "REASON")
 		for _, t := range takeovers {
 			table.row(t, moment(t.UnixMs), t.Term, t.From,
-				number(t.Tenants), bounded(t.StrandedWrites, t.Complete), bounded(t.UndoneMoves, t.Complete), bounded(t.UndoneCreations, t.Complete), t.Reason)
+				number(t.Tenants), bounded(t.StrandedWrites, t.Complete), bounded(t.UndoneMoves, t.Complete),
+				bounded(t.UndoneCreations, t.Complete), t.Reason)
 		}
 		if err := table.end(noneIn(s, lists, "There has been no takeover"), err); err != nil {
 			return err
 		}
 		for _, t := range takeovers {
 			if !t.Complete {
-				s.say("What term %d stranded is not yet known in full, since %s has not finished rejoining.", t.Term, t.From.Name())
+				s.say("What term %d stranded is not yet known in full, since %s has not finished rejoining.", t.Term,
+					t.From.Name())
 			}
 			if t.UndoneQuotas > 0 {
-				s.say("Term %d undid %d changes of quota. `homeport audit --region %s` lists them.", t.Term, t.UndoneQuotas, t.From.Name())
+				s.say("Term %d undid %d changes of quota. `homeport audit --region %s` lists them.", t.Term,
+					t.UndoneQuotas, t.From.Name())
 			}
 			if len(t.UndoneSettingsOf) > 0 {
 				s.say("Term %d undid changes of the quota or the home of these tenants. As a rule they have been made again, unless there was a later one; check them: %s.",

@@ -20,6 +20,7 @@ the documents, and "homeport operations" says purged. Backups keep them.`,
 	yes := yesFlag(command)
 	return remote(command, func(s *session, args []string) error {
 		name := args[0]
+		s.note("This will delete %s in both regions, with its records and stranded writes. It cannot be undone.", name)
 		err := s.confirm(*yes, name)
 		if err != nil {
 			return err

@@ -67,7 +67,8 @@ func (regions statuses) versions() string {
 		words := fmt.Sprintf("Nodes run %s, at feature level %d.", strings.Join(v.Running, " and "), v.FeatureLevel)
 		switch {
 		case len(v.Awaited) > 0:
-			words += fmt.Sprintf(" Level %d waits for %s, such as %s, to run the new release.", v.RequiredLevel, count(uint64(len(v.Awaited)), "node"), v.Awaited[0])
+			words += fmt.Sprintf(" Level %d waits for %s, such as %s, to run the new release.", v.RequiredLevel,
+				count(uint64(len(v.Awaited)), "node"), v.Awaited[0])
 		case v.AvailableLevel > v.RequiredLevel:
 			words += " When you are sure that you will not go back: homeport upgrade finish"
 		}

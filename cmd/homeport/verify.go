@@ -25,12 +25,15 @@ will while the link is cut or a backlog drains.`,
 			return errors.New("verify needs both regions: leave out --region, and list both in the cluster's file")
 		}
 		progress := s.progress()
-		report, err := verify.Regions(s.ctx, s.client, func(done, shards int) { progress("%d of %s", done, count(shards, "shard")) })
+		report, err := verify.Regions(s.ctx, s.client, func(done, shards int) {
+			progress("%d of %s", done, count(shards, "shard"))
+		})
 		if err != nil {
 			return err
 		}
 		if len(report.Differences) == 0 {
-			s.result(report, "The regions are identical: %s, %s.", count(report.Tenants, "tenant"), count(report.Records, "record"))
+			s.result(report, "The regions are identical: %s, %s.", count(report.Tenants, "tenant"),
+				count(report.Records, "record"))
 			return nil
 		}
 		s.result(report, "%s of %s differ:", number(len(report.Differences)), count(report.Tenants, "tenant"))

@@ -24,7 +24,8 @@ format and one disk format. "homeport node list" shows what the nodes run.`,
 		Example: "  homeport version",
 		Args:    cobra.NoArgs,
 	}
-	// Off, since people read text more easily. Give it in scripts, to parse the output. Gain not measured; no journal entry.
+	// Off, since people read text more easily. Give it in scripts, to parse the output. Gain not measured; no journal
+	// entry.
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		oldest, newest := release.Oldest, release.Newest
@@ -32,7 +33,8 @@ format and one disk format. "homeport node list" shows what the nodes run.`,
 			[2]int{oldest.WireFormat(), newest.WireFormat()}, [2]int{oldest.DiskFormat(), newest.DiskFormat()}}
 		t := newTerminal(command, *asJSON)
 		t.result(v, "release         %s\ncommit          %s\nfeature levels  %s\nwire formats    %s\ndisk formats    %s", v.Release, v.Commit,
-			release.Range(oldest, newest), release.Range(v.WireFormats[0], v.WireFormats[1]), release.Range(v.DiskFormats[0], v.DiskFormats[1]))
+			release.Range(oldest, newest), release.Range(v.WireFormats[0], v.WireFormats[1]),
+			release.Range(v.DiskFormats[0], v.DiskFormats[1]))
 		return t.flush()
 	}
 	return command

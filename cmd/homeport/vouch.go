@@ -55,8 +55,8 @@ the words that are needed, and their order.
 		ValidArgs: []string{"region", "disks", "replaced", "damage", "recovery", "fork"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}
-	// Off, since a false word gives two writers. Give it only once you have seen those machines off. Gain not measured. See
-	// journal/decisions/one-command-to-recover.md.
+	// Off, since a false word gives two writers. Give it only once you have seen those machines off. Gain not measured.
+	// See journal/decisions/one-command-to-recover.md.
 	off := command.Flags().Bool("former-machines-off", false,
 		"your word too that every machine which the region has left is powered off")
 	histories := command.Flags().StringSlice("history", nil, "the word holds only for these, from the status's waits")
@@ -78,7 +78,8 @@ the words that are needed, and their order.
 		if _, err := s.client.Do(s.ctx, &pb.Request{Body: &pb.Request_Vouch{Vouch: word}}); err != nil {
 			return err
 		}
-		s.result(map[string]string{"region": region, "vouched_for": what}, "%s has your word, and has recorded it. Follow `homeport status`.", region)
+		s.result(map[string]string{"region": region, "vouched_for": what},
+			"%s has your word, and has recorded it. Follow `homeport status`.", region)
 		return nil
 	})
 	cobra.CheckErr(command.MarkFlagRequired("region"))

@@ -112,7 +112,8 @@ func (r *run) agreedEnd(ctx context.Context, t *tenant) (oracle.Position, string
 		if err := errors.Join(eastErr, westErr); err != nil {
 			return oracle.Position{}, "", err
 		}
-		end, other := oracle.Position{Epoch: east.Epoch, Seq: east.Seq}, oracle.Position{Epoch: west.Epoch, Seq: west.Seq}
+		end := oracle.Position{Epoch: east.Epoch, Seq: east.Seq}
+		other := oracle.Position{Epoch: west.Epoch, Seq: west.Seq}
 		if end == other && (end.Compare(acknowledged) >= 0 || time.Now().After(deadline)) {
 			return end, east.Token, nil
 		}
@@ -143,7 +144,8 @@ func (r *run) ledger(ctx context.Context, t *tenant, end oracle.Position) ([]ora
 				r.checkFiled(t, item, serial)
 			}
 		}
-		if list.Cursor = response.GetListStranded().GetNext(); list.Cursor == "" {
+		list.Cursor = response.GetListStranded().GetNext()
+		if list.Cursor == "" {
 			return filed, nil
 		}
 	}
@@ -153,7 +155,8 @@ func (r *run) ledger(ctx context.Context, t *tenant, end oracle.Position) ([]ora
 func (r *run) checkFiled(t *tenant, item *pb.StrandedWrite, serial uint32) {
 	for _, op := range item.Ops {
 		key, _ := oracle.ParseKey(op.Key)
-		if stamp, err := oracle.Open(op.Value, t.seal, key); len(op.Value) > 0 && (err != nil || stamp != oracle.Stamp{Run: r.id, Serial: serial}) {
+		if stamp, err := oracle.Open(op.Value, t.seal, key); len(op.Value) > 0 &&
+			(err != nil || stamp != oracle.Stamp{Run: r.id, Serial: serial}) {
 			r.wrong(t, "item %s of the ledger does not hold what write %d saved under %s", item.Id, serial, op.Key)
 		}
 	}
@@ -176,7 +179,8 @@ func (r *run) readBack(ctx context.Context, t *tenant, end oracle.Position, toke
 			if err != nil && refusal.GetCode() != pb.Code_CODE_NOT_FOUND {
 				return err
 			}
-			if seen, whole := r.sightOf(t, key, client.Result{Response: response, Err: refusal}); whole && seen.Version != want {
+			if seen, whole := r.sightOf(t, key, client.Result{Response: response, Err: refusal}); whole &&
+				seen.Version != want {
 				r.lost(t, "at the end %s holds %v under %s, not %v", from.Name(), seen.Version, oracle.KeyName(key), want)
 			}
 			return nil
@@ -193,7 +197,9 @@ func (r *run) compareDigests(ctx context.Context) error {
 		var group errgroup.Group
 		for _, region := range []pb.Region{pb.East, pb.West} {
 			group.Go(func() (err error) {
-				digests[region], err = r.insist(ctx, region, &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}})
+				digests[region], err = r.insist(ctx, region, &pb.Request{
+					Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}},
+				})
 				return err
 			})
 		}
@@ -201,7 +207,8 @@ func (r *run) compareDigests(ctx context.Context) error {
 			return err
 		}
 		east, west := digests[pb.East].GetDigest(), digests[pb.West].GetDigest()
-		if east.GetDigest() == west.GetDigest() && east.GetRecords() == west.GetRecords() && east.GetTenants() == west.GetTenants() {
+		if east.GetDigest() == west.GetDigest() && east.GetRecords() == west.GetRecords() &&
+			east.GetTenants() == west.GetTenants() {
 			return nil
 		}
 		if try == 4 || !clock.Sleep(ctx, time.Duration(try*try)*statusGap*time.Duration(r.Parts)) {

@@ -28,7 +28,8 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 	}
 	c.ExternalFaults = externalFaults
 	if !externalFaults {
-		if c.Inflict, err = openFaults(c.Workload, layout, filepath.Dir(clusterFile)); err != nil {
+		c.Inflict, err = openFaults(c.Workload, layout, filepath.Dir(clusterFile))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -76,7 +77,9 @@ func (c *Config) UseGateways(clusterFile string, plainHTTP bool) (disconnect fun
 	if err != nil {
 		return nil, err
 	}
-	meters := map[string]*scraper{east.Name: newScraper(http, []clusterfile.Node{east}), west.Name: newScraper(http, []clusterfile.Node{west})}
+	meters := map[string]*scraper{
+		east.Name: newScraper(http, []clusterfile.Node{east}), west.Name: newScraper(http, []clusterfile.Node{west}),
+	}
 	c.GatewayMeter = func(ctx context.Context) map[string]float64 {
 		defer http.CloseIdleConnections()
 		used := map[string]float64{}
@@ -88,10 +91,15 @@ func (c *Config) UseGateways(clusterFile string, plainHTTP bool) (disconnect fun
 	if plainHTTP {
 		ctx, disconnect := context.WithCancel(context.Background())
 		rate := c.HighestRate()
-		c.Buyers = httpTarget{pb.East: newPool(ctx, east.HTTP, layout.Token, tls, rate), pb.West: newPool(ctx, west.HTTP, layout.Token, tls, rate)}
+		c.Buyers = httpTarget{
+			pb.East: newPool(ctx, east.HTTP, layout.Token, tls, rate),
+			pb.West: newPool(ctx, west.HTTP, layout.Token, tls, rate),
+		}
 		return disconnect, nil
 	}
-	buyers, err := client.New(client.Config{East: []string{east.GRPC}, West: []string{west.GRPC}, Token: layout.Token, TLS: tls, Dial: dialQuietly})
+	buyers, err := client.New(client.Config{
+		East: []string{east.GRPC}, West: []string{west.GRPC}, Token: layout.Token, TLS: tls, Dial: dialQuietly,
+	})
 	if err != nil {
 		return nil, err
 	}

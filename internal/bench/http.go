@@ -68,7 +68,8 @@ func (c *httpConnection) exchange(call httpCall, result *client.Result) error {
 
 func (p *pool) appendRequest(b []byte, request *pb.Request) []byte {
 	method, path, body := translate(request)
-	b = appendAll(b, method, " /v1/tenants/", request.Tenant(), path, " HTTP/1.1\r\nHost: ", p.address, "\r\nAuthorization: Bearer ", p.token, "\r\n")
+	b = appendAll(b, method, " /v1/tenants/", request.Tenant(), path, " HTTP/1.1\r\nHost: ", p.address,
+		"\r\nAuthorization: Bearer ", p.token, "\r\n")
 	header := func(name, value string) {
 		if value != "" {
 			b = appendAll(b, name, ": ", value, "\r\n")
@@ -93,7 +94,8 @@ func appendAll(b []byte, parts ...string) []byte {
 	return b
 }
 
-// translate returns the rest of a request's path after its tenant. The generator's commits of several records have only puts without conditions.
+// translate returns the rest of a request's path after its tenant. The generator's commits of several records have only
+// puts without conditions.
 func translate(request *pb.Request) (method, path string, body []byte) {
 	switch list, ops := request.GetList(), request.GetCommit().GetOps(); {
 	case list != nil:

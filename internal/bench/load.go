@@ -162,22 +162,24 @@ func (r *run) newest(ctx context.Context, region pb.Region, t *tenant, after str
 // adopt starts the tenant's order from the page with its newest key. A tenant is used if an earlier run has written to it.
 func (r *run) adopt(t *tenant, page *pb.ListResponse, used bool) error {
 	records := uint32(t.records)
-	t.next = records
+	next, oldest := records, uint32(0)
 	if used {
-		t.next = 0
+		next = 0
 		if len(page.Items) > 0 {
 			newest, ok := oracle.ParseKey(page.Items[0].Key)
 			if !ok {
 				return fmt.Errorf("it holds the key %q, which the benchmark did not write", page.Items[0].Key)
 			}
-			t.next = newest + 1
+			next = newest + 1
 		}
-		t.oldest = t.next - min(t.next, records)
+		oldest = next - min(next, records)
 	}
 	at := oracle.Position{Epoch: page.Epoch, Seq: page.Seq}
 	t.epoch.Store(page.Epoch)
-	t.latest = token{text: page.Token, at: at, key: max(t.next, 1) - 1}
-	t.order = oracle.NewOrder(oracle.Start{At: at, Next: t.next, Used: used, Oldest: t.oldest}, r.TwoSites,
+	t.oldest.Store(oldest)
+	t.next.Store(next)
+	t.latest = token{text: page.Token, at: at, key: max(next, 1) - 1}
+	t.order = oracle.NewOrder(oracle.Start{At: at, Next: next, Used: used, Oldest: oldest}, r.TwoSites,
 		func(format string, args ...any) { r.wrong(t, format, args...) })
 	return nil
 }

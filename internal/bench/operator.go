@@ -92,7 +92,8 @@ func (r *run) ownedBy(ctx context.Context, owner pb.Region) (away, others []stri
 		for _, t := range page.GetItems() {
 			homes[t.Name] = t.Home
 		}
-		if list.Cursor = page.GetNext(); list.Cursor == "" {
+		list.Cursor = page.GetNext()
+		if list.Cursor == "" {
 			break
 		}
 	}
@@ -116,7 +117,9 @@ func (r *run) operate(ctx context.Context, region pb.Region, request *pb.Request
 	operation := result.Response.GetOperation()
 	for operation.GetState() == "running" && !operation.AwaitsRejoin() {
 		clock.Sleep(ctx, operationGap)
-		response, err := r.insist(ctx, region, &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: operation.Id}}})
+		response, err := r.insist(ctx, region, &pb.Request{
+			Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: operation.Id}},
+		})
 		if err != nil {
 			return fmt.Errorf("operation %s: %s", operation.Id, err.Error()) // unwrapped, it would pass for a refusal of the order
 		}

@@ -141,7 +141,7 @@ func (p *pacer) regionFor(t *tenant, remoteShare float64) pb.Region {
 	return t.owner()
 }
 
-// drawKey returns a live key by popularity. The tenant's lock is held.
+// drawKey returns a live key by popularity.
 func (p *pacer) drawKey(t *tenant) uint32 {
 	ranks := p.plan.keys[t.records]
 	return t.key(uint64(ranks.Draw(p.random)), uint64(ranks.Count()), p.content)

@@ -30,7 +30,8 @@ func (r *run) plan() []*plan {
 		for j, t := range r.tenants {
 			mine[j] = shares[t.rank]
 		}
-		rates := append(spread(phase.WritesPerS, phase.WriteMix.Weights()), spread(phase.ReadsPerS, phase.ReadMix.Weights())...)
+		rates := append(spread(phase.WritesPerS, phase.WriteMix.Weights()),
+			spread(phase.ReadsPerS, phase.ReadMix.Weights())...)
 		// A conditional update starts with a get, which is one of the phase's gets.
 		rates[get] = max(0, rates[get]-rates[conditionalUpdate])
 		if keys[phase.KeyZipf] == nil {

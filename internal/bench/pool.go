@@ -17,13 +17,14 @@ import (
 )
 
 const (
-	// A pool has room for its part's requests of poolTime, and leastPool connections in any case. A request that finds them all busy
-	// waits, and that counts in its latency. If quiet parts had large pools too, one stall would fill the gateway with their connections.
+	// A pool has room for its part's requests of poolTime, and leastPool connections in any case. A request that finds
+	// them all busy waits, and that counts in its latency. If quiet parts had large pools too, one stall would fill the
+	// gateway with their connections.
 	poolTime   = 30 * time.Millisecond
 	leastPool  = 256
 	mostQueued = 1 << 14
-	// A call that has waited until less than leastTimeLeft remains is not sent. It would time out and take its connection
-	// with it, and a pool that had once fallen behind would spend all its time on opening new ones.
+	// A call that has waited until less than leastTimeLeft remains is not sent. It would time out and take its
+	// connection with it, and a pool that had once fallen behind would spend all its time on opening new ones.
 	leastTimeLeft = answerTimeout / 10
 )
 
@@ -37,7 +38,8 @@ type pool struct {
 	most           int // connections
 
 	mu sync.Mutex
-	// idle has the inboxes of the connections that wait for a call. The one that was used last goes first, while its memory is still in the caches.
+	// idle has the inboxes of the connections that wait for a call. The one that was used last goes first, while its
+	// memory is still in the caches.
 	idle     []chan httpCall
 	queued   deque.Deque[httpCall]
 	size     int
@@ -46,7 +48,9 @@ type pool struct {
 
 func newPool(ctx context.Context, url, token string, security *tls.Config, rate float64) *pool {
 	_, address, _ := strings.Cut(url, "://")
-	p := &pool{ctx: ctx, address: address, token: token, security: security, most: max(leastPool, int(rate*poolTime.Seconds()))}
+	p := &pool{
+		ctx: ctx, address: address, token: token, security: security, most: max(leastPool, int(rate*poolTime.Seconds())),
+	}
 	context.AfterFunc(ctx, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -96,8 +100,9 @@ func (p *pool) next(inbox chan httpCall) (call httpCall, open bool) {
 	return call, open
 }
 
-// grow opens one connection at a time, for as long as calls wait. If each of them opened its own, a stall of a tenth
-// of a second would start thousands, and the kernel's search for free ports would then take the whole machine. The lock is held.
+// grow opens one connection at a time, for as long as calls wait. If each of them opened its own, a stall of a tenth of
+// a second would start thousands, and the kernel's search for free ports would then take the whole machine. The lock is
+// held.
 func (p *pool) grow() {
 	if p.queued.Len() > 0 && p.size < p.most && !p.dialling && p.ctx.Err() == nil {
 		p.size, p.dialling = p.size+1, true
@@ -170,7 +175,8 @@ func (p *pool) serve() {
 func (p *pool) failOne() {
 	var call httpCall
 	p.change(func() {
-		if p.dialling = false; p.queued.Len() > 0 {
+		p.dialling = false
+		if p.queued.Len() > 0 {
 			call = p.queued.PopFront()
 		}
 	})

@@ -47,12 +47,12 @@ func (rd *plainRead) end(result client.Result) {
 
 func (p *pacer) startRead(op operation, k kind) {
 	rd, t := newPlainRead(op), op.tenant
-	t.mu.Lock()
 	rd.key = p.drawKey(t)
 	if k == getWithToken {
+		t.mu.Lock()
 		rd.after, rd.key = t.latest, t.latest.key
+		t.mu.Unlock()
 	}
-	t.mu.Unlock()
 	if k == list {
 		rd.limit = p.plan.ListLimit
 	}
@@ -154,12 +154,12 @@ func (rd *read) checkGet(result client.Result) {
 	seen, whole := rd.run.sightOf(t, rd.key, result)
 	t.learnEpoch(seen.At.Epoch)
 	if whole {
+		t.saw(seen)
+	}
+	if whole && rd.after.text != "" {
+		shown := cmp.Or(result.Response.GetGet().GetToken(), result.Err.GetToken())
 		t.mu.Lock()
-		t.order.Saw(seen)
-		if rd.after.text != "" {
-			shown := cmp.Or(result.Response.GetGet().GetToken(), result.Err.GetToken())
-			t.order.Honoured(rd.after.at, seen.At, shown == rd.after.text)
-		}
+		t.order.Honoured(rd.after.at, seen.At, shown == rd.after.text)
 		t.mu.Unlock()
 	}
 	if rd.then != nil {
@@ -184,7 +184,11 @@ func (r *run) open(t *tenant, at oracle.Position, key uint32, doc []byte) (oracl
 	return oracle.Sight{At: at, Key: key, Version: stamp.Version(r.id)}, err == nil
 }
 
+// usualPageSights fit on the stack.
+const usualPageSights = 32
+
 // checkPage judges each record of a page, and the absence of each key that the page passes over.
+// The documents' checksums take longest, so the tenant's lock is taken only after them.
 func (rd *read) checkPage(page *pb.ListResponse) {
 	t, at := rd.tenant, oracle.Position{Epoch: page.GetEpoch(), Seq: page.GetSeq()}
 	prefix, lowest, highest := oracle.Group(rd.key, rd.limit)
@@ -192,12 +196,13 @@ func (rd *read) checkPage(page *pb.ListResponse) {
 		rd.run.wrong(t, "a list of at most %d had %d records", rd.limit, len(page.Items))
 	}
 	t.learnEpoch(at.Epoch)
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	sights := make([]oracle.Sight, 0, usualPageSights)
+	defer func() { t.saw(sights...) }()
+	unwritten := int64(t.next.Load())
 	next := int64(highest) // names count down
 	passOver := func(until int64) {
-		for next = min(next, int64(t.next)-1); next > until; next-- {
-			t.order.Saw(oracle.Sight{At: at, Key: uint32(next)})
+		for next = min(next, unwritten-1); next > until; next-- {
+			sights = append(sights, oracle.Sight{At: at, Key: uint32(next)})
 		}
 	}
 	for _, item := range page.GetItems() {
@@ -208,7 +213,7 @@ func (rd *read) checkPage(page *pb.ListResponse) {
 		}
 		passOver(int64(key))
 		if seen, whole := rd.run.open(t, at, key, item.Value); whole {
-			t.order.Saw(seen)
+			sights = append(sights, seen)
 		}
 		next = int64(key) - 1
 	}

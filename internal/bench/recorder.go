@@ -172,7 +172,9 @@ func (rec *recorder) close() []results.Second {
 
 // collect runs the recorder, and tells how the last few seconds went.
 func (r *run) collect(ctx context.Context) {
-	rec, told, sealed := r.recorder, 0, 0
+	rec := r.recorder
+	told := 0
+	sealed := 0
 	for clock.Sleep(ctx, gatherGap) {
 		rec.gather()
 		// A second is left open for one more, by when nearly all of its answers have come.

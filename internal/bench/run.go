@@ -176,7 +176,8 @@ func (r *run) setClock() error {
 	r.raw.Started = cmp.Or(r.StartAt, now.Add(headStart))
 	wait := r.raw.Started.Sub(now)
 	if wait < 0 {
-		return fmt.Errorf("the data was ready %v after the time to start; it is loaded now, so run again", -wait.Round(time.Millisecond))
+		return fmt.Errorf("the data was ready %v after the time to start; it is loaded now, so run again",
+			-wait.Round(time.Millisecond))
 	}
 	r.zero = now.Add(wait) // on the monotonic clock
 	return nil

@@ -17,7 +17,8 @@ type sending struct {
 	timed      bool
 	inDoubt    bool // an attempt may have been applied
 	sentRemote bool
-	// quietAt is when no attempt that is in doubt can still be on its way, and repeatedAt when the write was last repeated.
+	// quietAt is when no attempt that is in doubt can still be on its way, and repeatedAt when the write was last
+	// repeated.
 	quietAt, repeatedAt time.Duration
 }
 
@@ -58,7 +59,8 @@ func (s *sending) answered(result client.Result) {
 	}
 }
 
-// failCondition handles a condition that was found false. The key is judged first, so no earlier attempt had been applied.
+// failCondition handles a condition that was found false. The key is judged first, so no earlier attempt had been
+// applied.
 //
 // One may be yet, though. An ETag never comes back, but absence does: the first attempt waits at a busy node, the
 // record is inserted, the retry fails, the record is deleted, and the first attempt is applied.

@@ -21,13 +21,15 @@ type tenant struct {
 	shape    oracle.Shape
 	// epoch is the highest that any answer has shown.
 	epoch atomic.Uint64
-
-	mu    sync.Mutex
-	order *oracle.Order
 	// The live orders are the keys from oldest up to next. An insert adds the next and a delete
-	// removes the oldest, so equal shares of them keep the data at its size.
-	oldest, next uint32
-	latest       token
+	// removes the oldest, so equal shares of them keep the data at its size. They change under the lock, and only grow.
+	// Reads draw their keys without it: a busy tenant's pacers would queue there, and fall behind.
+	oldest, next atomic.Uint32
+	sights       sightQueue
+
+	mu     sync.Mutex
+	order  *oracle.Order
+	latest token
 }
 
 // token is an acknowledged write that a buyer may ask to read.
@@ -56,18 +58,51 @@ func (t *tenant) learnEpoch(epoch uint64) {
 }
 
 // key returns the live key of a rank of popularity, one of n. The ranks are scattered over the
-// keys, and a key keeps its rank until it is deleted. The lock is held.
+// keys, and a key keeps its rank until it is deleted.
 func (t *tenant) key(rank, n uint64, random *rand.Rand) uint32 {
 	const scatter = 2654435761 // a prime above any n
-	live := uint64(t.next - t.oldest)
+	oldest := t.oldest.Load()  // first, so that it is not past the next
+	live := uint64(t.next.Load() - oldest)
 	if live == 0 {
-		return t.oldest
+		return oldest
 	}
-	offset := (rank*scatter + t.seal%n + n - uint64(t.oldest)%n) % n
+	offset := (rank*scatter + t.seal%n + n - uint64(oldest)%n) % n
 	if offset >= live {
 		offset %= live
 	} else if sharing := (live - offset + n - 1) / n; sharing > 1 {
 		offset += n * random.Uint64N(sharing)
 	}
-	return t.oldest + uint32(offset)
+	return oldest + uint32(offset)
+}
+
+// sightQueue has what reads have shown and the oracle is yet to be told. Only one of those reads waits for the
+// tenant's lock, and brings the others' sights with it. Otherwise a busy tenant's writes would queue behind them all.
+type sightQueue struct {
+	mu      sync.Mutex
+	waiting []oracle.Sight
+	carried bool // some read is telling the oracle, and will not end until none waits
+	spare   []oracle.Sight
+}
+
+// saw has the oracle judge what a read showed, before the last of the tenant's reads that are under way ends.
+func (t *tenant) saw(sights ...oracle.Sight) {
+	q := &t.sights
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(q.waiting, sights...)
+	if q.carried {
+		return
+	}
+	q.carried = true
+	for len(q.waiting) > 0 {
+		q.waiting, q.spare = q.spare[:0], q.waiting
+		q.mu.Unlock()
+		t.mu.Lock()
+		for _, s := range q.spare {
+			t.order.Saw(s)
+		}
+		t.mu.Unlock()
+		q.mu.Lock()
+	}
+	q.carried = false
 }

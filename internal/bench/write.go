@@ -35,10 +35,10 @@ func (p *pacer) startWrite(op operation, k kind) {
 	t.mu.Lock()
 	switch k {
 	case insert:
-		w.Keys = []uint32{t.next}
+		w.Keys = []uint32{t.next.Load()}
 	case remove:
-		w.Keys, w.Deletes = []uint32{t.oldest}, true
-		t.oldest = min(t.oldest+1, t.next)
+		w.Keys, w.Deletes = []uint32{t.oldest.Load()}, true
+		t.oldest.Store(min(w.Keys[0]+1, t.next.Load()))
 	case batch:
 		w.Keys = p.drawKeys(t, p.plan.BatchSize)
 	default:
@@ -83,7 +83,7 @@ func (p *pacer) drawKeys(t *tenant, n int) []uint32 {
 // begin tells the oracle of a write. The lock is held.
 func (t *tenant) begin(w *write) {
 	if !w.Deletes {
-		t.next = max(t.next, w.Keys[len(w.Keys)-1]+1)
+		t.next.Store(max(t.next.Load(), w.Keys[len(w.Keys)-1]+1))
 	}
 	t.order.Begin(&w.Write)
 }

@@ -48,7 +48,8 @@ func Load(dir string) (*Keys, error) {
 	}, nil
 }
 
-// LoadServer reads the folder of a process that is shown to clients and is no peer, such as a gateway. Any certificate will do.
+// LoadServer reads the folder of a process that is shown to clients and is no peer, such as a gateway. Any certificate
+// will do.
 func LoadServer(dir string) (*Keys, error) {
 	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile))
 	if err != nil {
@@ -102,7 +103,8 @@ func (k *Keys) ForClients() *tls.Config {
 	return &tls.Config{
 		GetCertificate: certificateFor[*tls.ClientHelloInfo](k),
 		MinVersion:     tls.VersionTLS12,
-		// Every TLS library has one of these. With the larger curves a stranger could make a handshake take ten times as long.
+		// Every TLS library has one of these. With the larger curves a stranger could make a handshake take ten times
+		// as long.
 		CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256},
 	}
 }
@@ -123,8 +125,8 @@ func (k *Keys) ForPeers() *tls.Config {
 	}
 }
 
-// verify follows a chain from the authority down, so that no key is used before it is known to be genuine. From the leaf up,
-// a stranger could have each handshake try a hundred signatures, with keys that it chose for being slow.
+// verify follows a chain from the authority down, so that no key is used before it is known to be genuine. From the
+// leaf up, a stranger could have each handshake try a hundred signatures, with keys that it chose for being slow.
 func (k *Keys) verify(state tls.ConnectionState) error {
 	const longestChain = 4
 	if len(state.PeerCertificates) > longestChain {

@@ -19,6 +19,8 @@ import (
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
+	"tidewell.dev/homeport/internal/core/shard/rebuild"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/vfs"
@@ -126,8 +128,9 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, JobBytes: c.HandoverBytes,
 		Resolve: d.Resolve, Handicap: handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
 		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel,
-		RemoteReplicas: link.RemoteReplicas, Recall: shard.Recall, Rebuild: shard.Rebuild, Scavenge: shard.Scavenge, Splice: shard.Splice, Adjoins: shard.Adjoins, Unsent: link.Unsent,
-		Labelled: shard.NeedsLabel, Isolated: l.Isolated, HasWitness: c.Witness != "",
+		RemoteReplicas: link.RemoteReplicas, Recall: rebuild.Recall, Unsent: link.Unsent,
+		Rebuild: rebuild.FromProposals, Scavenge: rebuild.Scavenge, Splice: rebuild.Splice, Adjoins: rebuild.Adjoins,
+		Labelled: salvage.NeedsLabel, Isolated: l.Isolated, HasWitness: c.Witness != "",
 		NoSuccessorIsHidden: l.NoSuccessorIsHidden,
 		CanReseed: func(id replica.GroupID, summary []byte) bool {
 			if id == replica.DirectoryGroup {

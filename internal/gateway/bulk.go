@@ -24,8 +24,9 @@ const (
 // bulk chooses the requests that go over the gateway's second set of connections.
 //
 // A connection carries its bytes in order, and the kernel buffers megabytes of them. So while one tenant read pages of
-// 4 MiB, every other caller's small put would wait behind several, and likewise behind a flood of small requests. The size
-// of an answer is not known beforehand, so it is guessed from the last ones that the same token got for the same tenant.
+// 4 MiB, every other caller's small put would wait behind several, and likewise behind a flood of small requests. The
+// size of an answer is not known beforehand, so it is guessed from the last ones that the same token got for the same
+// tenant.
 type bulk struct {
 	seed    maphash.Seed
 	started time.Time
@@ -56,13 +57,15 @@ func (b *bulk) begin(from *caller, request *pb.Request) (*flow, bool) {
 }
 
 func (b *bulk) end(f *flow, response *pb.Response) {
-	if f.underWay.Add(-1); response.SizeVT() >= bulkBytes {
+	f.underWay.Add(-1)
+	if response.SizeVT() >= bulkBytes {
 		f.bulkUntil.Store(int64(time.Since(b.started) + bulkTime))
 	}
 }
 
-// yielding returns connections that go to the back of Go's queue at each read. Answers are received outside any turn, and a
-// connection that always has more of them would keep its thread for 10 ms at a time, while a caller's turn takes a hundredth of that.
+// yielding returns connections that go to the back of Go's queue at each read. Answers are received outside any turn,
+// and a connection that always has more of them would keep its thread for 10 ms at a time, while a caller's turn takes
+// a hundredth of that.
 func yielding(dial dialer) dialer {
 	return func(ctx context.Context, to pb.Region, address string) (net.Conn, error) {
 		conn, err := dial(ctx, to, address)

@@ -17,11 +17,13 @@ import (
 )
 
 const (
-	// mostQuestions about new tokens are under way at once. That is all that strangers can put on the shared connections.
+	// mostQuestions about new tokens are under way at once. That is all that strangers can put on the shared
+	// connections.
 	mostQuestions = 64
 	// longestToken keeps those questions small. A credential's secret has 256 characters at most.
 	longestToken = 512
-	// reviewPeriod is how often each token is asked about again. One that was revoked and is no longer used is then forgotten.
+	// reviewPeriod is how often each token is asked about again. One that was revoked and is no longer used is then
+	// forgotten.
 	reviewPeriod = 5 * time.Minute
 )
 
@@ -29,9 +31,9 @@ var errUnknownToken = pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the token is unkn
 
 // callers remembers whose each token is, from when a node first says so until a node refuses it.
 //
-// It grants nothing, since a node judges every request afresh. It lets the gateway turn strangers away on their headers,
-// and share its memory between callers as a node does. It holds only valid tokens, and those that were valid at their
-// last review, so the cluster's own limit on credentials bounds it.
+// It grants nothing, since a node judges every request afresh. It lets the gateway turn strangers away on their
+// headers, and share its memory between callers as a node does. It holds only valid tokens, and those that were valid
+// at their last review, so the cluster's own limit on credentials bounds it.
 type callers struct {
 	nodes     *client.Client
 	questions *semaphore.Weighted
@@ -103,7 +105,8 @@ func (c *callers) Learn(ctx context.Context, token string, hash auth.Hash) *pb.E
 func (c *callers) ask(ctx context.Context, token string) *pb.Error {
 	answered := make(chan client.Result, 1)
 	c.nodes.Send(client.Call{
-		Request: &pb.Request{Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}, Token: token, Timeout: limits.GatewayHold, Gone: ctx.Done(),
+		Request: &pb.Request{Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}, Token: token,
+		Timeout: limits.GatewayHold, Gone: ctx.Done(),
 		Done: func(result client.Result) { answered <- result },
 	})
 	result := <-answered

@@ -3,10 +3,12 @@
 //
 // It is a node's own server (package api) in front of the Go client. Its invariants:
 //
-//   - It has no secret and decides no caller's rights. Each request goes to a node with its caller's token, and is judged there.
+//   - It has no secret and decides no caller's rights. Each request goes to a node with its caller's token, and is
+//     judged there.
 //   - Only requests with a token that a node has accepted reach the connections that its callers share, apart from a
 //     bounded number of questions about new tokens.
-//   - It keeps nothing that must outlive it. To kill it fails the requests under way, with outcomes unknown, and nothing else.
+//   - It keeps nothing that must outlive it. To kill it fails the requests under way, with outcomes unknown, and
+//     nothing else.
 package gateway
 
 import (
@@ -70,7 +72,8 @@ func Run(ctx context.Context, c Config) error {
 	defer logs.Flush()
 	registry, log := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(logs, nil))
 	slog.SetDefault(log)
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), api.BuildInfo())
+	registry.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), api.BuildInfo())
 	var keys *certs.Keys
 	var security *tls.Config
 	if c.Certs != "" {
@@ -81,7 +84,10 @@ func Run(ctx context.Context, c Config) error {
 		security = keys.ForClients()
 		go keys.Watch(ctx, log)
 		registry.MustRegister(prometheus.NewGaugeFunc(
-			prometheus.GaugeOpts{Name: "homeport_certificate_expiry_timestamp_seconds", Help: "When this process's certificate or its authority ends."},
+			prometheus.GaugeOpts{
+				Name: "homeport_certificate_expiry_timestamp_seconds",
+				Help: "When this process's certificate or its authority ends.",
+			},
 			func() float64 { return float64(keys.Expiry().Unix()) }))
 	}
 	httpListener, err := c.listen("http", c.HTTP)
@@ -107,7 +113,8 @@ func Run(ctx context.Context, c Config) error {
 	defer bulkNodes.Close()
 
 	cluster := newUpstream(nodes, bulkNodes, region, registry)
-	// There is no store, so requests and connections may each have twice the share of the budget that they have at a node.
+	// There is no store, so requests and connections may each have twice the share of the budget that they have at a
+	// node.
 	server := api.New(api.Config{
 		Backend: cluster, Upstream: cluster, Region: region, MemoryBytes: int(2 * memory.Callers(c.Memory)),
 		TLS: security, Keys: keys, Registry: registry, Log: log,
@@ -120,7 +127,8 @@ func Run(ctx context.Context, c Config) error {
 	failed := make(chan error, 2)
 	go func() { failed <- server.ServeHTTPOn(quiet.Listener{Listener: httpListener}) }()
 	go func() { failed <- server.ServeGRPCOn(quiet.Listener{Listener: grpcListener}) }()
-	log.Info("started", "region", c.Region, "http", httpListener.Addr(), "grpc", grpcListener.Addr(), "memory", c.Memory.String(), "client_tls", security != nil)
+	log.Info("started", "region", c.Region, "http", httpListener.Addr(), "grpc", grpcListener.Addr(), "memory",
+		c.Memory.String(), "client_tls", security != nil)
 	select {
 	case err = <-failed:
 	case <-ctx.Done():
@@ -147,7 +155,8 @@ func (c Config) listen(setting, address string) (net.Listener, error) {
 		return nil, fmt.Errorf("%s: %w", setting, err)
 	}
 	if c.Certs == "" && !c.Insecure && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		err = fmt.Errorf("%s: %s is beyond loopback and would have no TLS: use --certs, or accept that with --insecure", setting, address)
+		err = fmt.Errorf("%s: %s is beyond loopback and would have no TLS: use --certs, or accept that with --insecure",
+			setting, address)
 		return nil, errors.Join(err, listener.Close())
 	}
 	return listener, nil
@@ -162,7 +171,10 @@ func (c Config) connect(region pb.Region, dial dialer, beside *client.Client) (*
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Local: region, TLS: security, Dial: dial, Gateway: true, Beside: beside})
+	return client.New(client.Config{
+		East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Local: region, TLS: security, Dial: dial,
+		Gateway: true, Beside: beside,
+	})
 }
 
 type dialer = func(ctx context.Context, to pb.Region, address string) (net.Conn, error)

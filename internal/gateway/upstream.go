@@ -27,8 +27,12 @@ type upstream struct {
 func newUpstream(nodes, bulkNodes *client.Client, region pb.Region, registry *prometheus.Registry) *upstream {
 	u := &upstream{
 		callers: newCallers(nodes), nodes: nodes, bulkNodes: bulkNodes, bulk: newBulk(), region: region,
-		retries: prometheus.NewCounter(prometheus.CounterOpts{Name: "homeport_gateway_retries_total", Help: "Attempts beyond a request's first."}),
-		detours: prometheus.NewCounter(prometheus.CounterOpts{Name: "homeport_gateway_detours_total", Help: "Requests whose last attempt went to the other region."}),
+		retries: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "homeport_gateway_retries_total", Help: "Attempts beyond a request's first.",
+		}),
+		detours: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "homeport_gateway_detours_total", Help: "Requests whose last attempt went to the other region.",
+		}),
 	}
 	registry.MustRegister(u.retries, u.detours, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "homeport_gateway_tokens", Help: "Callers' tokens that the gateway remembers."},
@@ -45,7 +49,9 @@ func newUpstream(nodes, bulkNodes *client.Client, region pb.Region, registry *pr
 }
 
 // Forward is part of api.Upstream.
-func (u *upstream) Forward(gone <-chan struct{}, frozen func() bool, actor string, requests []*pb.Request, reply func(*pb.Response)) {
+func (u *upstream) Forward(
+	gone <-chan struct{}, frozen func() bool, actor string, requests []*pb.Request, reply func(*pb.Response),
+) {
 	from := u.named(actor)
 	for _, request := range requests {
 		id := request.Id

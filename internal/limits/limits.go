@@ -33,7 +33,8 @@ const (
 	PageItems        = 1000
 	DefaultPageItems = 100
 	PageBytes        = 4 << 20
-	// DecodedItemBytes is what an operation or a tenant counts for besides its own bytes. A delete can be five bytes on the wire.
+	// DecodedItemBytes is what an operation or a tenant counts for besides its own bytes. A delete can be five bytes on
+	// the wire.
 	DecodedItemBytes = 256
 	// SnapshotPageItems is never reached before PageBytes.
 	SnapshotPageItems = PageBytes / DecodedItemBytes
@@ -52,7 +53,8 @@ const FeedWait = 5 * time.Second
 // overwrote, and what its records hold now. There is room for a whole commit of each.
 const StrandedContextBytes = 2 * CommitBytes
 
-// What the writes of a tenant with a quota may take on a disk before the other region has them: so much at once, and more for each second that they wait.
+// What the writes of a tenant with a quota may take on a disk before the other region has them: so much at once, and
+// more for each second that they wait.
 const (
 	UndeliveredBytes          = 64 << 20
 	UndeliveredBytesPerSecond = 4 << 20

@@ -2,9 +2,9 @@ package limits
 
 import "time"
 
-// This file holds the timeouts that depend on one another across packages, and the relations between them. A timeout that
-// concerns one package stays there. Those that follow from the lease's length, which an operator sets, are derived in
-// core/region/lease/timing.go, which checks their relations when a node starts.
+// This file holds the timeouts that depend on one another across packages, and the relations between them. A timeout
+// that concerns one package stays there. Those that follow from the lease's length, which an operator sets, are derived
+// in core/region/lease/timing.go, which checks their relations when a node starts.
 
 // How a Raft group notices that its leader has gone, and replaces it. Package replica counts these in ticks.
 const (
@@ -33,7 +33,8 @@ const (
 	CredentialLease = 5 * time.Second
 	// VoteWait is how long an operator's order waits for the witness's vote.
 	VoteWait = 1500 * time.Millisecond
-	// TakeoverWait is how long a takeover may be in coming. It covers the silence that the longest lease requires, and the vote.
+	// TakeoverWait is how long a takeover may be in coming. It covers the silence that the longest lease requires, and
+	// the vote.
 	TakeoverWait = 8 * time.Second
 )
 
@@ -67,7 +68,8 @@ const MomentIdle = 30 * time.Second
 const (
 	// SendTimeout is how long the Go client waits for the answer to one attempt.
 	SendTimeout = 10 * time.Second
-	// OrderStartWait is how long one attempt at an operator's order has to start. It outlasts the wait for the directory's leader.
+	// OrderStartWait is how long one attempt at an operator's order has to start. It outlasts the wait for the
+	// directory's leader.
 	OrderStartWait = 5 * time.Second
 	// DigestWait is how long a region may take to read all its records for a digest.
 	DigestWait = 10 * time.Minute
@@ -77,14 +79,15 @@ const (
 	GatewayHold = 10 * time.Second
 )
 
-// Each relation is written as the longer time less the shorter. A negative constant is no uint64, so a change that breaks
-// a relation does not compile.
+// Each relation is written as the longer time less the shorter. A negative constant is no uint64, so a change that
+// breaks a relation does not compile.
 const (
 	// One lost heartbeat must not start an election.
 	_ = uint64(SteadyDownAfter - 2*RaftHeartbeat)
 	// A node that has been late is given more time, never less.
 	_ = uint64(UnsteadyDownAfter - SteadyDownAfter)
-	// The death of a leader must interrupt no read, so the last proof, which is two heartbeats old, outlasts the change.
+	// The death of a leader must interrupt no read, so the last proof, which is two heartbeats old, outlasts the
+	// change.
 	_ = uint64(StaleAfter - (2*RaftHeartbeat + LeaderChange))
 	// A write that arrives as its shard's leader dies must be proposed by the next one, and not refused.
 	_ = uint64(WriteWait - LeaderChange)
@@ -111,7 +114,8 @@ const (
 
 	// A client that gave up before the node did would turn a definite answer to a small write into an unknown outcome.
 	_ = uint64(SendTimeout - (WriteWait + OutcomeWait))
-	// A gateway's callers may have no retries of their own, so it holds their requests until the new owner has a leader.
+	// A gateway's callers may have no retries of their own, so it holds their requests until the new owner has a
+	// leader.
 	_ = uint64(GatewayHold - (TakeoverWait + LeaderChange))
 	// A call whose first attempt went unanswered in a dead region must still outlast the takeover.
 	_ = uint64(CallTimeout - (SendTimeout + TakeoverWait + LeaderChange))

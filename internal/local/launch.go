@@ -16,10 +16,10 @@ import (
 	"tidewell.dev/homeport/internal/system/shm"
 )
 
-// NewNameVariable is set in the environment of the first processes of a cluster whose name has just been drawn at random.
-// No earlier cluster can hold a lease in that name, so they wait none out, and start in 3.4 s in place of 7.9.
-// It is unset by default, since under a name that was used before it can give two writers. Leave it to `homeport local`.
-// See journal/bugs/26-a-region-was-founded-twice.md.
+// NewNameVariable is set in the environment of the first processes of a cluster whose name has just been drawn at
+// random. No earlier cluster can hold a lease in that name, so they wait none out, and start in 3.4 s in place of 7.9.
+// It is unset by default, since under a name that was used before it can give two writers. Leave it to `homeport
+// local`. See journal/bugs/26-a-region-was-founded-twice.md.
 const NewNameVariable = "HOMEPORT_LOCAL_NEW_NAME"
 
 // AllWereDownVariable is set for the processes that Up starts, since nothing has run while the cluster was down.

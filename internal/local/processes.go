@@ -39,7 +39,8 @@ func (c *Cluster) launch(name string, command *exec.Cmd) error {
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("launch %s: %w", name, err)
 	}
-	if _, err = fmt.Fprint(pidFile, command.Process.Pid); err != nil {
+	_, err = fmt.Fprint(pidFile, command.Process.Pid)
+	if err != nil {
 		err = errors.Join(err, command.Process.Kill())
 	}
 	go func() { _ = command.Wait() }()
@@ -168,8 +169,8 @@ func (c *Cluster) Start(target string) error {
 	})
 }
 
-// AwaitStopping returns once each process of the target is gone, is paused or takes connections. One that was told to stop
-// runs on until it has answered its callers, and Start would take it for running.
+// AwaitStopping returns once each process of the target is gone, is paused or takes connections. One that was told to
+// stop runs on until it has answered its callers, and Start would take it for running.
 func (c *Cluster) AwaitStopping(target string) error {
 	var awaited []member
 	if err := c.on(target, func(_ *state, members []member) error { awaited = members; return nil }); err != nil {

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,9 @@ const probeTimeout = 5 * time.Second
 
 // operatorWait is how long a region must have listed a wait before Up leaves it to the operator.
 const operatorWait = 10 * time.Second
+
+// usualStart is how long a node may be unready before Up asks it why.
+const usualStart = 2 * time.Second
 
 // ErrNeedsOperator says that the cluster runs, but takes no writes, as after a reboot of this machine.
 var ErrNeedsOperator = errors.New("the cluster is up, and waits for your word")
@@ -51,14 +55,18 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 		asked = append(asked, nodes[:min(len(nodes), statusesAsked)]...)
 	}
 	for _, p := range processes {
-		unattended := time.Now()
-		for deadline := time.Now().Add(servingTimeout); allMustRun || c.Running(p.Name); time.Sleep(50 * time.Millisecond) {
+		began := time.Now()
+		unattended := began
+		for deadline := began.Add(servingTimeout); allMustRun || c.Running(p.Name); time.Sleep(50 * time.Millisecond) {
 			reason := c.initialize(ctx, client, layout)
 			if reason == nil {
 				reason = probe(ctx, client, layout.Token, p, slices.Contains(asked, p))
 			}
 			if reason == nil {
 				break
+			}
+			if allMustRun && time.Since(began) > usualStart && slices.Contains(asked, p) {
+				reason = cmp.Or(c.powerLoss(ctx, client, layout.Token, p), reason)
 			}
 			if !errors.Is(reason, ErrNeedsOperator) {
 				unattended = time.Now()
@@ -71,7 +79,8 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 			}
 			for _, other := range processes {
 				if allMustRun && !c.Running(other.Name) {
-					return fmt.Errorf("%s has stopped; %s ends with:\n%s", other.Name, c.LogPath(other.Name), c.LogTail(other.Name, 20))
+					return fmt.Errorf("%s has stopped; %s ends with:\n%s", other.Name, c.LogPath(other.Name),
+						c.LogTail(other.Name, 20))
 				}
 			}
 		}
@@ -107,7 +116,8 @@ func probe(ctx context.Context, client *http.Client, token string, p clusterfile
 		if len(status.Waits) > 0 {
 			return fmt.Errorf("%w:\n  %s", ErrNeedsOperator, strings.Join(status.Alarms, "\n  "))
 		}
-		return fmt.Errorf("its region is %s; link up: %v; shards settled: %v; alarms: %q", status.State, status.Link.Up, settled, status.Alarms)
+		return fmt.Errorf("its region is %s; link up: %v; shards settled: %v; alarms: %q", status.State, status.Link.Up,
+			settled, status.Alarms)
 	}
 	// The admin's token needs no directory. A node can judge the others once it calls a stranger's bad.
 	if _, err := call(ctx, client, "stranger", http.MethodGet, p.HTTP+"/v1/routes"); !errors.Is(err, errUnauthenticated) {

@@ -9,7 +9,8 @@ import (
 	"tidewell.dev/homeport/internal/local/link"
 )
 
-// The sites, and the processes that are at none. Gateways outlive a fault of their region, but reach the other one over the link.
+// The sites, and the processes that are at none. Gateways outlive a fault of their region, but reach the other one over
+// the link.
 const (
 	east     = "east"
 	west     = "west"
@@ -68,7 +69,9 @@ func (s *state) region(region string) []member {
 		if region == west {
 			port += westPorts
 		}
-		members[i] = member{fmt.Sprintf("%s-%d", region, i), region, s.address(port), s.address(port + 1), s.address(port + 2)}
+		members[i] = member{
+			fmt.Sprintf("%s-%d", region, i), region, s.address(port), s.address(port + 1), s.address(port + 2),
+		}
 	}
 	return members
 }
@@ -76,12 +79,16 @@ func (s *state) region(region string) []member {
 func (s *state) members() []member {
 	members := slices.Concat(s.region(east), s.region(west))
 	if !s.NoWitness {
-		members = append(members, member{name: witness, site: witness, http: s.address(witnessPorts), peer: s.address(witnessPorts + 1)})
+		members = append(members, member{
+			name: witness, site: witness, http: s.address(witnessPorts), peer: s.address(witnessPorts + 1),
+		})
 	}
 	if s.Gateways {
 		for i, region := range []string{east, west} {
 			port := gatewayPorts + 2*i
-			members = append(members, member{name: gatewayPrefix + region, site: gateways, http: s.address(port), grpc: s.address(port + 1)})
+			members = append(members, member{
+				name: gatewayPrefix + region, site: gateways, http: s.address(port), grpc: s.address(port + 1),
+			})
 		}
 	}
 	return members

@@ -45,14 +45,14 @@ type Options struct {
 	Memory string
 	// Settings are more flags for each node, such as "replace-after=5s".
 	Settings []string
-	// Tethered makes the cluster stop when the caller's process ends, however it ends.
-	// It is off, so that a cluster can outlive its starter. Set it in tests, to leave no process behind. Gain not measured. See
+	// Tethered makes the cluster stop when the caller's process ends, however it ends. It is off, so that a cluster can
+	// outlive its starter. Set it in tests, to leave no process behind. Gain not measured. See
 	// journal/decisions/local-cluster.md.
 	Tethered bool `json:"-"`
 }
 
-// Up starts a cluster, with whatever data the folder has, and returns once both regions serve.
-// If it fails, or its caller dies first, nothing is left running. But with ErrNeedsOperator the cluster runs, and is returned.
+// Up starts a cluster, with whatever data the folder has, and returns once both regions serve. If it fails, or its
+// caller dies first, nothing is left running. But with ErrNeedsOperator the cluster runs, and is returned.
 func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if o.Dir == "" {
 		return nil, errors.New("a cluster needs a folder")
@@ -131,7 +131,9 @@ func (c *Cluster) plan(o Options) (*state, error) {
 	if o.Binary == "" {
 		o.Binary, err = os.Executable()
 	}
-	s.Options, s.Blocks, s.nameIsNew = o, nil, s.Name == ""
+	s.Options = o
+	s.Blocks = nil
+	s.nameIsNew = s.Name == ""
 	folders, _ := os.ReadDir(c.path("data")) // A wipe leaves a node's folder, so without any this is a first start.
 	s.Unfounded = s.Unfounded || s.nameIsNew || len(folders) == 0
 	s.Name = cmp.Or(s.Name, "local-"+strings.ToLower(rand.Text()[:8]))

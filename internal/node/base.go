@@ -35,20 +35,28 @@ func newBase(ctx context.Context, c Common, site machine.Site) (*base, error) {
 	b.log = c.logger(b.logs)
 	slog.SetDefault(b.log)
 	// How long goroutines wait for a thread is a part of every stage of a write.
-	scheduler := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/sched/latencies:")})
-	b.registry.MustRegister(collectors.NewGoCollector(scheduler), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), api.BuildInfo())
+	scheduler := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{
+		Matcher: regexp.MustCompile("^/sched/latencies:"),
+	})
+	b.registry.MustRegister(collectors.NewGoCollector(scheduler),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), api.BuildInfo())
 	if c.Certs == "" {
 		return b, nil
 	}
 	var err error
-	if b.keys, err = certs.Load(c.Certs); err != nil {
+	b.keys, err = certs.Load(c.Certs)
+	if err != nil {
 		return nil, fmt.Errorf("certs: %w", err)
 	}
 	if self := (certs.Identity{Cluster: c.Cluster, Site: site, Name: c.Name}); b.keys.Identity != self {
-		return nil, fmt.Errorf("certs: the certificate in %s is for %s, but this process is %s", c.Certs, b.keys.Identity, self)
+		return nil, fmt.Errorf("certs: the certificate in %s is for %s, but this process is %s", c.Certs,
+			b.keys.Identity, self)
 	}
 	b.registry.MustRegister(prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "homeport_certificate_expiry_timestamp_seconds", Help: "When this process's certificate or its authority ends."},
+		prometheus.GaugeOpts{
+			Name: "homeport_certificate_expiry_timestamp_seconds",
+			Help: "When this process's certificate or its authority ends.",
+		},
 		func() float64 { return float64(b.keys.Expiry().Unix()) }))
 	go b.keys.Watch(ctx, b.log)
 	return b, nil
@@ -93,6 +101,7 @@ func (b *base) startProcess(shards int) (*process.Process, error) {
 	}
 	return process.Start(process.Config{
 		Cluster: b.Cluster, Shards: shards, Name: b.Name, Peer: machine.Peer{Site: b.site, Address: b.Peer},
-		Listener: api.GuardPeers(listener), Keys: b.keys, Proxy: proxy, Log: b.log, FlushLog: b.logs.Flush, Metrics: b.registry,
+		Listener: api.GuardPeers(listener), Keys: b.keys, Proxy: proxy, Log: b.log, FlushLog: b.logs.Flush,
+		Metrics: b.registry,
 	})
 }

@@ -93,7 +93,8 @@ func (c Common) problems() problems {
 	_, _, err := net.SplitHostPort(c.Bind)
 	p.unless(err != nil, "bind", "%q has a port: give only a host, such as 0.0.0.0", c.Bind)
 	p.unless(c.Proxy != "" || !c.ProxyOwnSite, "proxy-own-site", "there is no proxy")
-	p.unless(new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, "log-level", "%q is not debug, info, warn or error", c.LogLevel)
+	p.unless(new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, "log-level",
+		"%q is not debug, info, warn or error", c.LogLevel)
 	p.unless(c.LogFormat == "text" || c.LogFormat == "json", "log-format", "%q is neither text nor json", c.LogFormat)
 	return p
 }
@@ -155,7 +156,8 @@ func (c Common) checkListener(address string, secure bool) error {
 	}
 	host, _, _ := net.SplitHostPort(c.listenAddress(address))
 	if !secure && !c.Insecure && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return fmt.Errorf("%s is beyond loopback and would have no TLS: use --certs, or accept that with --insecure", c.listenAddress(address))
+		return fmt.Errorf("%s is beyond loopback and would have no TLS: use --certs, or accept that with --insecure",
+			c.listenAddress(address))
 	}
 	return nil
 }

@@ -63,7 +63,8 @@ func (g *gauges) ask() (*core.Vitals, *pb.StatusResponse) {
 	})
 	// A region's status asks every node. If every node's scrape asked for it, the cost would grow with
 	// the square of the region, so only the few that hold the directory do.
-	if g.vitals != nil && slices.ContainsFunc(g.vitals.Replicas, func(c replica.ReplicaReport) bool { return c.ID == replica.DirectoryGroup }) {
+	if g.vitals != nil &&
+		slices.ContainsFunc(g.vitals.Replicas, func(c replica.ReplicaReport) bool { return c.ID == replica.DirectoryGroup }) {
 		g.status = await(func(answer func(*pb.Response)) {
 			request := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
 			g.core.Submit("metrics", []*pb.Request{request}, func(response *pb.Response) { answer(response.CloneVT()) })
@@ -109,21 +110,31 @@ func (s sink) region(status *pb.StatusResponse) {
 	s.byState("homeport_region_witness", "1 for the witness's state, as the region sees it.", []string{"up", "down", "none"},
 		func(state string) float64 { return truth(status.Witness == state) })
 	s.gauge("homeport_region_term", "The term of the last takeover.", float64(status.Term))
-	s.gauge("homeport_region_other_deposed", "1 from taking over the other region until reinstating it.", truth(status.Deposed == status.Region.Other()))
+	s.gauge("homeport_region_other_deposed", "1 from taking over the other region until reinstating it.",
+		truth(status.Deposed == status.Region.Other()))
 	s.gauge("homeport_region_tenants", "Tenants that the region holds.", float64(status.Tenants))
 	s.gauge("homeport_region_tenants_owned", "Tenants that the region may write.", float64(status.TenantsOwned))
-	s.gauge("homeport_region_tenants_in_transit", "Tenants whose move was cut off, and which may have no writer.", float64(status.TenantsInTransit))
-	s.gauge("homeport_region_stranded_open", "Stranded writes that nobody has replayed or discarded; NaN if there are none so far, and more may come.", strandedOpen(status))
-	s.gauge("homeport_region_creations_open", "Stranded creations of tenants that nobody has replayed or discarded.", float64(status.CreationsOpen))
-	s.gauge("homeport_region_stranded_complete", "0 while the counts of stranded writes and creations are only lower bounds.", truth(status.StrandedComplete))
-	s.gauge("homeport_region_losses_open", "Possible losses of acknowledged writes that no operator has cleared.", float64(status.LossesOpen))
+	s.gauge("homeport_region_tenants_in_transit", "Tenants whose move was cut off, and which may have no writer.",
+		float64(status.TenantsInTransit))
+	s.gauge("homeport_region_stranded_open",
+		"Stranded writes that nobody has replayed or discarded; NaN if there are none so far, and more may come.",
+		strandedOpen(status))
+	s.gauge("homeport_region_creations_open", "Stranded creations of tenants that nobody has replayed or discarded.",
+		float64(status.CreationsOpen))
+	s.gauge("homeport_region_stranded_complete",
+		"0 while the counts of stranded writes and creations are only lower bounds.", truth(status.StrandedComplete))
+	s.gauge("homeport_region_losses_open", "Possible losses of acknowledged writes that no operator has cleared.",
+		float64(status.LossesOpen))
 	s.gauge("homeport_region_shards_silent", "Shards whose leader did not report.", float64(status.ShardsSilent))
 	s.gauge("homeport_region_shards_stalled", "Shards whose leader cannot commit writes.", float64(status.ShardsStalled))
 	s.gauge("homeport_region_link_up", "1 while the other region is in contact.", truth(status.Link.GetUp()))
 	s.gauge("homeport_region_lag_seconds", "How far behind the other region this one is, at most; +Inf if that is unknown.", seconds(status.Link.GetLagSeconds()))
-	s.gauge("homeport_region_catching_up", "1 from the region's return from an outage until its lag is normal.", truth(status.CatchingUp))
-	s.gauge("homeport_region_catch_up_seconds", "An estimate of the time until lag is normal; +Inf if there is none.", seconds(status.Link.GetCatchUpSeconds()))
-	s.gauge("homeport_region_backlog_events", "Log entries that the region has yet to send.", float64(status.Link.GetBacklogEvents()))
+	s.gauge("homeport_region_catching_up", "1 from the region's return from an outage until its lag is normal.",
+		truth(status.CatchingUp))
+	s.gauge("homeport_region_catch_up_seconds", "An estimate of the time until lag is normal; +Inf if there is none.",
+		seconds(status.Link.GetCatchUpSeconds()))
+	s.gauge("homeport_region_backlog_events", "Log entries that the region has yet to send.",
+		float64(status.Link.GetBacklogEvents()))
 }
 
 // strandedOpen is not a number while a zero would be untrue. That passes no threshold, and leaves a gap in a graph.
@@ -156,7 +167,8 @@ func (s sink) node(v *core.Vitals) {
 	}
 	s.damage(v)
 	s.gauge("homeport_lease_held", "1 while this node may acknowledge writes.", truth(v.HoldsLease))
-	s.counter("homeport_lease_lapses", "Times since this node started that its lease ran out and was then renewed.", float64(v.LeaseLapses))
+	s.counter("homeport_lease_lapses", "Times since this node started that its lease ran out and was then renewed.",
+		float64(v.LeaseLapses))
 	s.gauge("homeport_copies", "Copies on this node, the directory's included.", float64(len(v.Replicas)))
 	s.gauge("homeport_copies_behind", "Those that are not current, or do not vote yet.", float64(behind))
 	s.gauge("homeport_shards_led", "Shards that this node leads.", float64(len(v.Led)))
@@ -165,7 +177,8 @@ func (s sink) node(v *core.Vitals) {
 	s.gauge("homeport_store_strained", "1 while compaction is behind.", truth(v.Pressure.Strained))
 	if v.Pressure.DiskTotal > 0 {
 		step := max(v.Pressure.DiskTotal>>10, 1) // Anybody may scrape, and must not see what one write took.
-		s.gauge("homeport_disk_free_bytes", "Room on the data folder's disk, to a thousandth of its size.", float64(v.Pressure.DiskFree/step*step))
+		s.gauge("homeport_disk_free_bytes", "Room on the data folder's disk, to a thousandth of its size.",
+			float64(v.Pressure.DiskFree/step*step))
 		s.gauge("homeport_disk_size_bytes", "Size of the data folder's disk.", float64(v.Pressure.DiskTotal))
 	}
 }
@@ -177,7 +190,8 @@ func (s sink) damage(v *core.Vitals) {
 	}
 	s.gauge("homeport_values_damaged", "Values that this node cannot read from its disk, and one for each damaged index.", damaged)
 	s.gauge("homeport_values_unrepairable", "Those that no replica within reach has supplied.", lost)
-	s.counter("homeport_values_repaired", "Damaged values that this node has got rid of since it started.", float64(v.Repaired))
+	s.counter("homeport_values_repaired", "Damaged values that this node has got rid of since it started.",
+		float64(v.Repaired))
 	s.gauge("homeport_copies_held", "Copies that apply nothing until their damage is repaired.", held)
 }
 

@@ -52,11 +52,13 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	n := &node{config: c}
 	n.region, _ = pb.ParseRegion(c.Region)
-	if n.base, err = newBase(ctx, c.Common, machine.Site(n.region)); err != nil {
+	n.base, err = newBase(ctx, c.Common, machine.Site(n.region))
+	if err != nil {
 		return err
 	}
 	defer n.logs.Flush()
-	if n.token, err = certs.ReadToken(c.AdminTokenFile); err != nil {
+	n.token, err = certs.ReadToken(c.AdminTokenFile)
+	if err != nil {
 		return fmt.Errorf("admin-token-file: %w", err)
 	}
 	folder, err := claimFolder(osfs.FS{}, c.Data)
@@ -131,8 +133,9 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 	}
 	server := api.New(api.Config{
 		Backend: running, Usage: running.Usage(), Node: n.Name, Region: n.region, AdminToken: n.token,
-		MemoryBytes: int(memory.Callers(n.config.Memory)), TLS: n.forClients(), Registry: n.registry, Log: n.log, RemoteURLs: running.RemoteURLs,
-		Keys: n.keys,
+		MemoryBytes: int(memory.Callers(n.config.Memory)), TLS: n.forClients(), Registry: n.registry, Log: n.log,
+		RemoteURLs: running.RemoteURLs,
+		Keys:       n.keys,
 	})
 	n.traffic.server.Store(server)
 	go threads.Govern(ctx) // only now: the parts above size themselves by GOMAXPROCS, which this lowers

@@ -43,10 +43,12 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	Stat() (fs.FileInfo, error)
-	// Sync makes the file durable. SyncData does too, but may leave out what is not needed to read it, such as its times.
+	// Sync makes the file durable. SyncData does too, but may leave out what is not needed to read it, such as its
+	// times.
 	Sync() error
 	SyncData() error
-	// WriteBack starts to send the first length bytes to the disk, so that a later sync is short. It makes nothing durable.
+	// WriteBack starts to send the first length bytes to the disk, so that a later sync is short. It makes nothing
+	// durable.
 	WriteBack(length int64) error
 	// Preallocate reserves room on the disk where the system can, and leaves the file's size as it is.
 	Preallocate(offset, length int64) error

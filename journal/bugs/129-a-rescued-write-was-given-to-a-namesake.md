@@ -5,7 +5,7 @@ The disk returns with no index, and with every version of Alice's row destroyed.
 
 **The cause.** If the files knew of only one tenant of a name, any write of a later epoch than its first was taken for that tenant's.
 
-**The fix.** The files must show that tenant under the write's very epoch (`onlyTenant` in `shard/unindexed.go`). Otherwise the write is nobody's, and no tenant's token sees it.
+**The fix.** The files must show that tenant under the write's very epoch (`onlyTenant` in `shard/salvage/unindexed.go`). Otherwise the write is nobody's, and no tenant's token sees it.
 
 **The test** is `TestAWriteOfAnImportIsNotGivenToTheOnlyTenantThatTheFilesKnow`.
 

@@ -56,7 +56,7 @@ The tests of these three are in `test/stories/ledger/lost_decisions_test.go` and
 A decision from before that table has no name, and is not made again.
 
 **Entries that no index locates.** A write was not filed if the pages that located its entry and its record were both destroyed. To search the bare segments for bytes that parse as an entry would have let a tenant put such bytes in a document,
-and have a write filed in another's name. Runs of the logs now have [sealed labels](60-damage-to-one-thing-stopped-a-shard.md), by which the replica finds them (`shard/unindexed.go`). Their items have `may_be_in_force`, since a file may still have a run of an abandoned branch.
+and have a write filed in another's name. Runs of the logs now have [sealed labels](60-damage-to-one-thing-stopped-a-shard.md), by which the replica finds them (`shard/salvage/unindexed.go`). Their items have `may_be_in_force`, since a file may still have a run of an abandoned branch.
 The test is `TestAWriteThatDestroyedPagesOfAReturningDiskHideReachesTheLedger`.
 
 At first only the logs had labels, so a write was still lost if its entry had been trimmed or destroyed too. Records, items of the ledger, tenants' rows and settings now have them as well. The replica sets aside each version that it finds

@@ -5,7 +5,7 @@ the write reached no ledger, and its file was deleted.
 
 **The cause.** A start kept a damaged stretch of the log only for the groups whose proposals it could see there. Sectors that the disk refused read as zeros, and so were kept for nobody.
 
-**The fix.** A gap in a file of which the disk has refused any sector is kept for every group (`noteUnread` in `replica/salvage.go`). A group that has lost nothing lets go of it once it is ready.
+**The fix.** A gap in a file of which the disk has refused any sector is kept for every group (`noteUnread` in `wal/unreadable.go`). A group that has lost nothing lets go of it once it is ready.
 One that reports a possible loss reads it every 30 seconds until the disk has returned it all, and hands its writes to the ledger.
 
 **The test** is `TestAWriteThatAStartCouldNotReadIsRescuedWhenTheDiskRecovers`.

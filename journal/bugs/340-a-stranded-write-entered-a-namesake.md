@@ -7,8 +7,8 @@ A replay without force then put West's three writes into the new tenant. No dele
 
 **Fix.** A write from before the present tenant's first epoch belongs to the ledger's last creation before it, and enters no other tenant until that is forced.
 
-**Still open.** The deletion of the new tenant takes such writes with it. The audit trail counts them. The remedy is that of [341](341-writes-to-a-revived-tenant-outlive-its-deletion.md).
+The deletion of the new tenant also erased such writes. Each now says whose it is ([341](341-writes-to-a-revived-tenant-outlive-its-deletion.md)), and the epochs judge only those that cannot.
 
-**Tests.** `TestAWriteStrandedApartFromItsCreationDoesNotEnterANamesake`.
+**Tests.** `TestAWriteStrandedApartFromItsCreationDoesNotEnterANamesake`, `TestADeletionSparesAWriteThatWasStrandedApartFromItsCreation`.
 
 **Found by** the simulator, once its checker knew whose each document is: one seed in 5,000.

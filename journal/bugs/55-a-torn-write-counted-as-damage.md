@@ -5,7 +5,7 @@ No synced byte was lost, so the operator's standing word was true. Yet both regi
 
 **The cause.** Bad bytes with an intact record after them were always a gap, and a log with a gap is known to lack something, which no standing word covers.
 
-**The fix.** Each write to the log ends with a record that says where it began (`replica/torn.go`). A gap that lies in the log's last write is torn, and leaves the standing word in force.
+**The fix.** Each write to the log ends with a record that says where it began (`wal/torn.go`). A gap that lies in the log's last write is torn, and leaves the standing word in force.
 It is still filled from other replicas if it can be, and the disk never passes for proved. The next file of the log repeats the verdict, so it outlasts further restarts, and
 damage to a write that some start has seen whole is never taken for a tear. A log from before this change has no such records, and its gaps are all damage.
 

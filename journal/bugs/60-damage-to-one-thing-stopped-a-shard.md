@@ -44,7 +44,7 @@ The scrub does not read footers. That breaks no promise: a footer is checked whe
 
 **Labels.** The footers do not help if one that is needed is damaged in both its files, or with a page that is. So each run of the outbox and the inbox now follows a label with its key, sealed with the secret of the node's Raft log
 (`segments/label.go`). A shard gives way even if no index locates some unsent entries. Before a replica's keys are replaced, it searches its files for those entries, sets them aside for the ledger, and keeps a copy of the files, with an alarm,
-just as [a returning disk does](13-a-returning-replica-was-erased-with-its-unsent-writes.md). A reassembled state claims only the entries that the other region has, so the followers know to do that too (`Holdings` in `shard/owed.go`).
+just as [a returning disk does](13-a-returning-replica-was-erased-with-its-unsent-writes.md). A reassembled state claims only the entries that the other region has, so the followers know to do that too (`Holdings` in `shard/salvage`).
 A loss window is listed. If an entry's bytes are destroyed on every replica, to wait would not bring them back.
 
 We did not put what is found into the reassembled state. A label cannot say that its run is in force, and a run of an abandoned branch would take another write's token. So the writes are filed as `outcome_unknown`, with `may_be_in_force`.

@@ -5,7 +5,7 @@ A possible loss was listed, and the write reached the ledger only if the missing
 
 **The cause.** A gap in the last write of a log counts as torn ([bug 55](55-a-torn-write-counted-as-damage.md)), and the standing word covers a tear. But the last write may have been synced and acknowledged.
 
-**The fix.** A node with `vouch-after` counts a write as durable only once another has been synced after it, ending at least a sector further on (`follow` in `replica/torn.go`). So the last write never holds anything that was acknowledged, and the shard waits for the missing node.
+**The fix.** A node with `vouch-after` counts a write as durable only once another has been synced after it, ending at least a sector further on (`follow` in `replica/sync.go`). So the last write never holds anything that was acknowledged, and the shard waits for the missing node.
 
 To add that second write lazily would have cost no time, but would only have narrowed the window. To write the end of each write twice would not do either: a disk may keep any sectors of a torn write, so only a later write shows that a sync had ended.
 

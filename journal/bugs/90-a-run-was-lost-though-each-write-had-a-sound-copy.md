@@ -4,7 +4,7 @@
 
 **Cause.** The two copies differed in 19 bytes, and only the run's checksum said which copy was right in each. Repair combines at most ten, since each try has one chance in four billion of passing by accident.
 
-**Fix.** Each write has a fingerprint of its own, of 64 bits. Repair now settles the writes one at a time by those, and the run's checksum then judges the whole (`settleWrites` in `shard/rebuild.go`).
+**Fix.** Each write has a fingerprint of its own, of 64 bits. Repair now settles the writes one at a time by those, and the run's checksum then judges the whole (`settleWrites` in `shard/rebuild`).
 The checksum is linear, so we could have solved for all 19 at once. But had the true value not been among the combinations, one in 8,000 such searches would have given a wrong one.
 
 **Test.** `TestARunWhoseTwoCopiesAreDamagedInManyWritesIsRebuilt`, in `internal/core/shard`. The seed passes on that commit with this fix alone.

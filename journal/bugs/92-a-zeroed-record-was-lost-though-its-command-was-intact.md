@@ -4,7 +4,7 @@
 
 **Cause.** A record begins with its write's offset, epoch and `seq`. Repair took those from the entry or from the idempotency record, and this write had no key.
 
-**Fix.** The offset lies in a run that cannot be read, and the `seq` between those of the tenant's writes on either side. Repair tries those places, up to 1,024, and the record's checksum judges (`shard/unplaced.go`).
+**Fix.** The offset lies in a run that cannot be read, and the `seq` between those of the tenant's writes on either side. Repair tries those places, up to 1,024, and the record's checksum judges (`shard/rebuild/unplaced.go`).
 
 **Test.** `TestAZeroedRecordIsMadeAgainFromACommandAloneThoughItsRunIsLost`, in `internal/core/shard`.
 

@@ -155,10 +155,10 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
   (`completeFromCommands`), and the seed passes, on the same course and with the checker unchanged.
 - **We supposed that a record which a simulated run had lost was intact nowhere.** We made 2,000 runs in which regions return to old disks of different ages and stores are ruined, and in each one that ended with a lost record we searched
   every file for bytes that would give the record's checksum. There were two such runs, and every one of the documents that we looked for was there, in an entry of a log or in a command. The search went by the record's remains, and a zeroed
-  sector leaves none. A record is now made again from any write of its key (`remake` in `shard/rebuild.go`). One of those runs then passes on the same course. The other takes another course, and its shard stops.
+  sector leaves none. A record is now made again from any write of its key (`remake` in `shard/rebuild`). One of those runs then passes on the same course. The other takes another course, and its shard stops.
 - **We were again ready to teach the checker about incomplete items,** when seed 1060002216 filed one of a write's three puts. We listed every place that had each document, ten times a simulated second. After a return to old disks
   one replica had the write. Its entry and one record were damaged in the same document, whose only sound copy lay in a retired log file. The file's new use had ended in the middle of that command, so its label was gone and the search passed it over.
-  The other missing put was intact in the damaged entry. The search now ends by offering every run of bytes in the log's files that is framed as a document of the right size, and the checksum judges (`Scavenge` in `shard/rebuild.go`).
+  The other missing put was intact in the damaged entry. The search now ends by offering every run of bytes in the log's files that is framed as a document of the right size, and the checksum judges (`Scavenge` in `shard/rebuild`).
   The seed keeps its course up to that repair, and then needs no re-seed. We did not correct single bits by their checksum instead: that would pass the simulator, whose faults flip one bit, and do nothing for a damaged sector.
 - **Four of 30,000 seeds ended with damage after a loss of disks, and they looked alike.** We again listed every file that had each document, twenty times a simulated second, and found three causes.
   - In 1061008957 the system was wrong. A run of the outbox shared a segment with the index, so it had a mirror. On two replicas the segment was zeroed, and the mirror was damaged elsewhere in the run than the third replica was.
@@ -180,7 +180,7 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
 
 - **Seed 1061013062 was a real loss, and we first suspected `Scavenge`,** since the seed passed without it. It had only changed the course. Two replicas had a run of the outbox, each damaged in several documents, and the third was empty.
   Every document was sound in a record or in one of the two runs. But the search ranked copies by distance alone, and a bad copy of a sound document is as near as a sound copy of a bad one, so there were too many to combine.
-  The shard stayed held, was reassembled, and filed writes in part. Now a copy from a value or a proposal that passed its checksum is taken first, and only the bytes that are still disputed are combined (`restoreBytes` in `shard/rebuild.go`).
+  The shard stayed held, was reassembled, and filed writes in part. Now a copy from a value or a proposal that passed its checksum is taken first, and only the bytes that are still disputed are combined (`restoreBytes` in `shard/rebuild`).
   The seed keeps its course until that mend first repairs something, and needs no re-seed. Trying more combinations instead would have let a wrong value pass the checksum more often.
 - A lost outbox was dropped only at a tick, every ten seconds, while a shard that sends nothing changes its leader after eight. It is now dropped at once.
 - Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.

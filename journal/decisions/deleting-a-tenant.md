@@ -4,7 +4,7 @@
 
 A customer who leaves may demand that its data goes. Everything else in Homeport is built so that nothing goes: a takeover
 undoes entries, the ledger keeps what was undone, and an old disk hands over whatever it alone has. A deletion has to get
-past all three, and must then reach bytes that no key names any more. [api.md](../../docs/api.md#deleting-a-tenant) has the
+past all three, and must then reach bytes that no key names any more. [api.md](../../docs/admin-api.md#deleting-a-tenant) has the
 promises and their limits, and [architecture.md](../../docs/architecture.md#deleting-a-tenant) the steps.
 
 ## The roofline
@@ -24,6 +24,7 @@ index says where dead values lie, so that is the shard's whole store: once on ea
 | How do the logs lose the writes? | Readers are not shown them, and they are trimmed as usual, at the latest after 30 minutes | Trimming at once resets every consumer of the shard's feed. Rewriting runs changes entries that a stale region or a repair may be sent |
 | How do the files? | Each replica compacts all its segments, deletes its node's Raft log files, and records a mark | Waiting for the daily compaction misses the hour, and an idle node never writes over its Raft log |
 | Who says `purged`? | Every member, also one with no replica now | The shard's replicas alone: a drained node still has the writes in its Raft log |
+| How is a repeat known? | The condemning entry names the request, which both regions keep for ever ([366](../bugs/366-a-repeat-in-the-other-region-deletes-the-next-tenant.md)) | The directory alone, which the other region cannot see. The tombstone, which a takeover undoes and the next deletion replaces |
 | How does `restore` know? | The backup's epoch is at most the deleted tenant's last | Comparing times: a wrong calendar would bring a tenant back |
 
 ## Measured

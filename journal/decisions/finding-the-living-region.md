@@ -31,7 +31,7 @@ but its memory and its requests' deadlines would then have to cover the longest 
 ## Measured
 
 East is frozen under 6,000 writes and 60,000 reads a second, with 2,000 tenants, on one busy machine. The servers are those of `aaf5576` in both rows, and
-the fault is made from outside. One run each; [performance.md](../../docs/performance.md) has the full size.
+the fault is made from outside. One run each; [another entry](../findings/figures-of-the-first-release.md) has the full size.
 
 | | Longest read | Read p99 in the next 20 s | Refused while no region could write |
 |---|---|---|---|

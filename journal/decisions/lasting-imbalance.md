@@ -63,4 +63,4 @@ But a full disk refuses the writes of all its shards, and has no room for a cut'
 
 The simulator's regions have at most five nodes, so one cell. We ran 80 seeds with six to nine, and with a balancer altered to act every second, which made 1,300 plans. One failed, on the check of lag.
 A move had just exchanged one voter while another was paused. Both regions then lost power, and the third voter came back on a disk from before the exchange. The former voters restarted the group without the newcomer,
-which alone had the last write. The loss was listed, and no check of writes failed. A drain takes the same steps. This is not mended.
+which alone had the last write. The loss was listed, and no check of writes failed. A drain takes the same steps. It was [bug 391](../bugs/391-one-old-disk-undid-a-move.md).

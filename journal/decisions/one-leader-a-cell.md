@@ -33,7 +33,7 @@ leaders, and the twin cell had three links. Wider gaps only trade those costs fo
 packs all of a cell's documents, and a bulk load fell from 498,000 to 422,000 records a second (one run each). A hot tenant shares its
 leader with its whole cell. The paces of catching up were a node's, and had to be raised.
 
-Whole runs of ten minutes afterwards gave 18 to 42 ms on 17 cores, by the machines and the hour; [performance.md](../../docs/performance.md) has each.
+Whole runs of ten minutes afterwards gave 18 to 42 ms on 17 cores, by the machines and the hour; [another entry](../findings/earlier-figures.md) has each.
 
 ## Far writes, and BBR
 

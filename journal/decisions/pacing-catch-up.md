@@ -17,7 +17,7 @@ the usual 95th percentile. Re-seeds, undo and moves share the pace. Entries go u
 | Adaptive, no clients | 144,000, its start included | |
 
 One run each, on a busy machine. The adaptive pace misses its goal of twice the steady p99 there: it steers by the 95th percentile, which a tenth of a second can measure,
-and the 99th grew more. On the full-size cluster its first version gave 22.5 and 33 ms, at 49,500 events a second. [performance.md](../../docs/performance.md) has the later figures.
+and the 99th grew more. On the full-size cluster its first version gave 22.5 and 33 ms, at 49,500 events a second. [Another entry](../findings/figures-of-the-first-release.md) has the later figures.
 
 **What was wrong at first.**
 

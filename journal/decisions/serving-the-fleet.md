@@ -3,7 +3,7 @@
 2027-01-05
 
 **The problem.** At full size, write p99 was 19 ms from 4 processes, 60 ms from 48 and 266 ms from 192, on the same servers. The nodes' own CPU hardly rose, but their machines' did: the kernel pays
-for each packet, and a quiet process has nothing to batch. [performance.md](../../docs/performance.md#the-fleet) has the final figures. This page has the options, each from one run of 13 to 16 seconds on noisy hosts.
+for each packet, and a quiet process has nothing to batch. [Another entry](../findings/figures-of-the-first-release.md#the-fleet) has the final figures. This page has the options, each from one run of 13 to 16 seconds on noisy hosts.
 
 ## Half of the miss was the generator's
 

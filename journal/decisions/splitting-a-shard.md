@@ -1,6 +1,6 @@
 # Splitting a shard
 
-**The product cannot split a shard.** The code is in the history alone, as the commits `69f77db3..37cc2b8b`, which this entry calls the branch.
+**The product cannot split a shard.** The code is in the history alone, as the commits `21c2cadf..b09ca1fd`, which this entry calls the branch. An earlier state of it is `69f77db3..37cc2b8b`.
 
 ## The problem
 
@@ -41,72 +41,88 @@ Five rules are new:
 
 ## Where it stands
 
-**It is built, and is not ready for main.** The bar is 5,000 fresh seeds with every fault on, and neither sweep below was clean.
+**It is not ready. The bar is 5,000 fresh seeds with every fault on, and no sweep has been clean.** No traced failure is a wrong record
+or a lost write that a split caused. Most need no split. One fault of splitting is open, and some failures are untraced.
 
 Built: `shard split`, `tenant isolate`, splitting as a cluster grows, REST, gRPC, the Go client, and a guide.
 The feed's cursors, purges and moves follow a split. Begin reading at `internal/core/shard/split.go`. The stories are in
 `test/stories/splits`, and any seed with a 7 in the place of ten millions splits shards.
 
-| Measured | Longest request |
+| Measured once, on a crowded machine | Result |
 |---|---|
-| A story, with writes that need both regions | 299 ms of simulated time |
-| One run of `SCALE=0.02 benchmarks/split/run`, on a crowded machine | A write 82 ms, a far write 153 ms, a read 303 ms. The split took 3.0 s, and no request failed |
+| A story, with writes that need both regions | The longest request took 299 ms of simulated time |
+| `SCALE=0.02 benchmarks/split/run` | Longest: a write 82 ms, a far write 153 ms, a read 303 ms. The split took 3.0 s, and no request failed |
+| 150,000 records, 188 writes and 900 reads a second. `local add` in both regions made one shard four, and two orders made them six | No wrong answer, lost write or miss. Longest: a write 167 ms, a read 395 ms |
+| `test/faults`: a node dies in one split, and a region in the next | The history of 3,774 calls keeps every promise |
 
-The goal of 1 s has not been measured at full size.
+The stories, the core's tests, `test/contract` and `test/upgrade` pass, and the 14 mutants of splits have each been caught. Of the kept seeds,
+1061003835 and 1022007935 failed, as they did without splitting. The goal of 1 s has not been measured at full size.
 
 ### The sweeps
 
-Seeds from 3,070,000,000 have every fault. Those from 153,570,000,000 also have deletions, the feed, stock and bulk loads.
-Any change to the core changes what a seed does, so a seed that passes on a later commit proves nothing.
+Any change to the core changes what a seed does, so a seed that passes on a later commit proves nothing. "Copies" are seeds from
+3,070,000,000. The others have damage, stories, or deletions and the feed.
 
-The second sweep, on b0a90931, was stopped early. Of 2,500 seeds of the first kind 7 failed, and of 575 of
-the second none. **None of these has been traced to its cause.** The last column is a guess.
+| Commit | Copies | Failed | Others | Failed |
+|---|---|---|---|---|
+| Three early ones | 4,000 | 9 | 1,000 | 15 |
+| b0a90931 | 2,500 | 7 | 575 | 0 |
+| 8603a643, fd3bacfc and 84838cd1 | 5,160 | 3 | 1,190 | 3 |
+| ce5b48d6 | 5,000 | 6 | 740 | 4 |
+| 2dccee3f, stopped early | 4,110 | 6 | | |
 
-| Seed | Failure | Note |
+The early sweeps found three faults of splitting, in lag, loss windows and erased entries; aa23ff2e has that list. The later ones found
+these, which are also fixed:
+
+| Seeds | Fault | Rule |
 |---|---|---|
-| 3070010155 | P1: a write acknowledged in both regions ends in the ledger | East lost its disks, and took over on a false word. The answer took 3 ms, so it may be a repeat that the checker misdates |
-| 3070010209 | P1: East showed West's writes, which did not survive | Two histories of West each divided, and an operator chose at the fork. Look at this first |
-| 3070010313 | A status understates lag | |
-| 3070010300 | A node is never ready | |
-| 3070011514 | The cluster never rests | East waits for a missing voter, with a split unfinished. That would break the promise of no operator |
-| 3070012203 | The cluster never rests | |
-| 3070011935 | A node keeps a replica that has moved away | The same complaint as 3070002955 below |
+| 3071000338 | The regions divided at different points in filing a takeover's writes. A re-seed of one half then left their counts different | No shard divides by choice until its ledger is complete |
+| 3070011514, 1070000060, 2071000093, 3074001602 | A voter of a new child died before its first election, so the split waited for ever, while the parent served | The child is founded again, on two nodes that are up |
+| 3071001639 | A child was founded twice, with different voters, and Raft took the two first entries for one | A pair founds in a later term |
 
-The first sweep ran 4,000 and 1,000 seeds while the code changed, and 24 failed. A is 69837412, B the tree soon after fd43f71b, and C
-a1da30a0. No branch keeps those: A was on main's e0e67321, and B and C on 39fb5e4f. `…` stands for 15357000.
+**Founding a group in the midst of faults was the weak point,** since until now that happened only at `init`. The guess had been the
+division itself. One window may be left: a region that restarts without a node in the milliseconds after a child's first election.
 
-| Seeds | Failure | State |
+Faults of the checkers:
+
+| Seed | Cause |
+|---|---|
+| 3070010155 | The repeat of a `both` write was dated by its own call |
+| 3070010209 | An operator's choice at a fork was not taken to give up the other side |
+| 3070011935 | A voter had to leave, though the node that was to replace it was destroyed |
+| 1071000076 | A child that was not yet born counted as awaiting confirmation |
+
+Failures that need no split. The reason for saying so is given where the seed was not followed to a fix.
+
+| Seed | Failure | Why it is not of splitting |
 |---|---|---|
-| A: …1088, 3070002037, 3070002318 | A node whose map lacked a split understated lag | Fixed |
-| B: 3070002433, 3070002800, 3070002908 | A child's loss window named its parent's log | Fixed |
-| A: …1300. B: …1545 | A foreign entry was marked erased in one region only | Fixed |
-| A: …1041, …1093, …1241. B or C: …1456, …1469, …1620, …1704 | A consumer of the feed ends with another tenant than the store | The first two lost it whole with the disks, and …1041 has no split. Main's checker now excuses that |
-| B: …1362 | A token is called stranded, and its write survived | Open. The run has no split |
-| B: …1536 | A tenant has its namesake's records | Open. The run has no split |
-| C: …1683. B: …1548 | A deleted tenant's document stays in the ledger | Open. In the first, the tenant's shard never split |
-| C: …1783, …1949 | A tenant is shown after its deletion is done | Open. In the first, that is before any split |
-| C: 3070004527 | P2: an answer under an epoch that had ended | Open. It is before any division |
-| A: 3070001980 | A replica on an old disk never rejoins a group that has moved | Open. The group is a child |
-| B: 3070002955 | A child moves to a node that has just been destroyed, and its old replica stays | Open. The replica is still a voter, so the check may be too strict |
-
-### Two stories fail
-
-`TestAMoveWhoseAnswerWasLostCountsAsRecorded` and `TestALatecomerThatIsStillAwaitedAddsNoDowntime`, in `test/stories/copies`, pass on
-main and fail here. Neither splits a shard. Both pass if the mirror does not open its line to children, which draws one random number as a
-node starts. So they seem to depend on luck, and the second may show a real fault: an epoch bump after a short restart. That draw also
-shifts every kept seed.
+| 3070010300, 3070012203, 3071000536, 3070010313 | Rival replicas that never rejoined or diverged, and a wrong surrender | Fixed without it, as bugs 450, 392 and 372 among others |
+| 3074001252, 74000193 | An item of unknown outcome, and a wait for a word, under `vouch-after` | The checker lacked both cases |
+| 3074001978 | A loss of disks is not listed | The re-seed comes before the first division |
+| 3074002491 | Epochs fall after rival takeovers and lost disks | They do in a shard that never split |
+| 3074003485 | Epochs fall on copies of a region | Those copies had not divided |
+| 3074003622 | The faults never end | No split is ordered |
+| 153674000054 | A token is called stranded, and its write survives | Its shard never splits |
+| 153674000050, 2074000090 | A directory elects nobody, and a takeover never comes | A guess: both are waits of the directory |
 
 ### What is left
 
-1. Trace the seven seeds and the two stories, and sweep again.
-2. Run the whole suite. On this branch these have never run to their end: `test/contract` (so its test of splits has never passed), the
-   kept seeds, the stories of `damage` and those after `moves` but for `splits`, and every other test on real processes, `test/upgrade`
-   included. So it is not shown that a cluster which never splits behaves as before.
-3. Plant three mutants again. Of the ten in `test/mutants/splits_test.go`, seven were caught. The stories of these were then made
-   stricter: a parent that goes on serving, one that answers for its child's feed, and a child that counts as behind.
-4. Run `benchmarks/split/run` at full size, and watch real processes split by themselves after `local add`.
-5. Have someone else review the changes to the checkers (`test/history`, `test/simulation`), and record clients across a split on real
-   processes. `test/history/recorder` does not yet pass on a split or a `shard_count`.
+These fail on 2dccee3f:
+
+| Seed | Failure | State |
+|---|---|---|
+| 3075002784 | A split never ends, while its parent serves | **Of splitting.** Copies of machines founded the child on two pairs that share a node, and neither can elect a leader |
+| 3075001409 | A deposed region holds a lease | Untraced. Its splits had ended 14 s before the fault |
+| 3075002058 | P4: a write that was refused is applied | Untraced. The refusal is 15 s before any split |
+| 3075001709 | P3: a token is called stranded, and its write survives | Untraced. Its shard never splits |
+| 3075001237 | P5: the regions list different losses | Untraced. No split is ordered |
+| 3075004028 | P1: a `both` write ends in the ledger | Its shard never splits, and an operator kept the other side of its fork. Probably the checker |
+
+1. Form a child in a way that needs no pairs. Three patches to that have each left a hole. A child that is not yet born has nothing of
+   value, so the directory could give up its group and name a fresh one.
+2. A clean sweep. That takes a core which passes 5,000 such seeds without splits; about one in 1,000 seems to fail.
+3. `benchmarks/split/run` at full size.
+4. A second reader for the changes to `test/history` and `test/simulation`.
 
 ### What it costs
 

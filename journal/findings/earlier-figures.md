@@ -68,11 +68,11 @@ Latency after it counts the generator's own backlog, and took up to 15 s to be n
 **Refusals around a fault** passed the 0.01% that a figure may have in two places: 0.5 to 0.7% of the 30 s around a region's death, nearly all `overloaded`, and 0.15 to 0.5% of
 the same 30 s in `stale-return`. In the third `disk-lost`, one write took 3.3 s.
 
-![The peak, run 4](../../docs/images/peak.svg)
-![A machine stalls, and another dies; run 1](../../docs/images/machine-dies.svg)
-![A 20-minute cut, and the drain; run 3](../../docs/images/cut-and-drain.svg)
-![A region dies; run 1](../../docs/images/region-dies.svg)
-![A region returns with three minutes of unreplicated writes; run 1](../../docs/images/stale-return.svg)
+![The peak, run 4](../images/peak.svg)
+![A machine stalls, and another dies; run 1](../images/machine-dies.svg)
+![A 20-minute cut, and the drain; run 3](../images/cut-and-drain.svg)
+![A region dies; run 1](../images/region-dies.svg)
+![A region returns with three minutes of unreplicated writes; run 1](../images/stale-return.svg)
 
 ## Other shapes
 

@@ -38,7 +38,7 @@ These are of `c797469`, on 2027-01-05, each beside `ddda5ad`. Times are in ms, r
 
 ### At full size, on overloaded hosts
 
-The machines were [as below](../../docs/performance.md#at-full-size), but their hosts were so busy that they ran at about half speed. `ddda5ad` took 18 cores there and had a write p99 of 28 to 37 ms, where it had taken 11.9 cores and 12 ms.
+The machines were [as before](figures-of-the-first-release.md#at-full-size), but their hosts were so busy that they ran at about half speed. `ddda5ad` took 18 cores there and had a write p99 of 28 to 37 ms, where it had taken 11.9 cores and 12 ms.
 So these runs can be compared only with each other, and we gave up the other rows. [The journal](on-overloaded-hosts.md) has what they showed.
 
 | The peak, in three periods of 20 s, 40 s after a restart of every node | Write p99 | Read p99 | Server cores | Missed in the first 40 s |

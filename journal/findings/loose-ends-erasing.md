@@ -25,7 +25,7 @@ We listed each call that removes, renames or replaces a file, drops entries of a
 | A replica's Raft log | `closeLog` in `replica/erase.go` | Its entries are kept, or `destroy` has just set aside what they owed |
 | Entries that a checkpoint or a snapshot replaces | `truncateThrough` and `restartAt` | The checkpoint is durable. Entries beyond a gap are given up, and so kept |
 | Entries that were given up | `tendKept` in `replica/kept.go` | They have been rescued, and the replica is ready and undamaged |
-| A file of the Raft log | `seal` in `replica/logstore.go` | It is retired, no head keeps it, and the store has been scrubbed |
+| A file of the Raft log | `Seal` in `wal/sync.go` | It is retired, no head keeps it, and the store has been scrubbed |
 | The bank that a re-seed replaced | `releaseOldBank` in `shard/staging.go` | Its unsent entries were salvaged, and the new bank lacks nothing or the old one has been searched |
 | Half a snapshot | `dropStaged` in `shard/staging.go` | The bank in use is untouched, and the sender has the original |
 | Runs of a region's log | `drop` in `shard/runs.go` | The other region has them, or is to be re-seeded from the records |

@@ -184,4 +184,40 @@ most often the wait for an epoch bump. That is a comfort, but the first rule cou
 | take a paused rival's word; erase a contradicted history and report no loss; prove a replica current by another history | The stories ended well all the same | Tests that hand a replica one message |
 | trust a stale replica; raise no epoch while the other region has its lease; use an epoch bump that is not agreed; expire keys while a region is deposed; take no notice of unanswered probes | The named test no longer depends on the rule | Another test already caught each, and is named |
 
+## All of them a third time, after the packages were split
+
+| On `21c2cadf` | |
+|---|---|
+| Planted | 820 |
+| Did not compile | 0 |
+| Caught | 783 |
+| Survived | 37 |
+
+A build for each would have taken well over an hour on nine busy cores. So only those that change a declaration or need
+real processes had to go through the overlay. The rest were built into one scratch copy of the tree, as copies of
+their functions that an environment variable selects. Each named test ran with its bug and without it, in half an hour.
+Two runs of the simulator were cut off at four minutes, when seeds had already failed. They count as caught, since one
+such seed of each failed again with the bug and passed without it. The kept seeds did not run to their end.
+
+`6d9cb811` deals with the survivors. The 35 that remain were then caught through the overlay, as were four that had
+been added meanwhile. The other 783 were not all planted again on that commit.
+
+| Survivors | Why | Now |
+|---|---|---|
+| 4: the lease check after the commit, a confirmation from memory, a surrender for another founding, a word for a later history | The grant to a shard's history covers them | Both rules are taken out |
+| 2: a lost quota replaces a later one | Generations are compared first | The same |
+| 1: credentials on old disks | A directory that is not confirmed grants nothing | The same |
+| 1: filed writes that have yet to cross | The shard also waits for an epoch bump | The same |
+| 4 | The named test no longer depends on the rule | Another test already caught each, and is named |
+| 23: nine in the lease's keeper, six in the shard and its ledger, five in the replica, and one each in the store, the router and the client | The named test ended well all the same. What covers for each was not traced | 19 small tests that ask the rule directly |
+| 2, in the simulator's stories: a confirmation from memory, and conceding while the log holds a takeover | The stories no longer find them | Deleted; each has a twin with the same edit, which is caught |
+
+Where both rules are taken out, the test still passes without the second alone, so the catch does depend on the first.
+A test that asks a rule directly shows that the rule is there, and not that a cluster still needs it.
+
+`make fuzz` on `06a6b86a`, at 10 s for each of 30 targets: 29 passed, and `FuzzAlignment` failed. An entry of term 0
+just past the end of a fragment makes the log's replay panic in `place`, because `TermAt` also gives 0 for an index
+that it lacks. The record needs a valid checksum, and Raft's terms begin at 1. The input is
+`"\x00\x04\x00\x00\x01\x00"`. With a check of the index added there, it passed, and so did 134,000 further inputs.
+
 CI only checks that each edit still applies. So run `make mutants` after any change of the protocol.

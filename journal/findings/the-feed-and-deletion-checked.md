@@ -29,3 +29,20 @@ West answers 202 with the first deletion's operation, which then says `done`. Al
   every hit was that key. A run with other keys found none.
 
 One more run ended at an error in the checker, and was repeated with the same seed, for 150 s in place of 200.
+
+## Since then
+
+The first three faults are fixed, as bugs [365](../bugs/365-a-deletion-was-answered-with-an-earlier-one.md), [371](../bugs/371-old-disks-reused-an-operations-id.md) and
+[370](../bugs/370-a-creation-got-a-condemned-tenant.md). The feed takes an empty `limit` or `wait`.
+
+Four seeds with deletions failed on a1da30a0, a commit of splitting that lacked three fixes of main's:
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 153570001362 | A token is called stranded, and its write survived | The checker's. It passes there with 4b1284b1 and 73b3c696 applied |
+| 153570001536 | A tenant has its namesake's records | Bug 340. It passes there with the same two |
+| 153570001783, 153570001949 | A tenant is shown after `done` | A process whose name a copy had taken served it, 0.7 and 1.5 s after the order. Since 759c17b0, `done` waits 3.75 s |
+
+Seed 153674000054 fails on a later commit of splitting, and is open: a token is called stranded, and its write survives. By its log, the answer was true when given.
+East then returned on disks whose shard had never rejoined, though its directory had, and took over with West given up. The checker allows that of rivals, but the
+simulator tells rivals by their directories alone.

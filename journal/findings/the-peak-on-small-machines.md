@@ -68,3 +68,41 @@ These hosts were quicker than the first ones, by `ddda5ad`'s figures, and the co
 
 **The other leads.** Nodes wrote 7 to 9 MB a second. On one cell, stretches of 7 s reached 32, but the earlier steady 16 to 32 was not seen again, and stays unexplained.
 The generators had been late because one goroutine sent 81,000 requests a second, which `3329e33a` divides.
+
+## Three runs in turn
+
+**The question.** One run of each cannot tell the code from the hosts. How does the release compare with `ddda5ad` in three runs on the same 24 machines, and what does a lone region with a machine down cost?
+
+**The answer: no better at the peak, and better in overload.** `312544d2` and `ddda5ad` ran in this order, with both sets of data on the disks. Each first run followed its load.
+The others followed a restart with the files in the kernel's cache, but for `ddda5ad`'s third. No answer was wrong, and nothing was missed at the peak.
+
+| | Write p50; p99, ms | Read p50; p99 | Cores | Twice the peak: missed; write p99 |
+|---|---|---|---|---|
+| `312544d2` | 13; 88 | 7.2; 24 | 18.8 | none; 590 |
+| `ddda5ad` | 12; 48 | 4.6; 24 | 18.3 | 1.2%; 2,589 |
+| `312544d2` | 14; 87 | 7.3; 28 | 20.1 | 1.2%; 3,113 |
+| `ddda5ad` | 17; 68 | 5.8; 32 | 19.8 | 4.6%; 2,621 |
+| `ddda5ad` | 16; 54 | 4.9; 24 | 19.2 | 4.0%; 3,621, with generators late |
+| `312544d2` | 16; 55 | 7.3; 25 | 20.0 | 0.09%; 492 |
+
+| Missed | The second design | The measured reason |
+|---|---|---|
+| Half the p99s | Other rounds and numbers of threads, above | In the last run no write waited long for admission. A leader's intake, replication and wait to apply each passed 16 ms for up to 2 to 4% of writes, most where the host took most. Leaders were 70 to 82% busy. **Why the first two runs were worse than `ddda5ad`'s is not known** |
+| 0.7 of the cores | One thread; [overlapped lookups](../decisions/cheaper-reads.md) | As above. Over half of a machine's busy time is in the kernel |
+| Twice the peak | [Gaps that follow the machine](../decisions/gaps-follow-the-machine.md), and [sparing a full leader](../decisions/sparing-a-full-leader.md) | In the last run five leaders had a tenth of their time left or less. At the busiest, 2.8% of writes waited over 250 ms for admission, and none did elsewhere |
+| The disk | [A smaller replay window](where-a-loaded-nodes-bytes-are.md) | Over a third is that window |
+| Loading: 156 s against 135 and 150, after 149 against 155 | None | Not established. The generator keeps a fixed amount under way, and machines of eight cores loaded no faster with two thirds of their time idle |
+
+### One region alone
+
+`survivor.json`, with the loaded data's seed, then ran once on each commit. `ddda5ad` was loaded afresh, and had shorter first and last phases. No answer was wrong, and the generators were on time.
+
+| Missed; write p99, ms | `312544d2` | `ddda5ad` |
+|---|---|---|
+| Steady | none; 116 | none; 81 |
+| The 20 s after East's death | 14%; 594 | 4.6%; 3,736 |
+| Alone | 10%; 344 | 11%; 2,703 |
+| A machine is down for 40 of 60 s | 22%; 885 | 22%; 1,655 |
+
+**Neither holds it.** The new code refuses almost only reads, where the old also refused a quarter of the writes. With the new, ten of West's twelve machines had 6 to 14% of their time left before the machine died.
+The second design was [sparing a full leader](../decisions/sparing-a-full-leader.md), which is in these figures and was not timed apart. What is lacking is a cheaper read, or more machines.

@@ -11,7 +11,7 @@ two-core machines with a write p50 of 17 ms and a p99 of 60 ms, on 21 server cor
 Every figure below is the peak's traffic on those machines, one run each. The machines are virtual,
 share their hosts, and differ from each other, and from minute to minute, by a factor of two or three.
 So only large differences mean anything. Runs of 20 s on little data were used to try things quickly;
-[performance.md](../../docs/performance.md) has the long ones.
+[Another entry](earlier-figures.md) has the long ones.
 
 ## What a node's two cores were doing
 

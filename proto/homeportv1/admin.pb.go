@@ -1138,7 +1138,7 @@ func (x *StrandedSummary) GetSuperseded() uint64 {
 type DeleteTenantRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// A repeat with the same key, in the same region, gets the first operation. So it deletes no later tenant of the name.
+	// A repeat with the same key, in either region, deletes no later tenant of the name.
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1196,8 +1196,13 @@ type DeletionStep struct {
 	FirstHome      Region                 `protobuf:"varint,2,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
 	Creation       uint64                 `protobuf:"fixed64,3,opt,name=creation,proto3" json:"creation,omitempty"`
 	StrandedWrites uint64                 `protobuf:"varint,4,opt,name=stranded_writes,json=strandedWrites,proto3" json:"stranded_writes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Names the client's request, if that has an idempotency key.
+	Request uint64 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`
+	// Why the answer need not wait for the other region. The shard's leader sets them.
+	LinkCut       bool `protobuf:"varint,6,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
+	OtherDeposed  bool `protobuf:"varint,7,opt,name=other_deposed,json=otherDeposed,proto3" json:"other_deposed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeletionStep) Reset() {
@@ -1256,6 +1261,27 @@ func (x *DeletionStep) GetStrandedWrites() uint64 {
 		return x.StrandedWrites
 	}
 	return 0
+}
+
+func (x *DeletionStep) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *DeletionStep) GetLinkCut() bool {
+	if x != nil {
+		return x.LinkCut
+	}
+	return false
+}
+
+func (x *DeletionStep) GetOtherDeposed() bool {
+	if x != nil {
+		return x.OtherDeposed
+	}
+	return false
 }
 
 // DeletionQuery asks how far a region has come with a deletion. Only nodes send it.
@@ -5041,13 +5067,16 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"superseded\"V\n" +
 	"\x13DeleteTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"\x9f\x01\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"\xf9\x01\n" +
 	"\fDeletionStep\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x122\n" +
 	"\n" +
 	"first_home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
 	"\bcreation\x18\x03 \x01(\x06R\bcreation\x12'\n" +
-	"\x0fstranded_writes\x18\x04 \x01(\x04R\x0estrandedWrites\"\x8d\x01\n" +
+	"\x0fstranded_writes\x18\x04 \x01(\x04R\x0estrandedWrites\x12\x18\n" +
+	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x19\n" +
+	"\blink_cut\x18\x06 \x01(\bR\alinkCut\x12#\n" +
+	"\rother_deposed\x18\a \x01(\bR\fotherDeposed\"\x8d\x01\n" +
 	"\rDeletionQuery\x12-\n" +
 	"\x04step\x18\x01 \x01(\v2\x19.homeport.v1.DeletionStepR\x04step\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x127\n" +

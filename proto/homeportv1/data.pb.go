@@ -791,7 +791,9 @@ type GetTenantRequest struct {
 	After  string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Answer only after a quorum read, and so with all that this region had committed when it was asked.
-	Latest        bool `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	Latest bool `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	// Asks for the tenant that a DeletionStep's request is for. Only nodes set it.
+	DeletedBy     uint64 `protobuf:"fixed64,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +854,13 @@ func (x *GetTenantRequest) GetLatest() bool {
 		return x.Latest
 	}
 	return false
+}
+
+func (x *GetTenantRequest) GetDeletedBy() uint64 {
+	if x != nil {
+		return x.DeletedBy
+	}
+	return 0
 }
 
 // Op puts or deletes one record, unless it has one of check, merge and add. Those need the record to exist.
@@ -2581,12 +2590,14 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x14CreateTenantResponse\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12/\n" +
-	"\x04made\x18\x03 \x01(\v2\x1b.homeport.v1.CommitResponseR\x04made\"q\n" +
+	"\x04made\x18\x03 \x01(\v2\x1b.homeport.v1.CommitResponseR\x04made\"\x90\x01\n" +
 	"\x10GetTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x16\n" +
-	"\x06latest\x18\x04 \x01(\bR\x06latest\"\xc4\x01\n" +
+	"\x06latest\x18\x04 \x01(\bR\x06latest\x12\x1d\n" +
+	"\n" +
+	"deleted_by\x18\x05 \x01(\x06R\tdeletedBy\"\xc4\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x19\n" +

@@ -201,6 +201,7 @@ func (m *GetTenantRequest) CloneVT() *GetTenantRequest {
 	r.After = m.After
 	r.WaitMs = m.WaitMs
 	r.Latest = m.Latest
+	r.DeletedBy = m.DeletedBy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1297,6 +1298,12 @@ func (m *GetTenantRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletedBy != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletedBy))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.Latest {
 		i--
@@ -3039,6 +3046,9 @@ func (m *GetTenantRequest) SizeVT() (n int) {
 	}
 	if m.Latest {
 		n += 2
+	}
+	if m.DeletedBy != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5120,6 +5130,16 @@ func (m *GetTenantRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Latest = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedBy", wireType)
+			}
+			m.DeletedBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletedBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10594,6 +10614,16 @@ func (m *GetTenantRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Latest = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedBy", wireType)
+			}
+			m.DeletedBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletedBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -75,6 +75,8 @@ type ResponseBatch struct {
 	ReadGapUs uint32 `protobuf:"varint,2,opt,name=read_gap_us,json=readGapUs,proto3" json:"read_gap_us,omitempty"`
 	// The same for batches that have writes.
 	WriteGapUs uint32 `protobuf:"varint,6,opt,name=write_gap_us,json=writeGapUs,proto3" json:"write_gap_us,omitempty"`
+	// The node takes many writes, and its machine has little time to spare. It asks for reads to go to other replicas.
+	BusyWriting bool `protobuf:"varint,7,opt,name=busy_writing,json=busyWriting,proto3" json:"busy_writing,omitempty"`
 	// The shards, in ascending order, that this node holds but is behind in, as after a restart. It would pass their reads on
 	// to the leader, so a client does better to ask another replica. The answer to a ping has this too.
 	Behind []uint32 `protobuf:"varint,3,rep,packed,name=behind,proto3" json:"behind,omitempty"`
@@ -135,6 +137,13 @@ func (x *ResponseBatch) GetWriteGapUs() uint32 {
 		return x.WriteGapUs
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetBusyWriting() bool {
+	if x != nil {
+		return x.BusyWriting
+	}
+	return false
 }
 
 func (x *ResponseBatch) GetBehind() []uint32 {
@@ -1560,12 +1569,13 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"\x1fproto/homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x1cproto/homeportv1/admin.proto\x1a\x1eproto/homeportv1/changes.proto\x1a\x1bproto/homeportv1/data.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\xe1\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\x84\x02\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12 \n" +
 	"\fwrite_gap_us\x18\x06 \x01(\rR\n" +
-	"writeGapUs\x12\x16\n" +
+	"writeGapUs\x12!\n" +
+	"\fbusy_writing\x18\a \x01(\bR\vbusyWriting\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x10R\x05clock\x12+\n" +
 	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\x8c\x16\n" +

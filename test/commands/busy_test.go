@@ -119,6 +119,7 @@ func TestABusyTenantIsExportedAndVerifiedAtOneWrite(t *testing.T) {
 		}
 	}
 	checkImportOrder(t, c)
+	checkFollowing(t, c)
 }
 
 // checkImportOrder imports commits that may go side by side. Each overwrites half of the records of the one before.

@@ -8,7 +8,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Some faults change what is promised. These say when; docs/testing.md says what each excuses.
+// Some faults change what is promised. These say when; journal/details/the-checker.md says what each excuses.
 
 // during returns a fault of the kind that was in force at some time from start to end, or nil.
 func (c *checker) during(kind string, start, end time.Duration) *Fault {
@@ -65,6 +65,9 @@ func (c *checker) listedBefore(loss *pb.Loss, at time.Duration) bool {
 // All three see exactly the same if b had the write, it was acknowledged, and b's disk is an old one. So they must file it.
 // That is not so if the shard took a later write before it lost power: b and c then know that a's was never committed.
 func (t *tenant) mayBeFiledAsRequest(call *Call) bool {
+	if !call.OK() && !call.NotApplied() && t.during(PresumedGone, call.Start, forever) != nil {
+		return true
+	}
 	return t.disksLostSince(call.Start) || !call.NotApplied() && slices.ContainsFunc(regions[:], func(region pb.Region) bool {
 		return slices.ContainsFunc(t.lossesListed(region), func(loss *pb.Loss) bool {
 			return !t.listedBefore(loss, call.Start) && !t.wroteBetween(call, region, loss)
@@ -102,13 +105,16 @@ func (c *checker) vouchedForOldDisks(region pb.Region, start, end time.Duration)
 
 // oldDisksMayRevive reports whether an intent has a key, and all that is known of it was lost when its writer went back to old disks.
 // Say a leader that is cut off proposes it, and then passes it to its successor, which acknowledges it. Old disks may bring the
-// first proposal back in place of the second. Empty ones cannot.
+// first proposal back in place of the second. Empty ones cannot. If the second had crossed the link, and that copy was
+// given up, it is in the ledger. The first must then have superseded it.
 func (c *checker) oldDisksMayRevive(in *intent) bool {
 	for _, w := range in.writes {
 		rolledBack := func(f *Fault) bool {
 			return f.Kind == OldDisks && f.Target == writerOf(w.epoch).Name() && f.overlaps(w.sent, forever)
 		}
-		if w.fate != lost || !slices.ContainsFunc(c.faults, rolledBack) {
+		superseded := w.item.GetState() == pb.StrandedState_STRANDED_STATE_SUPERSEDED
+		gone := w.fate == lost || superseded && c.givenUpSince(writerOf(w.epoch).Other(), w.sent)
+		if !gone || !slices.ContainsFunc(c.faults, rolledBack) {
 			return false
 		}
 	}
@@ -130,6 +136,37 @@ func (c *checker) bothCopiesGivenUp(writer pb.Region, at time.Duration) bool {
 	gaveUp := func(call *Call) bool { return call.Request.GetVouch().GetFor() == "disks" && call.End >= at }
 	return c.copyGivenUp(writer.Other(), at) &&
 		(c.disksLostIn(writer, at) && c.disksLostIn(writer.Other(), at) || c.during(AbandonedLog, at, forever) != nil || slices.ContainsFunc(c.calls, gaveUp))
+}
+
+// givenUpSince reports whether an operator later let the other region take over, though that had lost disks.
+func (c *checker) givenUpSince(region pb.Region, at time.Duration) bool {
+	return c.disksLostIn(region.Other(), at) && slices.ContainsFunc(c.faults, func(f *Fault) bool {
+		return f.Kind == GivenUp && f.Target == region.Name() && f.Start >= at
+	})
+}
+
+// forkChosenAgainst reports whether a write is in the ledger because the other region went on from disks that lacked
+// it, and an operator then kept that side of the fork.
+func (c *checker) forkChosenAgainst(w *write, ack *Call) bool {
+	kept := writerOf(w.epoch).Other()
+	keeps := func(call *Call) bool {
+		chose := call.Request.GetVouch().GetFor() == "fork" && !call.NotApplied()
+		return chose && call.Region == kept && call.End >= ack.Start
+	}
+	return w.fate == stranded && c.disksLostIn(kept, ack.Start) && slices.ContainsFunc(c.calls, keeps)
+}
+
+// filedFromRecords reports whether a write is missing only because its region had trimmed it before it was given up.
+// Its records are then all that is left. The re-seed must list the loss, and file each put that nothing had replaced.
+func (t *tenant) filedFromRecords(w *write, ack, probe *Call) bool {
+	writer := writerOf(w.epoch)
+	byReseed := func(loss *pb.Loss) bool { return loss.Cause == "reseed" }
+	told := probe != nil && probe.Code() == pb.Code_CODE_LOST && slices.ContainsFunc(t.lossesListed(writer), byReseed)
+	sameWriter := slices.DeleteFunc(slices.Clone(t.calls), func(call *Call) bool {
+		made := call.Response.GetCommit()
+		return made != nil && writerOf(made.Epoch) != writer
+	})
+	return told && t.givenUpSince(writer, ack.Start) && t.isFiledUnlessReplaced(ack, sameWriter)
 }
 
 // rivalMayFollow reports whether a takeover that was in force at that time may later have lost to a rival.

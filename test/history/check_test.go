@@ -117,6 +117,10 @@ func TestAllowed(t *testing.T) {
 			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 		},
 		"a repeat under a takeover that was built on it, and then lost": func(s *story) { s.repeatsLostWrite(6) },
+		"an old epoch after a false word whose date was lost": func(s *story) {
+			s.fault(FalseWord, "west")
+			s.writesBelowLostDate()
+		},
 		"a repeat by a rival that then loses its disks": func(s *story) {
 			s.fault(Rivals, "west")
 			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
@@ -419,6 +423,7 @@ var violations = []struct {
 	}},
 	{ruleFence, "a takeover that is later lost repeats a write that it has not built on", func(s *story) { s.repeatsLostWrite(4) }},
 	{ruleFence, "an old epoch after a true word whose takeover was lost", (*story).writesBelowLostEpoch},
+	{ruleFence, "an old epoch after a true word whose date was lost", (*story).writesBelowLostDate},
 	{ruleFence, "an old epoch after a false word whose takeover was lost", func(s *story) {
 		s.commit(pb.East, "c", put("c", "5"), nil) // first sent before the word
 		s.fault(FalseWord, "west")

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -105,6 +106,44 @@ func (c *checker) checkDeletions() {
 		}
 	}
 	c.checkSpared()
+	c.checkRepeatedDeletions()
+}
+
+// checkRepeatedDeletions judges the keys whose first attempt that may have had an effect was accepted.
+func (c *checker) checkRepeatedDeletions() {
+	firsts := map[[2]string]*Call{}
+	for _, call := range c.calls {
+		order := call.Request.GetDeleteTenant()
+		if order.GetIdempotencyKey() == "" || call.NotApplied() {
+			continue
+		}
+		key := [2]string{order.Tenant, order.IdempotencyKey}
+		first := cmp.Or(firsts[key], call)
+		firsts[key] = first
+		unknowable := c.disksLostSince(first.Start) || c.during(FalseWord, call.Start, call.End) != nil
+		repeats := first.OK() && call.OK() && call.Start > first.End && !unknowable
+		if repeats && deletedBy(call) != deletedBy(first) && !c.mayHaveJoined(call) {
+			c.violate(ruleNameReused, "the repeat of a deletion has deleted another tenant", first, call)
+		}
+	}
+}
+
+func deletedBy(order *Call) (creation uint64) { return order.Response.GetOperation().GetCreation() }
+
+// mayHaveJoined reports whether an accepted order may only have joined a deletion that another had begun.
+func (c *checker) mayHaveJoined(order *Call) bool {
+	underWay := order.Response.GetOperation().Detail != "" || order.Response.GetOperation().State == "done"
+	return slices.ContainsFunc(c.calls, func(other *Call) bool {
+		sameName := other.Request.GetDeleteTenant().GetTenant() == order.Request.GetDeleteTenant().Tenant
+		switch {
+		case other == order || !sameName || other.Start > order.End || other.NotApplied():
+			return false
+		case other.OK():
+			return deletedBy(other) == deletedBy(order)
+		default:
+			return underWay || other.End+longestOrder > order.Start
+		}
+	})
 }
 
 // isGoneFor reports whether a call must not find a tenant. A region that is back on old disks may show it until it has

@@ -15,7 +15,9 @@ func (t *tenant) checkFencing() {
 	began := t.firstAcknowledgedByEpoch()
 	epochs := slices.Sorted(maps.Keys(began))
 	fenced := func(w *write, ack *Call, sent time.Duration) {
-		ended := func(e uint64) bool { return e > w.epoch && began[e].firstAck().End < sent }
+		ended := func(e uint64) bool {
+			return e > w.epoch && began[e].firstAck().End < sent && !t.leaptOnAFalseWord(began[e], w.epoch, sent)
+		}
 		i := slices.IndexFunc(epochs, ended)
 		switch {
 		case i < 0:
@@ -30,6 +32,9 @@ func (t *tenant) checkFencing() {
 	builtOn := func(w *write, at time.Duration) bool {
 		for _, e := range slices.Backward(epochs) {
 			if latest := began[e]; latest.firstAck().End < at {
+				if w.continuedAbove(e, at) {
+					return true
+				}
 				return latest.seq > w.seq && (latest.line.write(w.seq) == w || t.doubtful(latest.line) && !t.overtaken(w, latest, at))
 			}
 		}
@@ -55,6 +60,43 @@ func (t *tenant) checkFencing() {
 	if t.info != nil && t.info.Owner != writerOf(t.info.Epoch) {
 		t.violate(ruleOneWriter, "a tenant's owner does not match its epoch", t.info)
 	}
+}
+
+// leaptOnAFalseWord reports whether a write was above an epoch by the date of a false order to take over, and had been
+// lost with its region's disks by a time. The other region never stopped, so it asks for no date, and adds one
+// generation. That passes any other takeover that was lost.
+func (t *tenant) leaptOnAFalseWord(w *write, epoch uint64, by time.Duration) bool {
+	if w.fate != lost {
+		return false
+	}
+	writer, acked := writerOf(w.epoch), w.firstAck().End
+	loses := func(f *Fault) bool { return f.Kind == LostDisks && f.Target == writer.Name() && f.overlaps(acked, by) }
+	leaps := func(call *Call) bool {
+		order := call.Request.GetFailover()
+		floor := epochOfDate(order.GetUnixMs())
+		return order.GetConfirmDown() && call.Region == writer && !call.NotApplied() && call.Start < acked &&
+			epoch < floor && floor <= w.epoch && t.during(FalseWord, call.Start, call.End) != nil
+	}
+	return slices.ContainsFunc(t.faults, loses) && slices.ContainsFunc(t.checker.calls, leaps)
+}
+
+// epochOfDate returns the least that a recovery of that date gives, as docs/ownership.md has it, or zero for no date.
+func epochOfDate(unixMs int64) uint64 {
+	const first, step, period = 1e13, 5e7, 5 * time.Second
+	age := time.UnixMilli(unixMs).Sub(time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC))
+	if age < 0 {
+		return 0
+	}
+	return first + step*uint64(age/period)
+}
+
+// continuedAbove reports whether a later write of the same line had by then been acknowledged above that epoch.
+// The epochs of a line that was undone from its very start fence nothing, but one of them was still in force.
+func (w *write) continuedAbove(epoch uint64, by time.Duration) bool {
+	return slices.ContainsFunc(w.line.writes, func(later *write) bool {
+		return later != nil && later.seq > w.seq && later.epoch > epoch &&
+			later.firstAck() != nil && later.firstAck().End < by
+	})
 }
 
 // longestLease is the most that --lease may be.
@@ -88,11 +130,13 @@ func (t *tenant) checkSlotsUsedOnce() {
 func (t *tenant) mayBeOfUndoneCreation(w *write) bool { return w.line != t.trunk && w.line.fork == 0 }
 
 // overtaken reports whether an epoch that the latest write builds on had by then been seen to use w's seq, or
-// an earlier one. After rival takeovers it need not build on the other region's epochs.
+// an earlier one. After rival takeovers it need not build on the other region's epochs. Nor does an epoch count that
+// had itself been overturned, as w's line shows by going on above it.
 func (t *tenant) overtaken(w, latest *write, by time.Duration) bool {
 	return slices.ContainsFunc(t.writes, func(later *write) bool {
 		rival := writerOf(later.epoch) != writerOf(latest.epoch) && t.rivalMayFollow(later.sent)
-		return !rival && later.epoch > w.epoch && later.seq <= w.seq && later.firstAck() != nil && later.firstAck().End < by
+		seen := later.firstAck() != nil && later.firstAck().End < by
+		return !rival && later.epoch > w.epoch && later.seq <= w.seq && seen && !w.continuedAbove(later.epoch, by)
 	})
 }
 

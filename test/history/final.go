@@ -158,8 +158,7 @@ func (c *checker) checkTakeovers() {
 	stranded := slices.DeleteFunc(slices.Clone(final.ledger), (*pb.StrandedWrite).GetOutcomeUnknown)
 	filedWrites := len(slices.DeleteFunc(slices.Clone(stranded), (*pb.StrandedWrite).IsCreation))
 	filedCreations := len(stranded) - filedWrites
-	wentWithTenants := len(c.reused) > 0 && writes >= uint64(filedWrites) && creations >= uint64(filedCreations)
-	if !wentWithTenants && (writes != uint64(filedWrites) || creations != uint64(filedCreations)) {
+	if !c.shortfall().allows(int(writes)-filedWrites, int(creations)-filedCreations) {
 		c.violate(ruleLedger, fmt.Sprintf("the ledger has %d writes and %d creations, and the takeovers count %d and %d",
 			filedWrites, filedCreations, writes, creations), evidence...)
 	}

@@ -71,6 +71,9 @@ const (
 	// GivenUp says that an operator let the other region take over from the region Target with what its disks had.
 	// If those were old, what only Target had goes to the ledger, even if both once had it. P2 holds all the same.
 	GivenUp = "given_up"
+	// PresumedGone says that a node was started on an empty disk under `vouch-after`, while its former disk lives on.
+	// A restart then lists no loss, but what only that disk has is filed all the same, in case the word was false.
+	PresumedGone = "presumed_gone"
 	// Rivals says that an operator had a region take over before it had rejoined the other's takeover,
 	// or put back disks with a takeover on them after their region had been re-seeded without it.
 	// What the losing takeover called stranded may then survive after all.

@@ -187,7 +187,9 @@ func (t *tenant) firstEpoch() uint64 {
 }
 
 // isFiledAsFarAsLeft reports whether the ledger has each put of a commit, unless another commit may have replaced it.
-func (t *tenant) isFiledAsFarAsLeft(call *Call) bool {
+func (t *tenant) isFiledAsFarAsLeft(call *Call) bool { return t.isFiledUnlessReplaced(call, t.calls) }
+
+func (t *tenant) isFiledUnlessReplaced(call *Call, by []*Call) bool {
 	return !slices.ContainsFunc(call.Request.GetCommit().GetOps(), func(op *pb.Op) bool {
 		onRecord := func(other *pb.Op) bool { return other.Key == op.Key }
 		files := func(item *pb.StrandedWrite) bool {
@@ -198,7 +200,7 @@ func (t *tenant) isFiledAsFarAsLeft(call *Call) bool {
 			writes := other.Request.GetResolve() != nil || slices.ContainsFunc(commit.GetOps(), onRecord) && contentOf(commit.Ops) != contentOf(call.Request.GetCommit().Ops)
 			return writes && !other.NotApplied() && (!other.OK() || other.End >= call.Start)
 		}
-		return len(op.Value) > 0 && !slices.ContainsFunc(t.requests, files) && !slices.ContainsFunc(t.calls, replaces)
+		return len(op.Value) > 0 && !slices.ContainsFunc(t.requests, files) && !slices.ContainsFunc(by, replaces)
 	})
 }
 

@@ -32,6 +32,9 @@ func (c *checker) checkLog(name logName, entries []*pb.LogEntry) {
 		if entry.Erased && !c.reused[entry.Tenant] {
 			c.violate(ruleLogStable, "a write is erased, and its tenant was not deleted", entry)
 		}
+		if entry.Erased && len(entry.Ops) > 0 {
+			c.violate(ruleDeleted, "an erased write has operations", entry)
+		}
 		if writerOf(entry.Epoch) != name.origin {
 			c.violate(ruleOneWriter, fmt.Sprintf("%v holds a write under the other region's epoch", name), entry)
 		}
@@ -55,7 +58,7 @@ func (c *checker) checkLogRead(call *Call) {
 	}
 	next, anchored := 0, false
 	if request.After != nil {
-		next, anchored = find(*request.After)
+		next, anchored = find(max(*request.After, c.offsetOfMark(request.Mark))) // the later place counts
 		next++
 	}
 	for _, entry := range call.Response.GetReadLog().Items {
@@ -75,7 +78,24 @@ func (c *checker) checkLogRead(call *Call) {
 	}
 }
 
+// offsetOfMark returns the lowest offset that was refused as lost with this mark to use in its place, or zero.
+func (c *checker) offsetOfMark(mark string) uint64 {
+	if mark == "" {
+		return 0
+	}
+	var offsets []uint64
+	for _, call := range c.calls {
+		if read := call.Request.GetReadLog(); read != nil && call.Response.GetError().GetToken() == mark {
+			offsets = append(offsets, read.GetAfter())
+		}
+	}
+	if len(offsets) == 0 {
+		return 0
+	}
+	return slices.Min(offsets)
+}
+
 func sameEntry(early, late *pb.LogEntry) bool {
 	return early.Kind == late.Kind && early.Tenant == late.Tenant && early.Epoch == late.Epoch && early.Seq == late.Seq &&
-		(early.Erased || late.Erased || contentOf(early.Ops) == contentOf(late.Ops)) && (late.Stranded || !early.Stranded)
+		(late.Erased || !early.Erased && contentOf(early.Ops) == contentOf(late.Ops)) && (late.Stranded || !early.Stranded)
 }

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -62,13 +64,14 @@ func digestRequest() *pb.Request {
 func (h *History) Observe(ask Ask) error {
 	var calls []*Call
 	before := digests(ask)
-	for _, region := range regions {
+	var losses [len(regions)]*pb.ListLossesResponse
+	for i, region := range regions {
 		o := observer{ask: ask, region: region, logged: map[slot]string{}}
 		o.tenants()
 		o.logs()
 		o.ledger()
-		o.do(&pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
-		o.do(&pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}})
+		o.takeovers()
+		losses[i] = o.do(lossesRequest()).GetListLosses()
 		o.tokens(h)
 		o.do(digestRequest())
 		if o.err != nil {
@@ -80,8 +83,19 @@ func (h *History) Observe(ask Ask) error {
 	if digests(ask) != before {
 		return errors.New("the cluster changed during the final observations")
 	}
+	// A new leader may list a loss at any time, and no digest covers that.
+	if !proto.Equal(losses[0], losses[1]) {
+		again := ask(regions[0], lossesRequest())
+		if again.OK() && !proto.Equal(again.Response.GetListLosses(), losses[0]) {
+			return errors.New("the possible losses changed during the final observations")
+		}
+	}
 	h.Calls = append(h.Calls, calls...)
 	return nil
+}
+
+func lossesRequest() *pb.Request {
+	return &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}}
 }
 
 func digests(ask Ask) (both [len(regions)]string) {
@@ -118,6 +132,15 @@ func (o *observer) do(request *pb.Request, answers ...pb.Code) *pb.Response {
 func pages(read func(cursor string) (next string)) {
 	for cursor := read(""); cursor != ""; {
 		cursor = read(cursor)
+	}
+}
+
+// takeovers waits for a region that is still unconfirmed, and so may not yet call its last takeover complete.
+func (o *observer) takeovers() {
+	response := o.do(&pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
+	incomplete := func(t *pb.Takeover) bool { return !t.Complete }
+	if response.GetUnconfirmed() && slices.ContainsFunc(response.GetListTakeovers().GetItems(), incomplete) {
+		o.err = fmt.Errorf("%s is not confirmed yet: %v", o.region.Name(), response)
 	}
 }
 

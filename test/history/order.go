@@ -194,7 +194,7 @@ func (t *tenant) judgeLoss(ack *Call, w *write, probe *Call) {
 		evidence = append(evidence, probe)
 	}
 	switch {
-	case !t.disksLostIn(writerOf(w.epoch), ack.Start):
+	case !t.disksLostIn(writerOf(w.epoch), ack.Start) && !t.filedFromRecords(w, ack, probe):
 		t.violate(ruleSaved, "an acknowledged write is in no log and no ledger", evidence...)
 	case !t.lossListed(writerOf(w.epoch)):
 		t.violate(ruleLoss, "a write was lost with its disks, and no possible loss is listed for its log", evidence...)

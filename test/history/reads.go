@@ -85,7 +85,9 @@ func (r *reader) checkRefused(call *Call) {
 		provisional := call.Response.GetError().GetProvisional()
 		revocable := provisional || r.disksLostSince(call.Start)
 		forgotten := r.disksLostIn(call.answeredBy(), call.Start) && r.lossListed(call.answeredBy())
-		truthful = w.fate != survived || forgotten || revocable && r.rivalMayFollow(call.Start)
+		// Former disks that are let to take over are a rival too, though no directory may know of the first takeover.
+		overruled := provisional && r.givenUpSince(call.answeredBy(), call.End)
+		truthful = w.fate != survived || forgotten || overruled || revocable && r.rivalMayFollow(call.Start)
 		truthful = truthful && !(call.Final && (w.fate == lost || provisional))
 	case pb.Code_CODE_LOST:
 		truthful = w.fate == lost || !call.Final && r.during(LostDisks, 0, call.End) != nil

@@ -20,7 +20,8 @@ func (t *tenant) checkWrites() {
 	}
 	for _, w := range t.writes {
 		for _, ack := range w.acks {
-			if ack.Request.GetCommit().Both && w.fate != survived && !t.bothCopiesGivenUp(writerOf(w.epoch), ack.Start) {
+			undone := ack.Request.GetCommit().Both && w.fate != survived
+			if undone && !t.bothCopiesGivenUp(writerOf(w.epoch), ack.Start) && !t.forkChosenAgainst(w, ack) {
 				t.violate(ruleBoth, "a write acknowledged with durability both did not survive", ack, w)
 			}
 			if w.intent != nil && !slices.Contains(w.intent.attempts, ack) {

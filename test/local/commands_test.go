@@ -13,6 +13,7 @@ import (
 
 	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/system/shm"
 	"tidewell.dev/homeport/test/harness"
 )
 
@@ -118,6 +119,18 @@ func TestUpAndDownKeepTheData(t *testing.T) {
 	}
 	shows(t, again, "west-1", `{"quantity":1}`)
 	again.Must(again.Do("witness", http.MethodGet, "/metrics", "").OK())
+
+	// The machine reboots. Up says what to run, and leaves the cluster up for it.
+	succeeds(t, "local", "down", "--dir", dir)
+	layout, err := again.Layout()
+	again.Must(err)
+	for _, node := range layout.Nodes() {
+		again.Must(shm.Forget(node.Data))
+	}
+	fails(t, "homeport recover --cluster "+again.LayoutPath(),
+		"local", "up", "--dir", dir, "--detach", "--tls", "--memory", "512MiB")
+	succeeds(t, "recover", "--yes", "--cluster", again.LayoutPath())
+	shows(t, again, "west-1", `{"quantity":1}`)
 }
 
 func TestCutIsolateAndHeal(t *testing.T) {

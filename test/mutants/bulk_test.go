@@ -12,6 +12,15 @@ var (
 
 // bulkMutants are in bulk replays, in commits that resolve stranded writes, and in reads of several records.
 var bulkMutants = []mutant{
+	oneEdit("file a second item under a key, and take each for the only one",
+		"shard/namesakes.go", "if len(names) > 1 {", "if false {",
+		catcher{"internal/core/shard", "TestAStepOfOneItemClosesItsNamesakeToo"}),
+	oneEdit("forget at a start which keys have several items",
+		"shard/namesakes.go", "firstName != len(value)", "firstName < 0",
+		catcher{"internal/core/shard", "TestAStepOfOneItemClosesItsNamesakeToo"}),
+	oneEdit("have a step miss a client's delete",
+		"shard/memo.go", "s.hasKeys(s.Tombstones(tenant))", "false",
+		catcher{"internal/core/shard", "TestAStepSeesTheDeletesOfClientsAndOfItsOwnReplays"}),
 	{
 		"force the replays of a step",
 		[]edit{{"shard/bulk_replay.go", "&pb.ResolveRequest{}", "&pb.ResolveRequest{Force: true}"}},
@@ -19,12 +28,12 @@ var bulkMutants = []mutant{
 	},
 	{
 		"replay in bulk the writes of a tenant that the other region owns",
-		[]edit{{"shard/bulk_replay.go", "c.authority(made.OwnerOf).owner != c.here", "false"}},
+		[]edit{{"shard/bulk_replay.go", "c.authority(made.OwnerOf).Owner != c.here", "false"}},
 		bulkStory,
 	},
 	{
 		"leave out of the count what a repeated step had replayed",
-		[]edit{{"shard/bulk_replay.go", "item.Order == replay.Order && item.State == replayed", "false"}},
+		[]edit{{"shard/bulk_replay.go", "item.Order == replay.Order && item.State == ledger.Replayed", "false"}},
 		catcher{ledgerStories, "TestABulkReplayOutlastsItsLeadersAndCountsEachWriteOnce"},
 	},
 	{
@@ -45,7 +54,7 @@ var bulkMutants = []mutant{
 	},
 	{
 		"resolve a write that is closed",
-		[]edit{{"shard/resolves.go", "item.State != open || isCreation(item) || foreign(item) || s.judgeRetry(item, now).made", "foreign(item)"}},
+		[]edit{{"shard/resolves.go", "item.State != ledger.Open || ledger.IsCreation(item) || foreign(item) || s.judgeRetry(item, now).made", "foreign(item)"}},
 		bulkSeeds,
 	},
 	{

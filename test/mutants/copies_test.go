@@ -8,6 +8,21 @@ var copyMutants = []mutant{
 		catcher{"test/stories/copies", "TestOriginalsListTheLossThoughTheWitnessForgotTheirCopies"},
 	},
 	{
+		"copies: let a cleared loss that is dated ahead cover a lapse",
+		[]edit{{"shard/downtime.go", " && !loss.Cleared && ", " && "}},
+		catcher{"test/stories/copies", "TestAClearedLossThatIsDatedAheadHidesNoLaterOne"},
+	},
+	{
+		"copies: forget which lapse a cleared loss covered",
+		[]edit{{"shard/downtime.go", "return listed.CoversLapse == id", "return false"}},
+		catcher{"test/stories/copies", "TestALapseIsNotListedOnceTheLossThatCoveredItIsCleared"},
+	},
+	{
+		"copies: take a copy's list of losses for the original's",
+		[]edit{{"shard/mirror/losses.go", "return s.peerWaitedAt != 0", "return false"}},
+		catcher{"test/simulation", "TestSeedsThatOnceFailed"},
+	},
+	{
 		"copies: forget a lapse that a word has ended",
 		[]edit{{"region/lease/lapse.go", "(a.word || forgot)", "forgot"}},
 		catcher{"test/stories/copies", "TestOriginalsThatTookOverListTheLossOfWhatTheirCopiesWrote"},

@@ -4,7 +4,7 @@ package mutants
 var dictionaryMutants = []mutant{
 	{
 		"dictionaries: rely on one that the other region may lack",
-		[]edit{{"shard/dictionaries.go", "d.offset != 0 && (d.origin != here || d.offset <= delivered)", "d.offset != 0"}},
+		[]edit{{"shard/keyspace/dictionaries.go", "d.Offset != 0 && (d.Origin != here || d.Offset <= delivered)", "d.Offset != 0"}},
 		catcher{"test/stories/damage", "TestAWriteNeedsNoDictionaryThatOnlyItsOwnRegionHas"},
 	},
 	{
@@ -29,22 +29,22 @@ var dictionaryMutants = []mutant{
 	},
 	{
 		"dictionaries: never mend one copy from the other",
-		[]edit{{"shard/rebuild.go", `r.offer("", "", src.get(key))`, "_ = key"}},
+		[]edit{{"shard/rebuild/rebuild.go", "r.offer(\"\", \"\", src.Get(key))", "_ = key"}},
 		catcher{"test/stories/damage", "TestEitherCopyOfADictionaryMendsTheOther"},
 	},
 	{
 		"dictionaries: overlook those that no index locates",
-		[]edit{{"shard/unindexed.go", "s.dictionaries[dictionaryAt(a.portable(key))] = bytes.Clone(value)", ""}},
+		[]edit{{"shard/salvage/unindexed.go", "s.dictionaries[keyspace.DictionaryAt(a.Portable(key))] = bytes.Clone(value)", ""}},
 		catcher{"test/stories/damage", "TestTheOnlyDiskWithADictionaryHandsOverItsCompressedWrites"},
 	},
 	{
 		"dictionaries: leave commands to a leader that lacks their dictionary",
-		[]edit{{"shard/owed.go", "if a.unapplied {", "if false {"}},
+		[]edit{{"shard/salvage/audit.go", "if a.unapplied {", "if false {"}},
 		catcher{"test/stories/damage", "TestUnsentWritesAreFoundWithTheDictionaryThatTheyCarry"},
 	},
 	{
 		"dictionaries: compare documents only as they are stored",
-		[]edit{{"shard/documents.go", "compression.Needs(a) == compression.Needs(b)", "true"}},
+		[]edit{{"shard/keyspace/documents.go", "compression.Needs(a) == compression.Needs(b)", "true"}},
 		catcher{"internal/core/shard", "TestALoosenedWriteIsKnownForTheCompressedOne"},
 	},
 	{
@@ -65,7 +65,7 @@ var dictionaryMutants = []mutant{
 	},
 	{
 		"dictionaries: let a tenant have any number",
-		[]edit{{"shard/dictionaries.go", "t.owner != c.here || !t.mayRenewDictionary()", "t.owner != c.here"}},
+		[]edit{{"shard/dictionaries.go", "t.Owner != c.here || !t.MayRenewDictionary()", "t.Owner != c.here"}},
 		catcher{"test/stories/requests", "TestATenantThatKeepsChangingItsShapeGetsOnlySoManyDictionaries"},
 	},
 	{

@@ -4,7 +4,7 @@ package mutants
 var doorMutants = []mutant{
 	{
 		"door: keep the dictionaries of a bank that was replaced",
-		[]edit{{"shard/workspace.go", "c.bankDictionaries = newDictionaries(c.shard.library)", "c.bankDictionaries = c.shard.dictionaries"}},
+		[]edit{{"shard/workspace.go", "c.bankDictionaries = keyspace.NewDictionaries(c.shard.library)", "c.bankDictionaries = c.shard.dictionaries"}},
 		catcher{"test/stories/requests", "TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces"},
 	},
 	{
@@ -74,7 +74,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: let a tenant with no quota take the last of the room",
-		[]edit{{"shard/undelivered.go", "room < min(t.size.bytes/2, kept)", "room < -kept"}},
+		[]edit{{"shard/undelivered.go", "room < min(t.Size.Bytes/2, kept)", "room < -kept"}},
 		catcher{"test/stories/budgets", "TestATenantWithNoQuotaLeavesRoomForItsNeighbours"},
 	},
 	{
@@ -120,7 +120,7 @@ var doorMutants = []mutant{
 	{
 		"door: take a snapshot into room that is promised",
 		[]edit{{"raft/replica/snapshot_room.go", " - h.owed(p)", ""}},
-		catcher{"test/stories/budgets", "TestASnapshotLeavesTheRoomThatACheckpointNeeds"},
+		catcher{"internal/core/raft/replica", "TestASnapshotIsOfferedNoRoomThatACheckpointNeeds"},
 	},
 	{
 		"door: take a follower's room for what its last heartbeat said",
@@ -160,7 +160,7 @@ var doorMutants = []mutant{
 	{
 		"door: take a quota that was set since a loss for one that the lost takeover had cut off",
 		[]edit{{"shard/lost_decisions.go", " && *d.BumpedOffset <= seen.End", ""}},
-		catcher{"test/stories/ledger", "TestALostQuotaReplacesOneThatItsTakeoverHadCutOff"},
+		catcher{shardTests, "TestADecisionThatFollowsAnEpochBumpWasNotCutOffBeforeIt"},
 	},
 	{
 		"door: change a quota behind an epoch bump that the other region lacks",
@@ -214,7 +214,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: let a stranded retry ignore the pieces of a closed write",
-		[]edit{{"shard/pieces.go", "whole == nil || whole.Write.Fingerprint", "whole.GetState() != open || whole.Write.Fingerprint"}},
+		[]edit{{"shard/pieces.go", "whole == nil || whole.Write.Fingerprint", "whole.GetState() != ledger.Open || whole.Write.Fingerprint"}},
 		catcher{"internal/core/shard", "TestAStrandedRetryDoesNotWriteAForcedPieceAgainOnceTheWholeIsClosed"},
 	},
 	{
@@ -254,7 +254,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: write a forced piece's record again with the stranded replay of its whole",
-		[]edit{{"shard/pieces.go", "whole == item || !isRescued(whole)", "true"}},
+		[]edit{{"shard/pieces.go", "whole == item || !ledger.IsRescued(whole)", "true"}},
 		catcher{"internal/core/shard", "TestTheStrandedReplayOfAWholeLeavesOutItsForcedPieces"},
 	},
 	{
@@ -264,22 +264,22 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: leave a stranded write open once its rescued item is closed",
-		[]edit{{"shard/namesakes.go", "other := c.otherListing(item); other != nil", "other := c.otherListing(item); other != nil && isRescued(other)"}},
+		[]edit{{"shard/namesakes.go", "other := c.otherListing(item); other != nil", "other := c.otherListing(item); other != nil && ledger.IsRescued(other)"}},
 		catcher{"test/stories/ledger", "TestTheDiscardOfARescuedWriteClosesItsStrandedItem"},
 	},
 	{
 		"door: call a write discarded though it is in force",
-		[]edit{{"shard/namesakes.go", "v.made && !c.metHidden", "false"}},
+		[]edit{{"shard/namesakes.go", "v.made && !c.MetHidden", "false"}},
 		catcher{"internal/core/shard", "TestTheDiscardOfAWriteThatIsInForceSaysSo"},
 	},
 	{
 		"door: leave the pieces of a write open once it is made again",
-		[]edit{{"shard/pieces.go", "if piece.State == open &&", "if false &&"}},
+		[]edit{{"shard/pieces.go", "if piece.State == ledger.Open &&", "if false &&"}},
 		catcher{"internal/core/shard", "TestThePiecesOfAWriteAreClosedWhenItIsMadeAgain"},
 	},
 	{
 		"door: make a stranded write though its rescued item was discarded",
-		[]edit{{"shard/namesakes.go", "rescued.GetState() == discarded", "false"}},
+		[]edit{{"shard/namesakes.go", "rescued.GetState() == ledger.Discarded", "false"}},
 		catcher{"test/stories/ledger", "TestAWriteThatIsRescuedAndThenStrandedIsDiscardedOnce"},
 	},
 	{

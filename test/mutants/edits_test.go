@@ -40,7 +40,7 @@ var editMutants = []mutant{
 	},
 	{
 		"take one add for the repeat of another",
-		[]edit{{"shard/commit.go", "codec.Encode(op.Add)", "codec.Encode(&pb.Add{})"}},
+		[]edit{{"shard/keyspace/idempotency.go", "codec.Encode(op.Add)", "codec.Encode(&pb.Add{})"}},
 		catcher{shardTests, "TestAKeyIsForOneKindOfChange"},
 	},
 	{
@@ -105,7 +105,7 @@ var editMutants = []mutant{
 	},
 	{
 		"rescue an add as a delete",
-		[]edit{{"shard/rework.go", "if !r.WorkedOut() {", "if true {"}},
+		[]edit{{"shard/ledger/commands.go", "if !r.WorkedOut() {", "if true {"}},
 		catcher{shardTests, "TestARescuedCommandIsWorkedOut"},
 	},
 	{

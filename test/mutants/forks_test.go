@@ -64,7 +64,10 @@ var forkMutants = []mutant{
 	},
 	{
 		"forks: use a word for a later history",
-		[]edit{{"shard/mirror/words.go", " && w.history == s.shard.History()", ""}},
+		[]edit{
+			{"shard/mirror/words.go", " && w.history == s.shard.History()", ""},
+			{"shard/mirror/words.go", "w.at > s.grant().SucceededAt", "w.at > 0"},
+		},
 		catcher{"test/stories/olddisks", "TestARecoveryHoldsForNoLaterHistoryOfAShard"},
 	},
 	{

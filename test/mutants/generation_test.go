@@ -29,7 +29,7 @@ var generationMutants = []mutant{
 	},
 	{
 		"generation: apply an old raise on the new scale",
-		[]edit{{"shard/raise.go", "has%generation.Epochs(1)", "has%mostRise"}},
+		[]edit{{"shard/keyspace/epochs.go", "has%generation.Epochs(1)", "has%MostRise"}},
 		catcher{"internal/core/shard", "TestCommandsOfTheFirstReleaseGiveTheEpochsThatTheyDid"},
 	},
 	{
@@ -39,7 +39,7 @@ var generationMutants = []mutant{
 	},
 	{
 		"generation: move a tenant into the next one",
-		[]edit{{"shard/raise.go", "has%generation.Step >= mostRise", "false"}},
+		[]edit{{"shard/raise.go", "has%generation.Step >= keyspace.MostRise", "false"}},
 		catcher{"internal/core/shard", "TestMovesCannotPassTheNextGeneration"},
 	},
 	{

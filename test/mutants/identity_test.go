@@ -25,7 +25,7 @@ var identityMutants = []mutant{
 	{
 		"identity: take the witness's lease after a move that the other region has not heard of",
 		[]edit{{"region/lease/keeper.go", " && !k.isUnseen(k.seats)", ""}},
-		catcher{"test/stories/copies", "TestCopiesOfARegionsDisksThatMissTheWitnessMakeNoSecondWriter"},
+		catcher{"internal/core/region/lease", "TestTheWitnessesLeaseIsTakenOnlyAtSeatsThatTheOtherRegionKnows"},
 	},
 	{
 		"identity: let two directories that wait confirm each other without the witness",
@@ -179,7 +179,10 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let a shard surrender for whichever founding its node has heard from",
-		[]edit{{"shard/mirror/hello.go", "Founding: s.founding(),", "Founding: s.mirror.lease.Founding(),"}},
+		[]edit{
+			{"shard/mirror/hello.go", "Founding: s.founding(),", "Founding: s.mirror.lease.Founding(),"},
+			{"shard/mirror/grant.go", "{ return s.grant().Held(s.m.Now()) }", "{ return true }"},
+		},
 		catcher{"test/stories/copies", "TestTheEmptyShardsOfASecondFoundingDoNotSurrenderForTheFirst"},
 	},
 	{
@@ -215,7 +218,7 @@ var identityMutants = []mutant{
 	{
 		"identity: end the wait while another founding of the region has a lease",
 		[]edit{{"region/lease/amend.go", "k.namesakeWrites(now) || ", ""}},
-		catcher{"test/stories/copies", "TestCopiesWaitForAsLongAsTheWitnessServesTheFirstEast"},
+		catcher{"internal/core/region/lease", "TestEachReasonAloneKeepsARestartedDirectoryWaiting"},
 	},
 	{
 		"identity: overlook a survivor that was replaced and still runs",

@@ -9,13 +9,13 @@ var retractions = catcher{shardTests, "TestEveryKindIsRetractedWithoutATrace"}
 
 // forgottenKey is in a shared table, where nothing reads it and no client can see it.
 var forgottenKey = edit{"shard/kind_write.go", "l.keepTombstones(c, e)", `l.keepTombstones(c, e)
-c.set(c.filedDeletes(e.Tenant, fmt.Sprint(e.Epoch, e.Seq)), nil)`}
+c.set(c.FiledDeletes(e.Tenant, fmt.Sprint(e.Epoch, e.Seq)), nil)`}
 
 // ledgerMutants are in what a damaged or returning disk gives the ledger, and in the shard's tables and kinds of entry.
 var ledgerMutants = []mutant{
 	{
 		"take a write on the other side of a fork for an older use of its key",
-		[]edit{{"shard/parting.go", " && (f.GetPartedAt() == nil || r.within(f.PartedAt))", ""}},
+		[]edit{{"shard/keyspace/idempotency.go", " && (f.GetPartedAt() == nil || r.Within(f.PartedAt))", ""}},
 		catcher{"test/stories/olddisks", "TestARetryOnTheSideOfAForkThatGivesWayIsSupersededByItsFirstAttempt"},
 	},
 	{
@@ -30,12 +30,12 @@ var ledgerMutants = []mutant{
 	},
 	{
 		"file a record without the key of its write",
-		[]edit{{"shard/owed.go", "PieceOf: a.requestOfRecord(r),", ""}},
+		[]edit{{"shard/salvage/records.go", "PieceOf: a.requestOfRecord(r),", ""}},
 		catcher{"test/stories/ledger", "TestTheRetryOfAWriteThatOnlyItsRecordTellsOfIsMadeOnce"},
 	},
 	{
 		"take an earlier use of a key for the retry of a piece",
-		[]edit{{"shard/keyed_pieces.go", " || retry.epoch <= writtenEpoch(piece)", ""}},
+		[]edit{{"shard/keyed_pieces.go", " || retry.Epoch <= writtenEpoch(piece)", ""}},
 		catcher{shardTests, "TestOnlyTheRetryOfTheirWriteSupersedesPiecesThatHaveNoWhole"},
 	},
 	{
@@ -65,12 +65,12 @@ var ledgerMutants = []mutant{
 	},
 	{
 		"keep whichever stranded use of a quota's key is filed last",
-		[]edit{{"shard/quota_history.go", "cameBefore(c.get(key), d)", "true"}},
+		[]edit{{"shard/quota_history.go", "cameBefore(c.Get(key), d)", "true"}},
 		catcher{shardTests, "TestEveryKindLeavesTheRegionsWithTheSameTables"},
 	},
 	{
 		"erase a replica that alone has an entry of an unknown kind",
-		[]edit{{"shard/owed.go", " || errors.Is(err, errUnknownKind)", ""}},
+		[]edit{{"shard/salvage/damage.go", "errors.Is(err, keyspace.ErrUnknownKind)", "errors.Is(nil, keyspace.ErrUnknownKind)"}},
 		catcher{shardTests, "TestAReplicaThatAloneHasAnUnknownKindIsNotGivenUp"},
 	},
 }

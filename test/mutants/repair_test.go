@@ -29,8 +29,8 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: replay a write whose creation is set aside",
-		[]edit{{"shard/lostitems.go", "s.metHidden = s.metHidden || hidden", ""}},
-		catcher{"internal/core/shard", "TestNoWriteEntersAnothersTenantWhileItsCreationIsSetAside"},
+		[]edit{{"shard/keyspace/hidden.go", "s.MetHidden = s.MetHidden || hidden", ""}},
+		catcher{shardTests, "TestAWriteIsNotTakenForMadeWhileTheOtherUseOfItsKeyIsMissing"},
 	},
 	{
 		"repair: go on from footers that leave a segment out",
@@ -39,7 +39,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: answer a retry from an older use of its key while its item is missing",
-		[]edit{{"shard/lostitems.go", "(len(names) > 1 || first.epoch <= epochOf(name))", "len(names) > 1"}},
+		[]edit{{"shard/lostitems.go", "(len(names) > 1 || first.Epoch <= ledger.EpochOf(name))", "len(names) > 1"}},
 		catcher{"internal/core/shard", "TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhileItsItemIsMissing"},
 	},
 	{
@@ -59,12 +59,12 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: cut the log off at a gap",
-		[]edit{{"raft/replica/gap.go", "l.fragments = append(pieces, readable(l.fragments)...)", "l.fragments, _ = nil, pieces"}},
+		[]edit{{"raft/replica/log_fragments.go", "l.fragments = append(pieces, wal.Readable(l.fragments)...)", "l.fragments, _ = nil, pieces"}},
 		catcher{"internal/core/raft/replica", "TestThreeLogsThatAreDamagedInDifferentEntriesMendEachOther"},
 	},
 	{
 		"repair: close a gap by index alone",
-		[]edit{{"raft/replica/gap.go", "before > commit && (term == first || term == f.termBefore)", "before > commit"}},
+		[]edit{{"raft/replica/log_fragments.go", "before > commit && (term == first || term == f.TermBefore)", "before > commit"}},
 		catcher{"internal/core/raft/replica", "TestAGapIsNotClosedWithAnEntryThatWasReplacedInIt"},
 	},
 	{
@@ -114,12 +114,12 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: forget what a start could not read",
-		[]edit{{"raft/replica/replay.go", ", r.unreadOf(id)", ""}},
+		[]edit{{"raft/wal/open.go", ", r.unreadOf(id)", ""}},
 		catcher{"test/stories/damage", "TestAWriteThatAStartCouldNotReadIsRescuedWhenTheDiskRecovers"},
 	},
 	{
 		"repair: keep nothing for a group of which a start could read no record",
-		[]edit{{"raft/replica/salvage.go", "len(s.unread) > 0", "false"}},
+		[]edit{{"raft/replica/kept.go", "len(s.AtOpen.Unread) > 0", "false"}},
 		catcher{"test/stories/damage", "TestAWriteIsRescuedFromALogOfWhichAStartCouldReadNothing"},
 	},
 	{
@@ -129,37 +129,37 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: take an old tear for a sign that the disk is old",
-		[]edit{{"raft/replica/watermark.go", "h.logs.tornSince(durableTo)", "h.logs.lastGap != 0"}},
+		[]edit{{"raft/replica/watermark.go", "h.logs.AtOpen.TornSince(durableTo)", "h.logs.AtOpen.LastGap != 0"}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordCoversATornWriteThroughARestartOfTheProcess"},
 	},
 	{
 		"repair: take a write that the watermark shows synced for a tear",
-		[]edit{{"raft/replica/watermark.go", " || h.logs.tornSince(durableTo)", ""}},
+		[]edit{{"raft/replica/watermark.go", " || h.logs.AtOpen.TornSince(durableTo)", ""}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverALastWriteThatTheWatermarkShowsSynced"},
 	},
 	{
 		"repair: take damage before the last write for a tear",
-		[]edit{{"raft/replica/torn.go", " && !w.spoiled", ""}},
+		[]edit{{"raft/wal/torn.go", " && !w.spoiled", ""}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverAWriteThatAnotherFollowed"},
 	},
 	{
 		"repair: overlook that a log's oldest file is missing",
-		[]edit{{"raft/replica/replay.go", "numbers[0] > r.retired+1", "false"}},
+		[]edit{{"raft/wal/replay.go", "numbers[0] > r.retired+1", "false"}},
 		catcher{"internal/core/raft/replica", "TestALogWhoseOldestFileIsGoneIsNotCurrent"},
 	},
 	{
 		"repair: take a read error for the end of the log",
-		[]edit{{"raft/replica/replay.go", "!known && !whole ||", "false && !whole ||"}},
+		[]edit{{"raft/wal/replay.go", "!known && !whole ||", "false && !whole ||"}},
 		catcher{"internal/core/raft/replica", "TestAnEndThatCannotBeReadIsAGap"},
 	},
 	{
 		"repair: offer entries that were cut off, although the log has changed since",
-		[]edit{{"raft/replica/replay.go", "k.Reason = overtaken", "_ = k"}},
+		[]edit{{"raft/wal/replay.go", "k.Reason = replicapb.Kept_OVERTAKEN", "_ = k"}},
 		catcher{"internal/core/raft/replica", "TestEntriesThatCanBeReadAgainAreOfferedToOthersOnly"},
 	},
 	{
 		"repair: leave the Raft logs out of the search for a document",
-		[]edit{{"shard/rebuild.go", "offer(r, source)", "_ = source"}},
+		[]edit{{"shard/rebuild/rebuild.go", "offer(r, source)", "_ = source"}},
 		catcher{"test/stories/damage", "TestARecordThatOnlyTheRaftLogsHaveSurvives"},
 	},
 	{
@@ -199,7 +199,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: merge runs that overlap",
-		[]edit{{"shard/runs.go", "in.from(offsetOf(previous) + 1)", "in.items"}},
+		[]edit{{"shard/rebuild/splice.go", "in.From(keyspace.OffsetOf(previous) + 1)", "in.Items"}},
 		catcher{"test/stories/damage", "TestAMergedShardCanUndoItsWrites"},
 	},
 	{
@@ -214,7 +214,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: say that a record is missing which was lost before a re-seed",
-		[]edit{{"shard/snapshot.go", "return portable, standIn(n.lost[string(d.Key)], d.Checksum)", "return lackingKey(portable), lackingNote(d.Checksum)"}},
+		[]edit{{"shard/snapshot.go", "return portable, keyspace.StandIn(n.lost[string(d.Key)], d.Checksum)", "return keyspace.LackingKey(portable), lackingNote(d.Checksum)"}},
 		catcher{"test/stories/damage", "TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed"},
 	},
 	{
@@ -264,22 +264,22 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: search for a value only in the entries that the log knows of",
-		[]edit{{"raft/replica/rebuild.go", "files.everyProposal(rr.id)", "files.everyProposal(DirectoryGroup)"}},
+		[]edit{{"raft/replica/rebuild.go", "files.EveryProposal(rr.id.inLog())", "files.EveryProposal(DirectoryGroup.inLog())"}},
 		catcher{"internal/core/raft/replica", "TestAValueComesFromAnEntryThatIsDamagedInAnotherWrite"},
 	},
 	{
 		"repair: search for a document only in commands that are whole",
-		[]edit{{"core.go", "Scavenge: shard.Scavenge,", ""}},
+		[]edit{{"core.go", "Scavenge: rebuild.Scavenge,", ""}},
 		catcher{"test/stories/damage", "TestADocumentComesFromWhatIsLeftOfItsCommand"},
 	},
 	{
 		"repair: trust a sound copy of a document no more than one in a damaged run",
-		[]edit{{"shard/rebuild.go", "site.offer(compressed, !r.store.MetDamage)", "site.offer(compressed, false)"}},
+		[]edit{{"shard/rebuild/rebuild.go", "site.offer(compressed, !r.store.MetDamage)", "site.offer(compressed, false)"}},
 		catcher{"test/stories/damage", "TestARunComesFromRecordsAndFromAnotherReplicasRemains"},
 	},
 	{
 		"repair: overlook what a log file's earlier use has left in it",
-		[]edit{{"raft/replica/salvage.go", "earlierSegments = 4096", "earlierSegments = 0"}},
+		[]edit{{"raft/wal/labels.go", "earlierSegments = 4096", "earlierSegments = 0"}},
 		catcher{"internal/core/raft/replica", "TestAValueComesFromAFileThatTheLogHasRetired"},
 	},
 	{
@@ -294,17 +294,17 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: destroy reassembled keys that alone show a delete, and keep no copy",
-		[]edit{{"shard/owed.go", "old.KeepFiles()", ""}},
+		[]edit{{"shard/salvage/audit.go", "old.KeepFiles()", ""}},
 		catcher{"test/stories/damage", "TestAShardThatHasGivenWayGoesOnAtAWordIfTheOtherRegionForgetsForGood"},
 	},
 	{
 		"repair: take a record in a hole of reassembled keys for deleted",
-		[]edit{{"shard/lost_deletes.go", "!a.stateless && !a.own.Damaged", "!a.stateless"}},
+		[]edit{{"shard/salvage/key_lists.go", "!a.stateless && !a.own.Damaged", "!a.stateless"}},
 		catcher{"test/stories/damage", "TestARecordThatLayInAHoleIsNotTakenForDeleted"},
 	},
 	{
 		"repair: look for no deletes between the holes of reassembled keys",
-		[]edit{{"shard/lost_deletes.go", "\ta.listExtents()\n", ""}},
+		[]edit{{"shard/salvage/key_lists.go", "\ta.listExtents()\n", ""}},
 		catcher{"test/stories/damage", "TestAShardThatHasGivenWayGivesTheLedgerADeleteBesideAHole"},
 	},
 	{
@@ -329,7 +329,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: give a write to any tenant of its name that is old enough",
-		[]edit{{"shard/unindexed.go", "t.firstEpoch == w.Epoch", "t.firstEpoch <= w.Epoch"}},
+		[]edit{{"shard/salvage/unindexed.go", "t.FirstEpoch == w.Epoch", "t.FirstEpoch <= w.Epoch"}},
 		catcher{"test/stories/requests", "TestAWriteOfAnImportIsNotGivenToTheOnlyTenantThatTheFilesKnow"},
 	},
 	{
@@ -364,7 +364,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: let only the log say that keys were reassembled",
-		[]edit{{"shard/lost_deletes.go", " && !a.findsReassembled()", ""}, unmarkedPages},
+		[]edit{{"shard/salvage/key_lists.go", " && !a.findsReassembled()", ""}, unmarkedPages},
 		catcher{"test/stories/damage", "TestReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete"},
 	},
 	{
@@ -379,18 +379,18 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: sort a rescued creation by its offset",
-		[]edit{{"shard/rescue.go", "if isCreation(item) { // It must sort", "if false { // It must sort"}},
+		[]edit{{"shard/rescue.go", "if ledger.IsCreation(item) { // It must sort", "if false { // It must sort"}},
 		catcher{"test/stories/ledger", "TestAForcedCreationLetsInTheWritesOfALaterDisk"},
 	},
 	{
 		"repair: look for no deletes in keys that were reassembled without their state",
-		[]edit{{"shard/lost_deletes.go", "if a.unnamed {", "if false {"}},
+		[]edit{{"shard/salvage/key_lists.go", "if a.unnamed {", "if false {"}},
 		catcher{"test/stories/damage", "TestAShardThatHasGivenWayGivesTheLedgerADeleteThatNoLogHas"},
 	},
 	{
 		"repair: list no loss for a shard that begins again from nothing",
-		[]edit{{"shard/owed.go", "logsAreEmpty(a.group) && ", "false && "}},
-		catcher{"test/stories/damage", "TestALossIsListedThoughNeitherRegionHasAnythingOfAShardThatIsGivenUp"},
+		[]edit{{"shard/salvage/audit.go", "logsAreEmpty(a.group) && ", "false && "}},
+		catcher{shardTests, "TestKeysWithNoWriteStillNameTheLogsOfAShardThatBeganAgain"},
 	},
 	{
 		"repair: take an entry of an earlier founding of the group for one of the same term",
@@ -439,7 +439,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: preserve no Raft log on a replica that is sent a snapshot",
-		[]edit{{"shard/workspace.go", `c.err == nil && c.state.PreservedLog != ""`, "false"}},
+		[]edit{{"shard/workspace.go", "c.Err == nil && c.state.PreservedLog != \"\"", "false"}},
 		catcher{"test/stories/damage", "TestAReplicaThatMissedTheReseedPreservesItsRaftLog"},
 	},
 	{
@@ -449,7 +449,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: look for a record only by its remains",
-		[]edit{{"shard/rebuild.go", "r.whole[place] = stored", "_ = stored"}},
+		[]edit{{"shard/rebuild/remake.go", "r.whole[place] = stored", "_ = stored"}},
 		catcher{"internal/core/shard", "TestAZeroedRecordIsMadeAgainFromItsWrite"},
 	},
 	{
@@ -469,17 +469,17 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: forget a log that its store is too old for",
-		[]edit{{"raft/replica/log.go", "l.keep(givenUp, &fragment{slots: l.slots})", ""}},
+		[]edit{{"raft/replica/log.go", "l.keep(givenUp, &wal.Fragment{Slots: l.slots})", ""}},
 		catcher{"internal/core/raft/replica", "TestALogThatItsStoreIsTooOldForStillFillsGaps"},
 	},
 	{
 		"repair: write over a segment that a log keeps",
-		[]edit{{"raft/replica/logstore.go", "held || s.keeps(seg.number)", "held"}},
+		[]edit{{"raft/wal/sync.go", "held || s.keeps(seg.number)", "held"}},
 		catcher{"internal/core/raft/replica", "TestEntriesThatAreGivenUpStayOnDiskUntilTheyAreRescued"},
 	},
 	{
 		"repair: forget at a start the entries beyond a gap whose segments were retired",
-		[]edit{{"raft/replica/replay.go", "l.recoverFragments()", ""}},
+		[]edit{{"raft/replica/disk.go", "l.recoverFragments()", ""}},
 		catcher{"internal/core/raft/replica", "TestEntriesBeyondAGapOutliveTheirSegmentsAndTheirProcess"},
 	},
 	{
@@ -500,26 +500,26 @@ var repairMutants = []mutant{
 	{
 		"repair: erase replicas for the lineage of one that has nothing else",
 		[]edit{{"raft/replica/report.go", "if vf.historian.lostAllButLineage() {", "if false {"}},
-		catcher{"internal/core/raft/replica", "TestAReplicaThatHasOnlyItsLineageLeftErasesNobody"},
+		catcher{"internal/core/raft/replica", "TestAReplicaThatCouldSendNothingReportsNoLineage"},
 	},
 	{
 		"repair: rescue a write that is itself damaged",
-		[]edit{{"raft/replica/salvage.go", "binary.LittleEndian.Uint32(p.record[tagBytes:]) == p.checksum(salt)", "true"}},
+		[]edit{{"raft/wal/labels.go", "binary.LittleEndian.Uint32(p.record[tagBytes:]) == p.checksum(salt)", "true"}},
 		catcher{"test/stories/damage", "TestWritesThatShareALostEntryWithADamagedOneGoToTheLedger"},
 	},
 	{
 		"repair: take the end of the log for torn, and search it for no writes",
-		[]edit{{"raft/replica/replay.go", "r.noteUnreadable(seg, all[seg.size:])", ""}},
+		[]edit{{"raft/wal/replay.go", "r.noteUnreadable(seg, all[seg.size:])", ""}},
 		catcher{"internal/core/raft/replica", "TestWritesOutliveDamageToTheLastEntry"},
 	},
 	{
 		"repair: drop an entry that a running node cannot read",
-		[]edit{{"raft/replica/gap.go", "l.keepUnreadable(append([]*fragment{unapplied}, l.fragments...)...)", ""}},
+		[]edit{{"raft/replica/log_fragments.go", "l.keepUnreadable(append([]*wal.Fragment{unapplied}, l.fragments...)...)", ""}},
 		catcher{"internal/core/raft/replica", "TestWritesOutliveDamageThatIsFoundWhileRunning"},
 	},
 	{
 		"repair: seal a write with nothing that a tenant lacks",
-		[]edit{{"raft/replica/salvage.go", "nil, uint32(salt))", "nil, 0x5ea15ea1)"}, {"raft/replica/salvage.go", "p.record[sealBytes:], salt)", "p.record[sealBytes:], 0)"}},
+		[]edit{{"raft/wal/labels.go", "nil, uint32(salt))", "nil, 0x5ea15ea1)"}, {"raft/wal/labels.go", "p.record[sealBytes:], salt)", "p.record[sealBytes:], 0)"}},
 		catcher{"internal/core/raft/replica", "TestADocumentCannotPassForWrites"},
 	},
 	{
@@ -534,8 +534,8 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: take a write of an unknown incarnation to be out of force",
-		[]edit{{"shard/owed.go", "MayBeInForce: p.Incarnation == 0, ", ""}},
-		catcher{"test/stories/olddisks", "TestARecordOfAnUnknownIncarnationIsNotFiledAsOutOfForce"},
+		[]edit{{"shard/ledger/item.go", "MayBeInForce: p.Incarnation == 0, ", ""}},
+		catcher{"internal/core/shard/ledger", "TestOnlyAWriteOfAnUnknownIncarnationMayBeInForce"},
 	},
 	{
 		"repair: settle the end of a term that a lossy restart followed",
@@ -544,17 +544,23 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: let a lost quota replace one that its replica never saw",
-		[]edit{{"shard/lost_decisions.go", " && (had(now) || had(now.Again))", ""}},
+		[]edit{
+			{"shard/lost_decisions.go", " && (had(now) || had(now.Again))", ""},
+			{"shard/lost_decisions.go", "compareGenerations(lost, now); order != 0", "compareGenerations(lost, now); false"},
+		},
 		catcher{"test/stories/ledger", "TestALostQuotaDoesNotReplaceALaterOneOfItsTerm"},
 	},
 	{
 		"repair: let a lost quota replace one of a later term",
-		[]edit{{"shard/lost_decisions.go", "now.Term < lost.Term && (had(now) || now.Again != nil || wasCutOff(now, known, group))", "true"}},
+		[]edit{
+			{"shard/lost_decisions.go", "now.Term < lost.Term && (had(now) || now.Again != nil || wasCutOff(now, known, group))", "true"},
+			{"shard/lost_decisions.go", "compareGenerations(lost, now); order != 0", "compareGenerations(lost, now); false"},
+		},
 		catcher{"test/stories/ledger", "TestALostQuotaDoesNotReplaceALaterOne"},
 	},
 	{
 		"repair: make a move again that never arrived",
-		[]edit{{"shard/lost_decisions.go", "d.Offset <= a.own.UndoFloor", "true"}},
+		[]edit{{"shard/salvage/decisions.go", "d.Offset <= a.own.UndoFloor", "true"}},
 		catcher{"test/stories/ledger", "TestAReturningDiskDoesNotCarryOutAMoveThatHasFailed"},
 	},
 	{
@@ -629,12 +635,12 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: file a rescued write once for each replica",
-		[]edit{{"shard/rescue.go", "slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })", "r.Items"}, {"shard/rescue.go", "c.get(c.item(nameOf(item))) == nil", "true"}},
+		[]edit{{"shard/rescue.go", "slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })", "r.Items"}, {"shard/rescue.go", "c.Get(c.Item(ledger.NameOf(item))) == nil", "true"}},
 		catcher{"test/stories/damage", "TestWritesAfterALostEntryGoToTheLedger"},
 	},
 	{
 		"repair: fill a gap with a mended entry of another term",
-		[]edit{{"raft/replica/scraps.go", "want == (position{e.GetTerm(), e.GetIndex()})", "want.index == e.GetIndex()"}},
+		[]edit{{"raft/replica/scraps.go", "endOf(f) == want", "f.LastIndex() == want.index"}},
 		catcher{"internal/core/raft/replica", "TestAnEntryThatIsPutTogetherMustBeTheOneThatIsMissing"},
 	},
 }

@@ -20,7 +20,7 @@ var restartMutants = []mutant{
 	{
 		"restarts: give the witness no time to answer",
 		[]edit{{"raft/replica/compare.go", "if vf.awaitsOtherSites(p.voters) {", "if false {"}},
-		catcher{"test/stories/olddisks", "TestOneRebootDuringARestartOfProcessesListsNoLoss"},
+		catcher{"test/stories/olddisks", "TestOneRebootInAWholeRestartWaitsAWhileForTheWitness"},
 	},
 	{
 		"restarts: take a word for a later restart as one for the recovery's disks",
@@ -35,7 +35,7 @@ var restartMutants = []mutant{
 	{
 		"restarts: take one's own isolation for a voter's silence",
 		[]edit{{"raft/replica/absent.go", "h.now-p.changedAt < latecomersWait", "false"}},
-		catcher{"test/stories/olddisks", "TestANodeThatRestartsCutOffGivesNoVoterUpAsItReturns"},
+		catcher{"internal/core/raft/replica", "TestAStandingWordSparesNoVoterAsAnotherIsFirstHeard"},
 	},
 }
 

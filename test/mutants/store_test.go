@@ -32,7 +32,7 @@ var storeMutants = []mutant{
 	{
 		"store: erase a space without a sync",
 		[]edit{{"storage/segments/manifest.go", "return durable.SyncFolder(files, s.store.dir)", "return nil"}},
-		storeFaults,
+		catcher{"internal/core/storage/segments", "TestAnErasedSpaceStaysErasedAfterAPowerLoss"},
 	},
 	{
 		"store: remove a draft's segments though the disk may have its manifest",

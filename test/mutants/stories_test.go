@@ -15,11 +15,6 @@ var storyMutants = []mutant{
 		stories,
 	},
 	{
-		"story: confirm a peer shard that has more to come",
-		[]edit{{"shard/mirror/hello.go", "Echo: s.shard.ShardState().PeerIncarnation", "Echo: s.peerShardIncarnation"}},
-		stories,
-	},
-	{
 		"story: take a batch from before the peer shard's restart",
 		[]edit{{"shard/inbox.go", "case b.InboxKey != a.InboxKey:", "case false:"}},
 		stories,
@@ -30,13 +25,8 @@ var storyMutants = []mutant{
 		stories,
 	},
 	{
-		"story: concede while the log holds a takeover",
-		[]edit{{"region/lease/uptime.go", " && k.wordProposed == 0", ""}},
-		stories,
-	},
-	{
 		"story: take a torn write for damage",
-		[]edit{{"raft/replica/torn.go", "case mayBeTorn && ", "case false && "}},
+		[]edit{{"raft/wal/torn.go", "case mayBeTorn && ", "case false && "}},
 		stories,
 	},
 }

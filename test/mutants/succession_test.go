@@ -67,7 +67,7 @@ var successionMutants = []mutant{
 	{
 		"succession: go on after a restart without the witness's answer",
 		[]edit{{"region/lease/retired.go", "witnessPatience = time.Second", "witnessPatience = 0 * time.Second"}},
-		catcher{"test/stories/copies", "TestADirectoryThatRestartedWaitsForTheWitnessesAnswer"},
+		catcher{"internal/core/region/lease", "TestARegionThatWasDownGivesTheWitnessTimeToSayThatItIsRetired"},
 	},
 	{
 		"succession: list no loss after a long restart that no witness knows of",

@@ -25,7 +25,7 @@ var surroundingMutants = []mutant{
 	{
 		"pass writes to a node of another cell that has given notice",
 		[]edit{{"frontdoor/router/drain.go", "j.hops < 2*replicas", "false"}},
-		catcher{"test/surroundings", "TestAPlannedStopLeavesNoWriteUnknown"},
+		catcher{"internal/core/frontdoor/router", "TestANodeThatHasGivenNoticeIsShunnedUntilTheOthersHaveDeclinedTwice"},
 	},
 	{
 		"keep no files back from callers",

@@ -13,7 +13,7 @@ var mutants = []mutant{
 	{
 		"end a call before the attempts that it gave up have expired",
 		[]edit{{"../../client/expiry.go", "time.Until(k.straysUntil)", "0"}},
-		catcher{"client", "TestAnEarlierAttemptAtAQuotaDoesNotUndoALaterCall"},
+		catcher{"client", "TestACallEndsOnlyOnceTheAttemptThatItGaveUpHasExpired"},
 	},
 	{
 		"forward the requests of a rotated secret with the new one",
@@ -101,7 +101,7 @@ var mutants = []mutant{
 	},
 	{
 		"never sync the log",
-		[]edit{{"raft/replica/logstore.go", "return w.segment.file.SyncData()", "return nil"}},
+		[]edit{{"raft/wal/sync.go", "return w.segment.file.SyncData()", "return nil"}},
 		catcher{"test/stories/olddisks", "TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer"},
 	},
 	{
@@ -126,7 +126,10 @@ var mutants = []mutant{
 	},
 	{
 		"take a full disk for a damaged one",
-		[]edit{{"raft/replica/hold.go", "errors.Is(err, engine.ErrDamaged) }", "errors.Is(err, engine.ErrDamaged) || noRoom(err) }"}},
+		[]edit{
+			{"raft/replica/checkpoint.go", "if !vfs.NoRoom(err) {", "if !vfs.NoRoom(nil) {"},
+			{"raft/replica/hold.go", "errors.Is(err, engine.ErrDamaged) }", `errors.Is(err, engine.ErrDamaged) || explain(err, "") != err }`},
+		},
 		catcher{"internal/core/raft/replica", "TestAFullDiskLosesNothing"},
 	},
 	{
@@ -136,7 +139,7 @@ var mutants = []mutant{
 	},
 	{
 		"show a batch before the loop has committed it",
-		[]edit{{"shard/workspace.go", "s.state, s.keys = from.CloneVT(), s.bank(from)", "s.state, s.keys = from, s.bank(from)"}},
+		[]edit{{"shard/workspace.go", "s.state, s.keys = from.CloneVT(), keyspace.BankOf(s.prefix, from)", "s.state, s.keys = from, keyspace.BankOf(s.prefix, from)"}},
 		catcher{"internal/core/shard", "TestNothingOfABatchShowsUntilTheLoopCommitsIt"},
 	},
 	{
@@ -172,7 +175,7 @@ var mutants = []mutant{
 	},
 	{
 		"judge a replay by its documents alone",
-		[]edit{{"shard/conflict.go", "case current.place() == found.place() && j.foundDocument(", "case j.foundDocument("}},
+		[]edit{{"shard/conflict.go", "case current.Place() == found.Place() && j.foundDocument(", "case j.foundDocument("}},
 		catcher{"test/stories/ledger", "TestAnyLaterWriteIsAConflict"},
 	},
 	{
@@ -237,7 +240,7 @@ var mutants = []mutant{
 	},
 	{
 		"keep a name that a scan has only lent",
-		[]edit{{"shard/ledger.go", "strings.Clone(*by)", "*by"}},
+		[]edit{{"shard/ledger.go", "strings.Clone(*by)", `strings.TrimPrefix(*by, "")`}},
 		catcher{"test/stories/ledger", "TestAStrandedDiscardThatIsFoundInTheLedgerKeepsItsActor"},
 	},
 	{
@@ -252,7 +255,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave a stranded creation out of the ledger",
-		[]edit{{"shard/ledger.go", "if k.item() == nil {", "if !c.hasSeq(e) {"}},
+		[]edit{{"shard/ledger.go", "if k.item() == nil {", "if !c.HasSeq(e) {"}},
 		simulator,
 	},
 	{
@@ -284,6 +287,16 @@ var mutants = []mutant{
 		"trust credentials through a short freeze",
 		[]edit{{"region/directory/timing.go", "frozenAfter = time.Second", "frozenAfter = time.Hour"}},
 		catcher{"test/stories/credentials", "TestAFreezeShorterThanTrustHidesNoRevocation"},
+	},
+	{
+		"list only one of a re-seed's two losses",
+		[]edit{{"shard/staging.go", "	rc.losses.noteSurvivorsLoss(c, survivor.ShardState.Outbox)\n", ""}},
+		catcher{"test/stories/olddisks", "TestAReseedListsTheLossesOfBothLogs"},
+	},
+	{
+		"give up the only copy of some writes for an epoch bump",
+		[]edit{{"shard/ownership/reconcile.go", "irreplaceable := ", "irreplaceable := false && "}},
+		catcher{"test/stories/olddisks", "TestAnAbandonedLogDoesNotGiveWayToARecoveryThatOnlyRaisedEpochs"},
 	},
 	{
 		"re-seed the only copy from empty disks",
@@ -347,7 +360,7 @@ var mutants = []mutant{
 	},
 	{
 		"never believe that a replica has caught up since a tear",
-		[]edit{{"raft/replica/replay.go", "p.caughtUp || r.watch.first == nil", "p.caughtUp || r.gaps == 0"}},
+		[]edit{{"raft/wal/replay.go", "p.caughtUp || r.watch.first == nil", "p.caughtUp || r.gaps == 0"}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordCoversAReplicaThatHasCaughtUpSinceATornWrite"},
 	},
 	{
@@ -377,12 +390,12 @@ var mutants = []mutant{
 	},
 	{
 		"forget how large a tenant's records are",
-		[]edit{{"shard/kind_write.go", "t.largest = max(t.largest, ", "t.largest = min(t.largest, "}},
+		[]edit{{"shard/kind_write.go", "t.Largest = max(t.Largest, ", "t.Largest = min(t.Largest, "}},
 		catcher{"internal/core/shard", "TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion"},
 	},
 	{
 		"leave a tenant's size as it is when a write is undone",
-		[]edit{{"shard/kind_write.go", "t.size.subtract(size{e.RecordsAdded, e.BytesAdded})", "t.size.subtract(size{})"}},
+		[]edit{{"shard/kind_write.go", "t.Size.Subtract(keyspace.Size{Records: e.RecordsAdded, Bytes: e.BytesAdded})", "t.Size.Subtract(keyspace.Size{})"}},
 		catcher{"test/stories/budgets", "TestATakeoverUndoesSizesAndQuotasWithTheirEntries"},
 	},
 	{
@@ -421,7 +434,7 @@ var mutants = []mutant{
 	{
 		"wipe a shard before its snapshot is whole",
 		[]edit{{"shard/staging.go", "if s.Piece == 0 {", `if s.Piece == 0 {
-			c.deleteRange(c.span())
+			c.deleteRange(c.Span())
 			rc.banks.openBank(c)
 			a.Hollow, a.Outbox, a.Inbox, a.UndoFloor = true, &ownership.Log{}, &ownership.Log{}, 0`}},
 		catcher{"test/simulation", "TestSeedsThatOnceFailed"},
@@ -445,7 +458,10 @@ var mutants = []mutant{
 	},
 	{
 		"skip the lease check after the commit",
-		[]edit{{"frontdoor/router/fence.go", "(!w.lease.Holds(max(result.Term.Tolerates(w.region), j.forgottenTerm)) || ", "("}},
+		[]edit{
+			{"frontdoor/router/fence.go", "(!w.lease.Holds(max(result.Term.Tolerates(w.region), j.forgottenTerm)) || ", "("},
+			{"frontdoor/router/fence.go", " || !w.fence.granted(s))", ")"},
+		},
 		catcher{"test/stories/requests", "TestAWriteThatOutlastsTheLeaseIsNotAcknowledged"},
 	},
 	{
@@ -525,17 +541,20 @@ var mutants = []mutant{
 	},
 	{
 		"let a replica that stayed up use an earlier vouch",
-		[]edit{{"shard/mirror/upkeep.go", "k.opened = now", "_ = now"}},
+		[]edit{successionUnheeded, {"shard/mirror/upkeep.go", "k.opened = now", "_ = now"}},
 		catcher{"test/stories/olddisks", "TestAnEarlierVouchDoesNotCoverAShardThatGoesOnFromAStaleReplica"},
 	},
 	{
 		"let a replica that was never in touch use an earlier vouch",
-		[]edit{{"shard/mirror/upkeep.go", "max(k.opened, k.shard.VotersMetAt())", "max(k.opened, 0)"}},
+		[]edit{successionUnheeded, {"shard/mirror/upkeep.go", "k.shard.VotersMetAt()", "0"}},
 		catcher{"test/stories/olddisks", "TestAnEarlierVouchDoesNotCoverAStaleReplicaThatWasNeverInTouch"},
 	},
 	{
 		"confirm a peer shard from memory",
-		[]edit{{"shard/mirror/hello.go", "Echo: s.shard.ShardState().PeerIncarnation", "Echo: s.peerShardIncarnation"}},
+		[]edit{
+			{"shard/mirror/hello.go", "Echo: s.shard.ShardState().PeerIncarnation", "Echo: s.peerShardIncarnation"},
+			{"shard/mirror/grant.go", "{ return s.grant().Held(s.m.Now()) }", "{ return true }"},
+		},
 		catcher{"test/stories/olddisks", "TestAReplacedLeaderDoesNotConfirmARestartedPeerShard"},
 	},
 	{
@@ -546,7 +565,7 @@ var mutants = []mutant{
 	{
 		"concede while a forgotten lease may run",
 		[]edit{{"region/lease/amend.go", "return !k.remoteUnsure ||", "return true ||"}},
-		catcher{"test/stories/olddisks", "TestARestartedDirectoryWaitsOutTheLeasesOfItsOwnNodes"},
+		catcher{"internal/core/region/lease", "TestEachReasonAloneKeepsARestartedDirectoryWaiting"},
 	},
 	{
 		"take over without the entries that were forgotten",
@@ -560,7 +579,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a raise past an import for epoch bumps",
-		[]edit{{"shard/raise.go", " - r.importedEpochs", ""}},
+		[]edit{{"shard/keyspace/epochs.go", " - r.ImportedEpochs", ""}},
 		catcher{"test/stories/takeovers", "TestARaisePastAnImportIsNotTakenForEpochBumps"},
 	},
 	{
@@ -596,7 +615,7 @@ var mutants = []mutant{
 	{
 		"let a voter on an empty disk speak for a former machine",
 		[]edit{{"raft/replica/absent.go", "len(vf.lacking(proved, without(voters, vf.host.name))) > 0", "len(vf.unheard) > 0"}},
-		catcher{"test/stories/copies", "TestAnEmptyDiskDoesNotSpeakForAFormerMachine"},
+		catcher{"internal/core/raft/replica", "TestOnlyProofRulesOutALossOrASuccessor"},
 	},
 	{
 		"take over twice in one term on vouched disks",
@@ -610,7 +629,7 @@ var mutants = []mutant{
 	},
 	{
 		"let an import swallow an epoch bump",
-		[]edit{{"shard/ledger.go", "max(rival.Epoch, t.epoch+imported-1)", "max(rival.Epoch, t.epoch)"}},
+		[]edit{{"shard/ledger.go", "max(rival.Epoch, t.Epoch+imported-1)", "max(rival.Epoch, t.Epoch)"}},
 		catcher{"internal/core/shard", "TestAnEpochBumpCountsThoughAnImportIsPassedAfterIt"},
 	},
 	{
@@ -661,7 +680,7 @@ var mutants = []mutant{
 	{
 		"take any disks for proved",
 		[]edit{{"shard/takeover.go", "a.Proved = !r.Lossy && ", "a.Proved = "}},
-		catcher{"test/stories/requests", "TestAProvedRestartDoesNotEndTheWaitOfAnUnprovedOne"},
+		catcher{shardTests, "TestALossyRestartIsNotProvedNorIsTheNextWhileItWaits"},
 	},
 	{
 		"probe only the nodes that have stalled",
@@ -686,7 +705,7 @@ var mutants = []mutant{
 	{
 		"concede while the log holds a takeover",
 		[]edit{{"region/lease/uptime.go", " && k.wordProposed == 0", ""}},
-		catcher{"test/stories/takeovers", "TestARegionConcedesNothingWhileItsLogHoldsATakeover"},
+		catcher{"internal/core/region/lease", "TestNothingIsConcededWhileATakeoverIsBeingCommitted"},
 	},
 	{
 		"take a confirmed lease record for a current list of credentials",
@@ -786,12 +805,12 @@ var mutants = []mutant{
 	{
 		"trust that no takeover was forgotten",
 		[]edit{{"region/lease/epoch_bump.go", "k.mayBeConfirmed() && (k.remoteUnsure", "false && (k.remoteUnsure"}},
-		catcher{"test/stories/olddisks", "TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot"},
+		catcher{"internal/core/region/lease", "TestEachReasonAloneKeepsARestartedDirectoryWaiting"},
 	},
 	{
 		"use an epoch bump that the other region has not agreed",
 		[]edit{{"region/lease/epoch_bump.go", " && k.remoteReservation.GetAgreed() >= k.proposedEpochBumps", ""}},
-		catcher{"test/stories/olddisks", "TestNoEpochFallsThoughAVouchCutsAnAgreementShort"},
+		catcher{"internal/core/region/lease", "TestEachReasonAloneKeepsARestartedDirectoryWaiting"},
 	},
 	{
 		"take over below an epoch bump that the other region may be using",
@@ -801,7 +820,7 @@ var mutants = []mutant{
 	{
 		"take over with an epoch bump that the other region may not have recorded",
 		[]edit{{"region/lease/epoch_bump.go", "GetReservation().GetShared()", "GetReservation().GetProposed()"}},
-		catcher{"test/stories/olddisks", "TestNoEpochFallsThoughAVouchCutsAnAgreementShort"},
+		catcher{"internal/core/region/lease", "TestAnAbsentRegionTakesOverWithTheEpochBumpsThatAreShared"},
 	},
 	{
 		"leave a shared epoch bump out of the later rival's takeover",
@@ -816,7 +835,7 @@ var mutants = []mutant{
 	{
 		"trust a vouch to rule out a forgotten takeover",
 		[]edit{{"region/lease/keeper.go", " || k.leaseRecord.GetVouched(),", ","}, {"region/lease/keeper.go", "Established: !k.founding", "Established: !k.founding && !k.leaseRecord.GetVouched()"}},
-		catcher{"test/stories/olddisks", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze"},
+		catcher{"internal/core/region/lease", "TestALeaseThatRestsOnAVouchRulesOutNoTakeover"},
 	},
 	{
 		"let a vouch cancel an epoch bump",
@@ -925,13 +944,13 @@ var mutants = []mutant{
 	},
 	{
 		"raise a tenant twice for one epoch bump",
-		[]edit{{"shard/raise.go", " + r.epoch - r.firstEpoch - r.importedEpochs", ""}},
+		[]edit{{"shard/keyspace/epochs.go", " + r.Epoch - r.FirstEpoch - r.ImportedEpochs", ""}},
 		catcher{"test/stories/olddisks", "TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay"},
 	},
 	{
 		"take a restored tenant's first epoch for a raise",
-		[]edit{{"shard/raise.go", "r.epoch - r.firstEpoch - r.importedEpochs", "r.epoch"}},
-		catcher{"test/stories/olddisks", "TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot"},
+		[]edit{{"shard/keyspace/epochs.go", "r.Epoch - r.FirstEpoch - r.ImportedEpochs", "r.Epoch"}},
+		catcher{shardTests, "TestEpochsOfTheFirstReleaseRiseByOneStepForEachGeneration"},
 	},
 	{
 		"leave a tenant that was on its way unraised",
@@ -990,24 +1009,24 @@ var mutants = []mutant{
 	},
 	{
 		"ignore the epoch that a write asks for",
-		[]edit{{"shard/commit.go", "if r.Epoch != 0 && r.Epoch != t.epoch {", "if false {"}},
+		[]edit{{"shard/commit.go", "if r.Epoch != 0 && r.Epoch != t.Epoch {", "if false {"}},
 		catcher{"test/stories/takeovers", "TestStrandedWritesAreFiledUndoneAndResolved"},
 	},
 	{
 		"judge the owner only before proposing",
-		[]edit{{"shard/commit.go", "if c.authority(r.Tenant).owner != c.here {", "if false {"}},
+		[]edit{{"shard/commit.go", "if c.authority(r.Tenant).Owner != c.here {", "if false {"}},
 		catcher{"test/stories/requests", "TestWritesInFlightBehindAMoveGoToTheNewOwner"},
 	},
 
 	// The assertions that stay on in production. Each of these ends in its assertion's panic, as does "apply a batch twice".
 	{
 		"skip a number in a tenant's order",
-		[]edit{{"shard/commit.go", "e.Epoch, e.Seq = t.epoch, t.seq+1", "e.Epoch, e.Seq = t.epoch, t.seq+2"}},
+		[]edit{{"shard/commit.go", "e.Epoch, e.Seq = t.Epoch, t.Seq+1", "e.Epoch, e.Seq = t.Epoch, t.Seq+2"}},
 		catcher{"internal/core/shard", "TestTheInboxTakesOnlyTheNextBatch"},
 	},
 	{
 		"take a tenant over under the epoch that it has",
-		[]edit{{"shard/claims.go", "ownership.NextEpoch(used, survivor)", "min(used, r.epoch)"}},
+		[]edit{{"shard/claims.go", "ownership.NextEpoch(used, survivor)", "min(used, r.Epoch)"}},
 		catcher{"internal/core/shard", "TestATakeoverClosesTheInboxToWhatWasOnItsWay"},
 	},
 	{
@@ -1049,7 +1068,7 @@ var mutants = []mutant{
 	},
 	{
 		"take any disk with the right name for current",
-		[]edit{{"raft/replica/watermark.go", "h.logs.replayed.position() >= durableTo", "h.logs.replayed.position()<<8 >= durableTo"}},
+		[]edit{{"raft/replica/watermark.go", "h.logs.AtOpen.End.Position() >= durableTo", "h.logs.AtOpen.End.Position()<<8 >= durableTo"}},
 		catcher{"test/stories/olddisks", "TestOldDisksNeverLoseAWriteInSilence"},
 	},
 	{
@@ -1162,7 +1181,7 @@ var mutants = []mutant{
 	{
 		"take a replaced leader's heartbeat for news",
 		[]edit{{"raft/replica/rollcall.go", "reachedByMost(instants)", "slices.Max(instants)"}},
-		catcher{"test/stories/mirroring", "TestALeaderThatWakesFromAPauseBringsNoNews"},
+		catcher{"internal/core/raft/replica", "TestALeaderAnswersForAForkOnlyAfterARollCall"},
 	},
 
 	// P6 Faults cost time
@@ -1192,8 +1211,13 @@ var mutants = []mutant{
 		catcher{"internal/core/raft/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
 	},
 	{
+		"give way to an earlier term on reports from before a Restart",
+		[]edit{{"raft/replica/lineage.go", "return hs.leftBehindFor(leader)", "return hs.desertedFor(leader)"}},
+		catcher{"internal/core/raft/replica", "TestALeaderThatSleptThroughARestartErasesNobody"},
+	},
+	{
 		"take a paused rival's word that it leads",
-		[]edit{{"raft/replica/report.go", "(!vf.historian.mayBeRival(from.name) || vf.historian.outvoted(r))", "from != nil"}},
+		[]edit{{"raft/replica/lineage.go", "!hs.mayBeRival(node) || hs.outvoted(leader)", "true"}},
 		catcher{"internal/core/raft/replica", "TestARivalsWordThatItLeadsErasesNobodyUntilMostVotersFollowIt"},
 	},
 	{
@@ -1223,12 +1247,12 @@ var mutants = []mutant{
 	},
 	{
 		"clear the watermark before the log says that the disk is old",
-		[]edit{{"raft/replica/watermark.go", "sync, synced := h.logs.seal()", "sync, synced := func() error { return nil }, func() { h.syncer.request() }"}},
+		[]edit{{"raft/replica/watermark.go", "sync, synced := h.logs.Seal()", "sync, synced := func() error { return nil }, func() { h.syncer.request() }"}},
 		catcher{"internal/core/raft/replica", "TestAnOldDiskIsRememberedThoughItsProcessDiesAtOnce"},
 	},
 	{
 		"let a standing word cover a disk that is known to be old",
-		[]edit{{"raft/replica/watermark.go", "if old || h.logs.damaged {", "if old && false {"}},
+		[]edit{{"raft/replica/watermark.go", "if old || h.logs.AtOpen.Damaged {", "if old && false {"}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverADiskThatTheWatermarkShowsToBeOld"},
 	},
 	{
@@ -1238,7 +1262,7 @@ var mutants = []mutant{
 	},
 	{
 		"forget in a crash that a rival history is yet to be reported",
-		[]edit{{"raft/replica/replay.go", "d.require(p.head.UnmarshalVT(d.rest) == nil)", "d.require(p.head.UnmarshalVT(d.rest) == nil)\np.head.Forked = false"}},
+		[]edit{{"raft/wal/replay.go", "d.Require(p.head.UnmarshalVT(d.Rest) == nil)", "d.Require(p.head.UnmarshalVT(d.Rest) == nil)\np.head.Forked = false"}},
 		catcher{"internal/core/raft/replica", "TestARivalHistoryIsReportedThoughItsNodeCrashes"},
 	},
 	{
@@ -1314,7 +1338,7 @@ var mutants = []mutant{
 	{
 		"take a standing word for proof",
 		[]edit{{"raft/replica/absent.go", "len(vf.lacking(proved, voters))", "len(vf.lacking(presumed, voters))"}},
-		catcher{"internal/core/raft/replica", "TestAStandingWordIsNoProofThoughAllReturn"},
+		catcher{"internal/core/raft/replica", "TestOnlyProofRulesOutALossOrASuccessor"},
 	},
 	{
 		"give a learner entries that are not committed",
@@ -1403,7 +1427,7 @@ var mutants = []mutant{
 	{
 		"take a retry in a later term for an older use of its key",
 		[]edit{{"shard/namesakes.go", "if term > w.Term {", "if false {"}},
-		catcher{"test/stories/retries", "TestARetryUnderALowerEpochIsNotMadeTwice"},
+		catcher{shardTests, "TestAWriteOfALaterTermIsNoOlderUseOfAKey"},
 	},
 	{
 		"take two creations with one home for one tenant",
@@ -1417,7 +1441,7 @@ var mutants = []mutant{
 	},
 	{
 		"answer from a key that the other region may have used again",
-		[]edit{{"shard/commit.go", "if first.inDoubt(c.state.KeyDoubts, c.here) {", "if false {"}},
+		[]edit{{"shard/commit.go", "if first.InDoubt(c.state.KeyDoubts, c.here) {", "if false {"}},
 		catcher{"internal/core/shard", "TestRandomStoriesOfSurvivorsThatWereDownAndOfRivalsAgreeWithTheModelOfTheLedger"},
 	},
 	{
@@ -1442,7 +1466,7 @@ var mutants = []mutant{
 	},
 	{
 		"believe no calendar that says a key from before a possible loss is old",
-		[]edit{{"shard/key_doubts.go", "return byCalendar || r.within(", "return byCalendar && false || r.within("}},
+		[]edit{{"shard/key_doubts.go", "return byCalendar || r.Within(", "return byCalendar && false || r.Within("}},
 		catcher{"test/stories/retries", "TestAnOldKeyIsRefusedAfterAVouch"},
 	},
 	{
@@ -1468,7 +1492,7 @@ var mutants = []mutant{
 	{
 		"answer from an old key while the peer shard is re-seeded",
 		[]edit{{"shard/key_doubts.go", "|| reseeding ||", "|| reseeding && false ||"}},
-		catcher{"test/stories/retries", "TestAnOldKeyIsRefusedWhileThePeerShardIsReseeded"},
+		catcher{shardTests, "TestAShardMayLackWritesUntilItsReseededPeerHasSpoken"},
 	},
 	{
 		"count no time for a region that was down",
@@ -1497,7 +1521,10 @@ var mutants = []mutant{
 	},
 	{
 		"trust the credentials on old disks in a cut",
-		[]edit{{"region/directory/credential_lease.go", " && alone && (vouched || !st.mayHaveForgotten())", " && (alone || vouched || true)"}},
+		[]edit{
+			{"region/directory/credential_lease.go", " && alone && (vouched || !st.mayHaveForgotten())", " && (alone || vouched || true)"},
+			{"region/directory/credential_lease.go", "case !speaks || ", "case "},
+		},
 		catcher{"test/stories/credentials", "TestARegionThatRestartsInACutJudgesNoSecretUntilItIsVouchedFor"},
 	},
 	{

@@ -4,7 +4,7 @@ package mutants
 var toolMutants = []mutant{
 	{
 		"rescue: see the trimmed entries that a run still holds",
-		[]edit{{"shard/rescue.go", "if in.first+uint64(i) < first {", "if false {"}},
+		[]edit{{"shard/keyspace/entries.go", "if in.First+uint64(i) < first {", "if false {"}},
 		catcher{"internal/core/shard", "TestTheWritesOfALogBeginWhereAskedInTheMiddleOfARun"},
 	},
 	{
@@ -24,12 +24,12 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: take the other region's answer for a region's own",
-		[]edit{{"../operate/snapshot/snapshot.go", "response.AnsweredBy != r.region.Other()", "true"}},
+		[]edit{{"../operate/snapshot/snapshot.go", "response.AnsweredBy != r.region.Other()", "response != nil"}},
 		catcher{"internal/operate/verify", "TestASecondLookClearsOnlyATenantThatIsAlike"},
 	},
 	{
 		"tools: go on with a snapshot from a later moment",
-		[]edit{{"shard/readsnapshot.go", "p.Offset != shown.lastOffset", "false"}},
+		[]edit{{"shard/readsnapshot.go", "p.Offset != shown.LastOffset", "false"}},
 		catcher{"test/stories/requests", "TestASnapshotOutlivesItsHolderOnlyUntilTheTenantIsWritten"},
 	},
 	{
@@ -89,12 +89,15 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: believe that filed writes cross the link in two seconds",
-		[]edit{{"shard/mirror/rescuing.go", "k.lag(now) <= now.Sub(k.peerRescuingUntil)", "now >= k.peerRescuingUntil"}},
+		[]edit{
+			{"shard/mirror/rescuing.go", "k.lag(now) <= now.Sub(k.peerRescuingUntil)", "now >= k.peerRescuingUntil"},
+			{"frontdoor/router/fence.go", " && t.EpochBumps >= standing.RestartEpochBumps", ""},
+		},
 		catcher{"test/stories/ledger", "TestTheLedgerIsNotCalledCompleteWhileFiledWritesHaveYetToCross"},
 	},
 	{
 		"tools: order a lost delete by its offset in a log that was used again",
-		[]edit{{"shard/resolve.go", " && atA.incarnation == atB.incarnation", ""}},
+		[]edit{{"shard/resolve.go", " && atA.Incarnation == atB.Incarnation", ""}},
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{
@@ -104,7 +107,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: take the last place that a command may have had for its own",
-		[]edit{{"shard/resolve.go", "(!isPlaced(item) || !item.Write.Incomplete)", "!isPlaced(item)"}},
+		[]edit{{"shard/resolve.go", "(!ledger.IsPlaced(item) || !item.Write.Incomplete)", "!ledger.IsPlaced(item)"}},
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{

@@ -32,6 +32,7 @@ func newClients(r *run, seed uint64) *clients {
 	c.market, c.creations = market.New(seed, "shop", r.tenants)
 	c.market.Reconcile, c.market.Pad = true, r.damaging
 	c.market.Leavers = deletes(r.seed)
+	c.market.KeyedDeletions = repeatsDeletions(r.seed)
 	c.market.Alike = r.seed%firstStockSeed >= firstAlikeSeed
 	c.market.Stock = r.seed%firstBulkSeed >= firstStockSeed
 	c.market.Bulk = r.seed%firstFeedSeed >= firstBulkSeed

@@ -51,7 +51,11 @@ type process struct {
 	// watermark is memory that outlives the process, but not a power loss.
 	watermark [replica.WatermarkBytes]byte
 	sinceRest upsets
-	boots     int
+	// cutOffUntil is when its last partition from all the others ends.
+	cutOffUntil time.Duration
+	// pairCutUntil is the same for a cut between it and one other machine of its region.
+	pairCutUntil time.Duration
+	boots        int
 	// founders, if set, replaces the usual ones, which are all the nodes of its region.
 	founders []*process
 	// startedWith is the addresses that the settings of this boot have.
@@ -154,6 +158,8 @@ func (r *run) start(p *process) {
 	p.machine = m
 	if p.boots > 0 {
 		p.sinceRest.restarted = true
+		p.sinceRest.missedAMachine = p.sinceRest.missedAMachine || r.missesAnotherMachine(p)
+		p.sinceRest.restartedInPairCut = p.sinceRest.restartedInPairCut || p.pairCutUntil > r.world.Now()
 		p.sinceRest.unproved = p.sinceRest.unproved || [8]byte(p.watermark[:]) == [8]byte{}
 	}
 	p.boots++
@@ -279,11 +285,32 @@ func (r *run) ready(nodes []*process) error {
 	return nil
 }
 
+// allConfirmed fails while a directory waits. One that has just begun a history passes for serving until its lease ends.
+func (r *run) allConfirmed() error {
+	for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
+		if p.standing().Waiting {
+			return fmt.Errorf("the directory of %s waits to be confirmed", p.name)
+		}
+	}
+	return nil
+}
+
+// hasDestroyedVoter reports whether a shard has a voter that will never hear of a move. A former replica stays for it.
+func (r *run) hasDestroyedVoter(region pb.Region, id uint32) bool {
+	gone := r.destroyed[region]
+	counts := func(report replica.ReplicaReport) bool {
+		return uint32(report.ID) == id && report.Status.Leading && slices.Contains(report.Voters, gone.name)
+	}
+	return gone != nil && slices.ContainsFunc(r.running(region), func(p *process) bool {
+		return slices.ContainsFunc(p.core.Vitals().Replicas, counts)
+	})
+}
+
 // noneLeftBehind fails while a node keeps a replica of a shard that is placed elsewhere. Readiness does not count those.
 func (r *run) noneLeftBehind() error {
 	for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
 		for s := range p.core.Replicas {
-			if s.MovedAway() {
+			if s.MovedAway() && !r.hasDestroyedVoter(p.region(), s.ID) {
 				return fmt.Errorf("%s still has a replica of shard %d", p.name, s.ID)
 			}
 		}

@@ -14,7 +14,16 @@ import (
 // deletingSeeds is added to a seed of any range, to have tenants deleted and their names used again.
 const deletingSeeds = 500_000_000
 
-func deletes(seed uint64) bool { return seed/100_000_000%10 == deletingSeeds/100_000_000 }
+// repeatedDeletionSeeds also gives the deletions idempotency keys, and repeats them long afterwards.
+const repeatedDeletionSeeds = 600_000_000
+
+func deletes(seed uint64) bool {
+	return seed/100_000_000%10 == deletingSeeds/100_000_000 || repeatsDeletions(seed)
+}
+
+func repeatsDeletions(seed uint64) bool {
+	return seed/100_000_000%10 == repeatedDeletionSeeds/100_000_000
+}
 
 // checkPurged demands that the files of every replica come to be rid of the tenants that were deleted. It needs logs
 // that are soon trimmed. Damage keeps files for an operator, and with the disks of both regions a deletion may be lost.

@@ -150,6 +150,8 @@ func (f *fault) copyNodes(rf *rift) {
 	}
 	if forgets {
 		f.noteForgetting(true)
+	} else if f.vouchAfter != 0 {
+		f.note(history.PresumedGone, labels(originals))
 	}
 	for _, original := range originals {
 		p := f.copyOf(original, disks, readdressed)

@@ -45,6 +45,8 @@ type harm struct {
 	entries map[string]bool
 	// ruined is the one node on which anything may be damaged. Then no record is damaged on any other.
 	ruined *process
+	// lastCopies has the tags of the records that no other node had when that one was hit.
+	lastCopies []string
 }
 
 // flip is the damage to one record on one node.
@@ -256,6 +258,7 @@ func (f *fault) ruinStore() {
 		h.ruined = f.victim
 	}
 	f.note(f.kind, h.ruined.name)
+	f.noteLastCopies(h)
 	for _, path := range slices.Concat(h.ruined.files(storeDir), h.ruined.files(logDir)) {
 		if f.chance(0.4) {
 			f.mangle(h.ruined, path)

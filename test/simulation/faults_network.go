@@ -31,12 +31,18 @@ func (f *fault) block(on route) {
 func (f *fault) partitionNode() {
 	way := pick(f.rand, "in", "out", "both")
 	f.note(f.kind, f.victim.label, "way", way)
+	f.victim.cutOffUntil = max(f.victim.cutOffUntil, f.world.Now()+f.lasts)
 	f.block(map[string]route{"in": into(f.victim), "out": outOf(f.victim), "both": bothWays(outOf(f.victim))}[way])
 }
 
 func (f *fault) partitionPair() {
 	other, both := pick(f.rand, f.nodes[f.region]...), f.chance(0.5)
 	f.note(f.kind, f.victim.label, "from", other.name, "both_ways", both)
+	if other != f.victim {
+		for _, p := range []*process{f.victim, other} {
+			p.pairCutUntil = max(p.pairCutUntil, f.world.Now()+f.lasts)
+		}
+	}
 	var on route = func(from, to machine.Peer) bool { return from == f.victim.peer && to == other.peer }
 	if both {
 		on = bothWays(on)

@@ -138,7 +138,7 @@ func (r *run) checkFences() {
 	for _, ack := range r.firstHand {
 		call := ack.Call
 		t := takeover{originOf(call), strandedIn[call.Response.GetCommit().GetToken()]}
-		if oldLeaseExpired := r.oldLeaseExpired[t]; oldLeaseExpired != 0 && call.End > oldLeaseExpired && !r.excused(call.End) && !r.byLaterRival(call, oldLeaseExpired) && !r.byLaterRound(ack, t) {
+		if oldLeaseExpired := r.oldLeaseExpired[t]; oldLeaseExpired != 0 && call.End > oldLeaseExpired && !r.excused(call.End) && !r.byLaterRival(ack, oldLeaseExpired) && !r.byLaterRound(ack, t) {
 			r.failf("a write was acknowledged after the takeover that stranded it, which took effect at %v: %v", oldLeaseExpired, call)
 		}
 	}
@@ -196,15 +196,25 @@ func (r *run) firstSent(call *history.Call) time.Duration {
 }
 
 // byLaterRival reports whether the region that answered a call had itself taken over since the other last did, and
-// so was the only writer. It can still lose to an earlier takeover, but only with its disks.
-func (r *run) byLaterRival(call *history.Call, since time.Duration) bool {
+// so was the only writer. It can still lose to an earlier takeover, but only with its disks, or if those were old.
+func (r *run) byLaterRival(ack acknowledgement, since time.Duration) bool {
+	call := ack.Call
 	for _, t := range r.tookOver[call.Region.Other()] {
 		if t.at < call.End {
 			since = max(since, t.at)
 		}
 	}
 	later := slices.ContainsFunc(r.tookOver[call.Region], func(t leaseExpiry) bool { return since < t.at && t.at <= call.End+watchEvery })
-	return later && r.truth.disksLost[call.Region] >= call.End
+	lostAt := r.truth.disksLost[call.Region]
+	return later && (lostAt >= call.End || lostAt > since && r.gaveWayAfter(ack))
+}
+
+// gaveWayAfter reports whether a shard answered under its own takeover, and only afterwards surrendered. Old disks do so
+// to a peer shard that has trimmed what they lack. A write that continues a stranded branch is filed under that one's term.
+func (r *run) gaveWayAfter(ack acknowledgement) bool {
+	term, peer := ack.under.term, ack.Region.Other()
+	round := shardTerm{peer, ack.under.shard, term.NextRound(peer)}
+	return term.Survivor() == ack.Region && r.entered[round]-watchEvery > ack.End
 }
 
 // checkReplicas checks that all copies come to hold the same records and logs. A node answers these

@@ -76,3 +76,29 @@ func TestARepeatIsJudgedByTheTakeoverFromTheRegionThatMadeTheWrite(t *testing.T)
 		}
 	}
 }
+
+// East's takeover is in effect at 10 s, and West's at 25 s. West answers a write at 30 s, which is filed under East's term.
+func TestALaterRivalMayGiveWayOnlyOnOldDisksAndAfterItsAnswer(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		disksLost, gaveWay time.Duration
+		wrong              bool
+	}{
+		"afterwards":        {20 * s, 40 * s, false},
+		"before the answer": {20 * s, 28 * s, true},
+		"never":             {20 * s, 0, true},
+		"on current disks":  {0, 40 * s, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			term := ownership.TermOf(3, pb.West)
+			r := &run{truth: newTruth()}
+			r.truth.disksLost[pb.West] = c.disksLost
+			r.tookOver = map[pb.Region][]leaseExpiry{pb.West: {{at: 25 * s}}}
+			r.entered = map[shardTerm]time.Duration{{pb.East, 0, term.NextRound(pb.East)}: c.gaveWay}
+			ack := acknowledgement{&history.Call{End: 30 * s, Region: pb.West}, shardTerm{pb.West, 0, term}}
+			if excused := r.byLaterRival(ack, 10*s); excused == c.wrong {
+				t.Errorf("excused is %v", excused)
+			}
+		})
+	}
+}

@@ -22,7 +22,7 @@ const (
 // truth is what lag is judged by.
 type truth struct {
 	// written has each log's acknowledged writes, in the order of their acknowledgements.
-	written map[logName][]written
+	written map[logName][]*written
 	// heard is when any node of a region last received anything from the other.
 	heard map[pb.Region]time.Duration
 	// disksLost is when a region last lost its disks. What it had been sent by then may never cross the link.
@@ -31,15 +31,18 @@ type truth struct {
 	forgot map[pb.Region]bool
 	// rolledBackTo has the times of the disks that it was then given.
 	rolledBackTo map[pb.Region][]time.Duration
+	// voted is the attempt of a region's for which the witness holds a vote, if any.
+	voted map[pb.Region]uint64
 }
 
 func newTruth() truth {
 	return truth{
-		written:      map[logName][]written{},
+		written:      map[logName][]*written{},
 		heard:        map[pb.Region]time.Duration{},
 		disksLost:    map[pb.Region]time.Duration{},
 		forgot:       map[pb.Region]bool{},
 		rolledBackTo: map[pb.Region][]time.Duration{},
+		voted:        map[pb.Region]uint64{},
 	}
 }
 
@@ -51,13 +54,15 @@ type logName struct {
 type written struct {
 	ownership.Position
 	by *history.Call
+	// kept says that its own region had it, when that was last seen with a replica that was ready.
+	kept bool
 }
 
 func (r *run) noteWritten(call *history.Call) {
 	tenant := call.Request.Tenant()
 	if p, ok := ownership.ParseToken(tenant, call.Response.GetCommit().GetToken()); ok {
 		log := logName{p.Origin, pb.ShardOf(tenant, r.shards)}
-		r.truth.written[log] = append(r.truth.written[log], written{p, call})
+		r.truth.written[log] = append(r.truth.written[log], &written{Position: p, by: call})
 	}
 }
 
@@ -142,14 +147,34 @@ func (r *run) oldestLacked(region pb.Region, replicas []*shard.Shard) []*history
 				log := s.ShardState().Log(origin)
 				return s.ID == id && (log.Has(w.Incarnation, w.Offset) || log.StrandingOf(w.Incarnation, w.Offset) != nil)
 			}
-			// A repeat may be answered after a loss of disks that took its write. That is the dearest to ask, so it is last.
-			lostAt := r.truth.disksLost[origin]
-			lacked := w.by.Start > lostAt && !slices.ContainsFunc(replicas, holds)
-			if lacked && (lostAt == 0 || r.firstSent(w.by) > lostAt) {
+			if w.by.Start > r.truth.disksLost[origin] && !slices.ContainsFunc(replicas, holds) && !r.wasLost(id, w) {
 				oldest[id] = w.by
 				break
 			}
 		}
 	}
 	return oldest
+}
+
+// wasLost reports whether a loss of disks took a write, though a repeat of it was answered after that fault began.
+func (r *run) wasLost(id uint32, w *written) bool {
+	lostAt := r.truth.disksLost[w.Origin]
+	givenUp := func(f *history.Fault) bool {
+		return f.Kind == history.GivenUp && f.Target == w.Origin.Name() && f.Start >= w.by.Start
+	}
+	if lostAt == 0 && !slices.ContainsFunc(r.history.Faults, givenUp) {
+		return false
+	}
+	ready := slices.DeleteFunc(r.replicas(w.Origin), func(s *shard.Shard) bool { return s.ID != id || !s.Status().Ready })
+	if len(ready) > 0 {
+		w.kept = slices.ContainsFunc(ready, func(s *shard.Shard) bool {
+			return s.ShardState().Outbox.Has(w.Incarnation, w.Offset)
+		})
+	}
+	// A region that was given up may have trimmed it. Once that is re-seeded, no log has it to send.
+	// So may one that wrote on old disks after a false word.
+	if lostAt == 0 || r.excused(w.by.End) && r.firstSent(w.by) > lostAt {
+		return len(ready) > 0 && !w.kept
+	}
+	return !w.kept && r.firstSent(w.by) <= lostAt
 }

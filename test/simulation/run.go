@@ -235,7 +235,13 @@ func (r *run) await(what string, try func() error) bool {
 }
 
 func (r *run) awaitRest(after string) bool {
-	return r.awaitWithOperator("rest after "+after, func() error { return history.AtRest(r.clients.ask) })
+	return r.awaitWithOperator("rest after "+after, func() error {
+		err := history.AtRest(r.clients.ask)
+		if err != nil && saysDamaged(err.Error()) {
+			r.replaceRuinedRecords()
+		}
+		return err
+	})
 }
 
 // form starts every process, a little apart, and creates the tenants.
@@ -293,7 +299,7 @@ func (r *run) calmDown() {
 func (r *run) recover() {
 	r.log.Info("every fault has ended")
 	r.network.calm()
-	recovered := func() error { return cmp.Or(r.allReady(), r.noneLeftBehind()) }
+	recovered := func() error { return cmp.Or(r.allReady(), r.allConfirmed(), r.noneLeftBehind()) }
 	if !r.awaitRest("the faults") || !r.awaitWithOperator("every copy's recovery", recovered) {
 		return
 	}

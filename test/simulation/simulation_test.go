@@ -105,6 +105,7 @@ func TestSeedsWithDeletions(t *testing.T) {
 		for _, kind := range []uint64{0, firstDamagingSeed, firstStorySeed, firstCopiesSeed, firstAlikeSeed} {
 			list = append(list, deletingSeeds+kind+*from+i)
 		}
+		list = append(list, repeatedDeletionSeeds+*from+i, repeatedDeletionSeeds+firstLoneRiftSeed+*from+i)
 	}
 	runAll(t, list)
 }

@@ -16,7 +16,10 @@ func (r *run) traceBytes(b []byte) {
 	r.trace.sum = ((r.trace.sum^uint64(r.world.Now()))*prime ^ uint64(crc32.Checksum(b, castagnoli))) * prime
 }
 
-func (r *run) traceMessage(_ machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
+func (r *run) traceMessage(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
 	r.traceBytes(body)
 	r.network.see(topic, body)
+	if from.Site == machine.Witness && topic == machine.TopicGrant {
+		r.noteVote(to.Site.Region(), body)
+	}
 }

@@ -85,7 +85,8 @@ var (
 	cities   = []string{"Portland", "Tacoma", "Savannah", "Oakland", "Norfolk", "Duluth", "Mobile", "Newark"}
 	goods    = []string{
 		"arabica beans", "oat milk", "paper cups", "olive oil", "rye flour", "sea salt", "basmati rice", "green tea",
-		"cane sugar", "dish soap", "tinned tomatoes", "smoked paprika", "bin liners", "cocoa nibs", "red lentils", "cider vinegar",
+		"cane sugar", "dish soap", "tinned tomatoes", "smoked paprika", "bin liners", "cocoa nibs", "red lentils",
+		"cider vinegar",
 	}
 )
 

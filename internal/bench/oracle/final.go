@@ -33,9 +33,9 @@ func (o *Order) ConditionFailed(w *Write) {
 // Honoured judges a read that was asked to follow a token. sameWrite says that it answered with that very token.
 //
 // The run's first token came from a read, which gives the tenant's epoch, and that may be later than the epoch of the
-// token's write. Say write 5 was made under epoch 1, and East has since raised the tenant to 1,000,001. Until West hears
-// of the raise, it rightly shows epoch 1 seq 5. So would a replica that wrongly served a stranded write 5, but not with
-// the same token. Every other token came from an acknowledgement, whose epoch is the write's own.
+// token's write. Say write 5 was made under epoch 1, and East has since raised the tenant to 1,000,001. Until West
+// hears of the raise, it rightly shows epoch 1 seq 5. So would a replica that wrongly served a stranded write 5, but
+// not with the same token. Every other token came from an acknowledgement, whose epoch is the write's own.
 func (o *Order) Honoured(token, shown Position, sameWrite bool) {
 	switch {
 	case token == o.start.At && sameWrite && shown.Seq == token.Seq:
@@ -122,7 +122,8 @@ func (o *Order) checkSequence(end Position) {
 	reached := end.Seq
 	for s, last := range o.prefix(end) {
 		if !s.complete(last) {
-			o.complain("the order has a gap: not every write of epoch %d from seq %d to %d was acknowledged", s.epoch, s.first, last)
+			o.complain("the order has a gap: not every write of epoch %d from seq %d to %d was acknowledged", s.epoch,
+				s.first, last)
 			return
 		}
 		for _, serial := range s.serials[:last-s.first+1] {
@@ -163,5 +164,7 @@ func (o *Order) changed(r refusal) bool {
 		return false
 	}
 	_, after := s.split(r.seen.Key, r.seen.At.Seq)
-	return slices.ContainsFunc(after, func(c change) bool { return s.serials[c.place] <= r.horizon && s.serials[c.place] != r.serial })
+	return slices.ContainsFunc(after, func(c change) bool {
+		return s.serials[c.place] <= r.horizon && s.serials[c.place] != r.serial
+	})
 }

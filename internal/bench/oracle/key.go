@@ -23,7 +23,8 @@ func KeyName(key uint32) string {
 	return string(name[:])
 }
 
-// PaddedKeyName lengthens a key's name to so many bytes. No two keys share their padding, so an index must store all of it.
+// PaddedKeyName lengthens a key's name to so many bytes. No two keys share their padding, so an index must store all of
+// it.
 func PaddedKeyName(key uint32, bytes int) string {
 	name := KeyName(key)
 	if len(name) >= bytes {

@@ -124,7 +124,8 @@ func (o *Order) Acknowledged(w *Write, at Position) {
 		o.complain("write %d was acknowledged at %v, which was taken before the run", w.Serial, at)
 		return
 	case at.Seq > o.start.At.Seq+uint64(o.begun):
-		o.complain("the order has a gap: write %d was acknowledged at %v, but only %d had begun since %v", w.Serial, at, o.begun, o.start.At)
+		o.complain("the order has a gap: write %d was acknowledged at %v, but only %d had begun since %v", w.Serial, at,
+			o.begun, o.start.At)
 		return
 	case at.Epoch < w.floor.Epoch && !o.twoSites:
 		o.complain("write %d was acknowledged at %v, though it began after an acknowledgement at %v", w.Serial, at, w.floor)

@@ -53,7 +53,9 @@ const never = -1
 func (r *Raw) drains() []Drain {
 	var drains []Drain
 	for from := math.Inf(-1); ; {
-		down, found := r.first(from, func(a, b Status) bool { return a.State != "" && b.State != "" && !a.LinkUp && !b.LinkUp })
+		down, found := r.first(from, func(a, b Status) bool {
+			return a.State != "" && b.State != "" && !a.LinkUp && !b.LinkUp
+		})
 		up, healed := r.first(down, func(a, b Status) bool { return a.LinkUp && b.LinkUp })
 		if !found || !healed {
 			return drains
@@ -96,7 +98,10 @@ func (r *Raw) takeovers() []Takeover {
 			return takeovers
 		}
 		decided := later[i]
-		t := Takeover{From: decided.Deposed, DiedAtS: r.death(later[:i], decided), WritableAfterS: never, ReturnedAtS: never, LedgerAfterS: never, CaughtUpAfterS: never}
+		t := Takeover{
+			From: decided.Deposed, DiedAtS: r.death(later[:i], decided), WritableAfterS: never, ReturnedAtS: never,
+			LedgerAfterS: never, CaughtUpAfterS: never,
+		}
 		reinstated, ended := r.first(decided.At, func(a, b Status) bool {
 			return a.State == "serving" && b.State == "serving" && a.Deposed == "" && b.Deposed == ""
 		})
@@ -186,7 +191,8 @@ func (r *Raw) orders() []Order {
 			pauses := NewHistogram()
 			pauses.Add(e.Pauses)
 			orders = append(orders, Order{
-				Do: e.String(), AtS: e.AtS, Seconds: e.DoneAtS - e.AtS, Tenants: e.Tenants, PauseMs: pauses.percentiles(), Error: e.Error,
+				Do: e.String(), AtS: e.AtS, Seconds: e.DoneAtS - e.AtS, Tenants: e.Tenants,
+				PauseMs: pauses.percentiles(), Error: e.Error,
 			})
 		}
 	}

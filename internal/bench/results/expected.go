@@ -43,7 +43,9 @@ func (r *Raw) expected(refusals Refusals, at float64) bool {
 
 // separatedByEvent reports whether a fault began about then. It may end before any status shows it.
 func (r *Raw) separatedByEvent(at float64) bool {
-	return slices.ContainsFunc(r.Events, func(e Event) bool { return e.Separates() && at-noticeSeconds < e.AtS && e.AtS < at+1+recoverSeconds })
+	return slices.ContainsFunc(r.Events, func(e Event) bool {
+		return e.Separates() && at-noticeSeconds < e.AtS && e.AtS < at+1+recoverSeconds
+	})
 }
 
 func parted(statuses []Status) bool {

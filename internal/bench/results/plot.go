@@ -32,9 +32,13 @@ func (r *Raw) Plot() []byte {
 		{"Latency, p99 of each second (ms)", true, []line{
 			{"far write", pink, r.p99s(RemoteWrite)}, {"read", green, r.p99s(Read)}, {"write", blue, r.p99s(Write)}}},
 		{"Lag (ms)", true, []line{
-			{"east reports", pink, r.reported("east", Status.lagMs)}, {"west reports", orange, r.reported("west", Status.lagMs)},
+			{"east reports", pink, r.reported("east", Status.lagMs)},
+			{"west reports", orange, r.reported("west", Status.lagMs)},
 			{"measured p99, by time of the write", blue, r.p99s(Lag)}}},
-		{"Backlog (events)", false, []line{{"east", pink, r.reported("east", backlog)}, {"west", orange, r.reported("west", backlog)}}},
+		{
+			"Backlog (events)", false,
+			[]line{{"east", pink, r.reported("east", backlog)}, {"west", orange, r.reported("west", backlog)}},
+		},
 		{"Operations a second", false, []line{
 			{"refused", orange, r.rates(Second.Refused)},
 			{"reads", green, r.rates(func(s Second) uint64 { return s.Reads })},
@@ -44,7 +48,8 @@ func (r *Raw) Plot() []byte {
 	bottom := plotTop + (len(panels)-1)*panelStep + panelHeight
 	c.add(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="system-ui,sans-serif" font-size="12" fill="#444">`, plotWidth, bottom+44)
 	c.add(`<rect width="100%%" height="100%%" fill="#fff"/>`)
-	c.add(`<text x="%d" y="26" font-size="16" font-weight="600" fill="#111">%s, %d tenants</text>`, plotLeft, html.EscapeString(r.Workload.Name), r.Workload.AllTenants())
+	c.add(`<text x="%d" y="26" font-size="16" font-weight="600" fill="#111">%s, %d tenants</text>`, plotLeft,
+		html.EscapeString(r.Workload.Name), r.Workload.AllTenants())
 	c.markEvents(bottom)
 	for i, p := range panels {
 		c.drawPanel(p, plotTop+i*panelStep)

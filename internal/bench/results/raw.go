@@ -187,7 +187,8 @@ func Load(path string) (*Raw, error) {
 	defer file.Close()
 	var from io.Reader = file
 	if strings.HasSuffix(path, ".gz") {
-		if from, err = gzip.NewReader(file); err != nil {
+		from, err = gzip.NewReader(file)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}

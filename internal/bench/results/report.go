@@ -101,9 +101,11 @@ func (r *Raw) phase(i int) Phase {
 	seconds := r.secondsBetween(from, to)
 	p := Phase{
 		Name: plan.Name, Seconds: plan.Seconds, OfferedWritesPerS: plan.WritesPerS, OfferedReadsPerS: plan.ReadsPerS,
-		WriteMs: percentiles(seconds, Write), ReadMs: percentiles(seconds, Read), RemoteWriteMs: percentiles(seconds, RemoteWrite),
-		TokenReadMs: percentiles(seconds, TokenRead, RemoteTokenRead), RemoteTokenReadMs: percentiles(seconds, RemoteTokenRead),
-		ListMs: percentiles(seconds, List), LagMs: percentiles(seconds, Lag),
+		WriteMs: percentiles(seconds, Write), ReadMs: percentiles(seconds, Read),
+		RemoteWriteMs:     percentiles(seconds, RemoteWrite),
+		TokenReadMs:       percentiles(seconds, TokenRead, RemoteTokenRead),
+		RemoteTokenReadMs: percentiles(seconds, RemoteTokenRead),
+		ListMs:            percentiles(seconds, List), LagMs: percentiles(seconds, Lag),
 		SingleWriteMs: percentiles(seconds, SingleWrite), BatchMs: percentiles(seconds, Batch),
 		OthersWriteMs: percentiles(seconds, OthersWrite), OthersReadMs: percentiles(seconds, OthersRead),
 		GeneratorLateMs: percentiles(seconds, Lateness),
@@ -128,7 +130,9 @@ func (r *Raw) count(p *Phase, seconds []Second) {
 	var offered, writes, reads, conditionsFailed, notFound, missed, shed, refused uint64
 	p.Misses, p.Refusals = map[string]uint64{}, map[string]uint64{}
 	for _, s := range seconds {
-		offered, writes, reads = offered+s.Offered, writes+s.Writes, reads+s.Reads
+		offered = offered + s.Offered
+		writes = writes + s.Writes
+		reads = reads + s.Reads
 		conditionsFailed, notFound = conditionsFailed+s.ConditionsFailed, notFound+s.NotFound
 		for _, refusals := range s.Refusals {
 			name := fmt.Sprintf("%s %s", refusals.Series, refusals.Code)

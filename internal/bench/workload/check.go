@@ -21,7 +21,8 @@ const (
 func (w *Workload) check() error {
 	var errs []error
 	for field, missing := range map[string]bool{
-		"name": w.Name == "", "tenants": w.Tenants == 0, "records_per_tenant": w.RecordsPerTenant == -1, "phases": len(w.Phases) == 0,
+		"name": w.Name == "", "tenants": w.Tenants == 0, "records_per_tenant": w.RecordsPerTenant == -1,
+		"phases": len(w.Phases) == 0,
 	} {
 		if missing {
 			errs = append(errs, fmt.Errorf("%s is required", field))

@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -64,7 +65,7 @@ func (s *Shard) change(b storage.Batch) *change { return s.changeIn(&change{}, b
 func (s *Shard) changeIn(c *change, b storage.Batch) *change {
 	w := &s.work
 	*c = change{
-		source: source{keys: s.bank(w.state), from: b, dictionaries: w.bankDictionaries, applying: w.state}, workspace: w,
+		source: sourceOf(keyspace.Source{Keys: keyspace.BankOf(s.prefix, w.state), From: b, Dictionaries: w.bankDictionaries, Applying: w.state}), workspace: w,
 		shard: s, batch: b, shardState: w.state.ShardState, here: s.region, leading: s.behind.Load().leading,
 		drafts: emptied(c.drafts), appended: emptied(c.appended), results: emptied(c.results),
 	}
@@ -108,13 +109,13 @@ func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 		if s.applier.outbox.announceRestart(c); c.holes != nil {
 			s.applier.recovery.replayed(c, end)
 		}
-		if c.err != nil {
-			return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
+		if c.Err != nil {
+			return fmt.Errorf("applying to shard %d: %w", s.ID, c.Err)
 		}
 	}
 	s.applier.finish(c)
-	if c.err != nil {
-		return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
+	if c.Err != nil {
+		return fmt.Errorf("applying to shard %d: %w", s.ID, c.Err)
 	}
 	c.finished = c
 	return nil
@@ -166,7 +167,7 @@ type applier struct {
 	// The parts that store.
 	logs   logStore
 	undos  undoLog
-	ledger ledger
+	ledger ledgerWriter
 	losses lossLog
 	banks  banks
 
@@ -203,8 +204,8 @@ func (ap *applier) reset() {
 
 func (ap *applier) command(c *change, data []byte) {
 	command, err := ap.decoder.decode(data)
-	c.check(err)
-	if c.err != nil {
+	c.Check(err)
+	if c.Err != nil {
 		return
 	}
 	c.unixMs, c.defaultMaxBytes = command.UnixMs, command.DefaultMaxBytes
@@ -228,10 +229,10 @@ func (ap *applier) command(c *change, data []byte) {
 		ap.execute(c, command)
 		return
 	}
-	began, fetched, written := c.shard.m.Now(), c.fetched, c.written
+	began, fetched, written := c.shard.m.Now(), c.Fetched, c.written
 	r := ap.execute(c, command)
 	r.Term, r.Took = ownership.Term(c.shardState.Term), c.shard.m.Now().Sub(began)
-	r.ReadBytes, r.WrittenBytes = c.fetched-fetched, c.written-written
+	r.ReadBytes, r.WrittenBytes = c.Fetched-fetched, c.written-written
 	c.results = append(c.results, result{command.Id, r})
 }
 
@@ -320,7 +321,7 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 	case *shardpb.Command_MatchStep:
 		ap.resolver.matchStep(c, body.MatchStep)
 	default:
-		c.check(fmt.Errorf("a command of a newer format than this binary knows; upgrade it"))
+		c.Check(fmt.Errorf("a command of a newer format than this binary knows; upgrade it"))
 	}
 	return Result{}
 }
@@ -340,21 +341,21 @@ func (ap *applier) finish(c *change) {
 
 func (c *change) storeRows() {
 	for _, t := range c.drafts {
-		if key := append(c.scratchKey(schema.Tenants), t.name...); t.draft.exists() {
-			c.set(key, t.draft.appendTo(c.scratch()))
+		if key := append(c.scratchKey(schema.Tenants), t.name...); t.draft.Exists() {
+			c.set(key, t.draft.AppendTo(c.scratch()))
 		} else {
 			c.delete(key)
 		}
 	}
 }
 
-func (c *change) storeState() { c.set(c.stateKey(), codec.Encode(c.state)) }
+func (c *change) storeState() { c.set(c.StateKey(), codec.Encode(c.state)) }
 
 // scratch returns room in which to encode one value for set, which copies it.
 func (c *change) scratch() []byte { return c.room[:0] }
 
 // scratchKey begins a key of a table in room of its own, for set or delete.
-func (c *change) scratchKey(t schema.Table) []byte { return c.appendStart(c.keyRoom[:0], t) }
+func (c *change) scratchKey(t schema.Table) []byte { return c.AppendStart(c.keyRoom[:0], t) }
 
 func (c *change) set(key, value []byte) {
 	c.memo.forget()

@@ -53,8 +53,8 @@ func BenchmarkApply(b *testing.B) {
 				l.Applied(batch)
 			}
 		}
-		if _, tenant := l.tenants.Load().cached("acme"); tenant.seq != puts {
-			b.Fatalf("%d puts were made", tenant.seq)
+		if _, tenant := l.tenants.Load().cached("acme"); tenant.Seq != puts {
+			b.Fatalf("%d puts were made", tenant.Seq)
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*puts), "ns/put")
 	}

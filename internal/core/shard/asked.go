@@ -5,7 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -30,7 +31,7 @@ const (
 )
 
 func (s *source) charge(bytes int) {
-	s.fetched += bytes
+	s.Fetched += bytes
 	s.charged += bytes
 }
 
@@ -86,10 +87,10 @@ func (w *working) workOut() (made outcome, _ *pb.Error) {
 
 // apply checks each bound before it does the work that the bound is on.
 func (w *working) apply(r *edit.Record, stored []byte) (document []byte, _ *pb.Error) {
-	if isStandIn(stored) && slices.ContainsFunc(r.Ops, func(op *edit.Op) bool { return needsRecord(op.Op) }) {
+	if keyspace.IsStandIn(stored) && slices.ContainsFunc(r.Ops, func(op *edit.Op) bool { return needsRecord(op.Op) }) {
 		return nil, damagedRecord(r.Key)
 	}
-	compressed := parseRecord(stored).compressed
+	compressed := keyspace.ParseRecord(stored).Compressed
 	size := compression.Size(compressed)
 	w.found += size
 	if w.found > limits.OverwrittenBytes {
@@ -100,7 +101,7 @@ func (w *working) apply(r *edit.Record, stored []byte) (document []byte, _ *pb.E
 		if w.inspected > limits.InspectedBytes {
 			return nil, tooMuch("look into", limits.InspectedBytes)
 		}
-		document = w.decompress(w.tenant, compressed)
+		document = w.Decompress(w.tenant, compressed)
 		if len(document) != size { // Its dictionary is lost.
 			return nil, damagedRecord(r.Key)
 		}
@@ -138,7 +139,7 @@ func (cm *committer) workOut(c *change, r *pb.CommitRequest, lost []*shardpb.Los
 	w := working{
 		source: &c.source, Commit: commit, tenant: r.Tenant, logs: c.shardState,
 		read: func(of *edit.Record) []byte {
-			return cm.replaced(c, c.record(r.Tenant, of.Key), of.Ops[0].Index, lost)
+			return cm.replaced(c, c.Record(r.Tenant, of.Key), of.Ops[0].Index, lost)
 		},
 		unmet: func(op *pb.Op, stored []byte) error { return unmet(c.shardState, op, stored) },
 	}
@@ -146,7 +147,7 @@ func (cm *committer) workOut(c *change, r *pb.CommitRequest, lost []*shardpb.Los
 	if refusal == nil {
 		return c.forEntry(&w, made), nil
 	}
-	if isStandIn(w.stored[w.obstacle]) {
+	if keyspace.IsStandIn(w.stored[w.obstacle]) {
 		c.stopReplay(c.shardState.Outbox.End)
 	}
 	return outcome{}, refusal
@@ -158,26 +159,8 @@ func (c *change) forEntry(w *working, made outcome) outcome {
 	for _, op := range made.ops {
 		op.Value = c.compress(w.tenant, op.Value)
 	}
-	made.asked = &shardpb.Asked{Ops: keptOps(w.Commit), Results: encodeResults(w.Ops)}
+	made.asked = &shardpb.Asked{Ops: ledger.KeptOps(w.Commit), Results: encodeResults(w.Ops)}
 	return made
-}
-
-// keptOps encodes a commit's operations without the documents that its entry has anyway.
-func keptOps(commit *edit.Commit) []byte {
-	ops := make([]*pb.Op, len(commit.Ops))
-	for i, op := range commit.Ops {
-		ops[i] = op.Op
-	}
-	for _, r := range commit.Records {
-		if last := r.LastChange(); last != nil && last.Replaces() {
-			ops[last.Index] = withValue(last.Op, nil)
-		}
-	}
-	return codec.Encode(&shardpb.Entry{Ops: ops})
-}
-
-func withValue(put *pb.Op, document []byte) *pb.Op {
-	return &pb.Op{Key: put.Key, Value: document, IfMatch: put.IfMatch, IfAbsent: put.IfAbsent, If: put.If}
 }
 
 // encodeResults gives the number of operations, and then the index and the sum of each add.
@@ -197,14 +180,14 @@ func decodeResults(encoded string) []*pb.OpResult {
 		return nil
 	}
 	var count uint64
-	rest := uvarints([]byte(encoded), &count)
+	rest := keyspace.Uvarints([]byte(encoded), &count)
 	results := make([]*pb.OpResult, min(count, limits.CommitOps))
 	for i := range results {
 		results[i] = &pb.OpResult{}
 	}
 	for len(rest) > 0 {
 		var index, sum uint64
-		rest = uvarints(rest, &index, &sum)
+		rest = keyspace.Uvarints(rest, &index, &sum)
 		if index < uint64(len(results)) {
 			results[index].Value = new(int64(sum))
 		}

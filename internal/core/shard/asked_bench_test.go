@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -51,9 +52,9 @@ func BenchmarkOrder(b *testing.B) {
 
 func (l *lone) itemIDs() (ids []string) {
 	s := l.source(l.group.Store())
-	start, end := s.table(schema.Ledger)
-	s.scan(start, end, func(key, _ []byte) bool {
-		ids = append(ids, idSpelling.EncodeToString(s.rest(key)))
+	start, end := s.Table(schema.Ledger)
+	s.Scan(start, end, func(key, _ []byte) bool {
+		ids = append(ids, ledger.IDSpelling.EncodeToString(s.Rest(key)))
 		return true
 	})
 	return ids

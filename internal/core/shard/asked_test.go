@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/limits"
@@ -150,7 +151,7 @@ func TestLimitsHoldOnWhatIsWorkedOut(t *testing.T) {
 
 func TestNothingIsWorkedOutOnALostRecord(t *testing.T) {
 	east, _, _ := stocked(t)
-	east.inOneBatch(func(c *change) { c.setRecord("acme", "a", standIn(1, engine.Checksum{})) })
+	east.inOneBatch(func(c *change) { c.setRecord("acme", "a", keyspace.StandIn(1, engine.Checksum{})) })
 	for _, op := range []*pb.Op{addOp("a", "", 1), mergeOp("a", "{}"), checkOp("a", `{"":0}`)} {
 		if got := east.ask("", op); got.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
 			t.Errorf("%v was answered %v", op, got)
@@ -167,7 +168,7 @@ func TestWhatIsWorkedOutIsStoredAlikeByEveryRelease(t *testing.T) {
 		fmt.Fprintf(&lots, `{"lot":"%x","cost":%d},`, i*i*7919, i%89)
 	}
 	east.make(mergeOp("a", `{"lots":[`+lots.String()+`0]}`))
-	compressed := parseRecord(east.source(east.group.Store()).get(east.keys.record("acme", "a"))).compressed
+	compressed := keyspace.ParseRecord(east.source(east.group.Store()).Get(east.keys.Record("acme", "a"))).Compressed
 	if got, want := engine.ChecksumOf(compressed), (engine.Checksum{Size: 12728, CRC: 3289568253}); got != want {
 		t.Errorf("it is stored as %+v, and was as %+v", got, want)
 	}

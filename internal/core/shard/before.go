@@ -2,6 +2,7 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -57,9 +58,11 @@ func (w *waiting) count(u waitingUndo, sign int) {
 func (cm *committer) overwritten(c *change, tenant string, ops []*pb.Op, lost []*shardpb.LostRecord) ([][]byte, *pb.Error) {
 	records, size := make([][]byte, len(ops)), 0
 	for i, op := range ops {
-		records[i] = cm.replaced(c, c.appendRecord(c.keyRoom[:0], tenant, op.Key), i, lost)
-		if size += compression.Size(parseRecord(records[i]).compressed); size > limits.OverwrittenBytes {
-			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
+		records[i] = cm.replaced(c, c.AppendRecord(c.keyRoom[:0], tenant, op.Key), i, lost)
+		size += compression.Size(keyspace.ParseRecord(records[i]).Compressed)
+		if size > limits.OverwrittenBytes {
+			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE,
+				"one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
 		}
 	}
 	return records, nil
@@ -73,7 +76,7 @@ func (s *Shard) MayRead(request *pb.Request) (bytes int) {
 	commit := request.GetCommit()
 	largest := limits.RecordBytes
 	if _, t := s.tenants.Load().cached(commit.GetTenant()); t != nil {
-		largest = int(t.largest)
+		largest = int(t.Largest)
 	}
 	if commit.WorkedOut() { // The most that it may look into is as dear as the most that a commit may replace.
 		largest *= limits.OverwrittenBytes / limits.InspectedBytes
@@ -121,8 +124,8 @@ func (s *Shard) Delivered(offset uint64) {
 	}
 }
 
-// RecordDelivery tells the replicas at once that the other region has an entry of that term. If that region should forget
-// the entry, only this record shows that it had it (fork.go in package ownership). Nor does anything else show
+// RecordDelivery tells the replicas at once that the other region has an entry of that term. If that region should
+// forget the entry, only this record shows that it had it (fork.go in package ownership). Nor does anything else show
 // that a move on a returning disk was done (lost_decisions.go).
 func (s *Shard) RecordDelivery(term ownership.Term, offset uint64, done func(recorded bool)) {
 	recorded := func() bool { return s.ShardState().Term == uint64(term) && s.KnownDelivered() >= offset }
@@ -133,7 +136,8 @@ func (s *Shard) RecordDelivery(term ownership.Term, offset uint64, done func(rec
 	if s.delivery.GetTerm() != uint64(term) || s.delivery.GetOffset() < offset {
 		s.delivery = &shardpb.Delivery{Term: uint64(term), Offset: offset}
 	}
-	s.Propose(&shardpb.Command{Body: &shardpb.Command_NoteDelivery{NoteDelivery: &shardpb.Step{}}}, func(Result) { done(recorded()) })
+	s.Propose(&shardpb.Command{Body: &shardpb.Command_NoteDelivery{NoteDelivery: &shardpb.Step{}}},
+		func(Result) { done(recorded()) })
 }
 
 func (ul *undoLog) raiseUndoFloor(c *change, offset uint64) {
@@ -154,5 +158,5 @@ func (s *Shard) Settle(b storage.Batch) error {
 	s.applier.undos.storeUndos(c)
 	s.applier.logs.storeRuns(c)
 	c.storeState()
-	return c.err
+	return c.Err
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 )
 
@@ -35,7 +36,7 @@ type filter struct {
 }
 
 // place returns a key's word and bits. The key is a hash already.
-func (f *filter) place(h keyHash) (word *uint64, bits uint64) {
+func (f *filter) place(h keyspace.KeyHash) (word *uint64, bits uint64) {
 	pick := binary.LittleEndian.Uint32(h[4:])
 	for range bitsPerKey {
 		bits, pick = bits|1<<(pick%64), pick/64
@@ -43,7 +44,7 @@ func (f *filter) place(h keyHash) (word *uint64, bits uint64) {
 	return &f.words[int(binary.LittleEndian.Uint32(h[8:]))%len(f.words)], bits
 }
 
-func (s *bloomFilter) mayHold(generation uint32, h keyHash) bool {
+func (s *bloomFilter) mayHold(generation uint32, h keyspace.KeyHash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.partial || slices.ContainsFunc(s.filters, func(f *filter) bool {
@@ -55,7 +56,7 @@ func (s *bloomFilter) mayHold(generation uint32, h keyHash) bool {
 	})
 }
 
-func (s *bloomFilter) add(generation uint32, h keyHash) {
+func (s *bloomFilter) add(generation uint32, h keyspace.KeyHash) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	n := len(s.filters)
@@ -83,9 +84,9 @@ func (s *bloomFilter) nextWords(generation uint32) int {
 }
 
 // addKey takes what follows the table in an idempotency record's key.
-func (s *bloomFilter) addKey(key []byte) {
-	if len(key) == 4+len(keyHash{}) {
-		s.add(binary.BigEndian.Uint32(key), keyHash(key[4:]))
+func (s *bloomFilter) addKey(key, _ []byte) {
+	if len(key) == 4+len(keyspace.KeyHash{}) {
+		s.add(binary.BigEndian.Uint32(key), keyspace.KeyHash(key[4:]))
 	}
 }
 
@@ -108,17 +109,17 @@ func (s *Shard) rebuildBloomFilters() {
 }
 
 // sift makes a Bloom filter of a table, off the loop. Until that is done, it lets every key through.
-func (s *Shard) sift(t schema.Table, add func(to *bloomFilter, key []byte)) *bloomFilter {
+func (s *Shard) sift(t schema.Table, add func(to *bloomFilter, key, value []byte)) *bloomFilter {
 	live, stored := &bloomFilter{partial: true}, &bloomFilter{}
 	src := s.source(s.group.Store())
 	s.m.Go(func() {
-		start, end := src.table(t)
-		src.scan(start, end, func(key, _ []byte) bool {
-			add(stored, src.rest(key))
+		start, end := src.Table(t)
+		src.Scan(start, end, func(key, value []byte) bool {
+			add(stored, src.Rest(key), value)
 			return true
 		})
 	}, func() {
-		if src.err == nil {
+		if src.Err == nil {
 			live.complete(stored)
 		}
 	})

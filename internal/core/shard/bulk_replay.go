@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -45,7 +46,7 @@ func (rs *resolver) replayStep(c *change, r *shardpb.ReplayClean) Result {
 
 // goesElsewhere reports whether the other region owns the tenant that a step has reached.
 func (c *change) goesElsewhere(made *pb.ReplayedStep) bool {
-	return made.OwnerOf != "" && c.authority(made.OwnerOf).owner != c.here
+	return made.OwnerOf != "" && c.authority(made.OwnerOf).Owner != c.here
 }
 
 // replayClean stops before an open item of a tenant that the other region owns. The next step goes there.
@@ -53,28 +54,32 @@ func (rs *resolver) replayClean(c *change, r *shardpb.ReplayClean) *pb.ReplayedS
 	made := &pb.ReplayedStep{OwnerOf: strings.Clone(r.Step.GetOwnerOf())}
 	replay := &shardpb.Resolve{Request: &pb.ResolveRequest{}, Actor: r.Actor, Order: r.Step.GetOrder()}
 	names, next := c.itemsOfStep(r)
-	c.memo = newMemo()
-	defer func() { c.memo = nil }()
+	c.beginMemo()
+	defer c.endMemo()
 	// Every replica must stop at the same item. So this counts nothing that depends on a cache, or on an undo.
 	itemBytes, mayHaveRead := 0, uint64(0)
-	for _, name := range names {
+	for i, name := range names {
+		if i%itemsPrefetched == 0 {
+			c.prefetchRecordsOf(names[i:min(i+itemsPrefetched, len(names))])
+		}
 		item := &shardpb.Item{}
-		if !c.load(c.item(name), item) || c.err != nil || c.beingDeleted(tenantOfItem(name)) || c.isDoomed(item) {
+		if !c.Load(c.Item(name), item) || c.Err != nil || c.beingDeleted(tenantOfItem(name)) || c.isDoomed(item) {
 			continue
 		}
-		if item.State == open {
+		if item.State == ledger.Open {
 			made.OwnerOf = tenantOfItem(name)
 		}
-		elsewhere := item.State == open && c.goesElsewhere(made)
+		elsewhere := item.State == ledger.Open && c.goesElsewhere(made)
 		if elsewhere || itemBytes >= replayStepBytes || mayHaveRead >= limits.OverwrittenBytes {
 			next = name
 			break
 		}
 		charged := c.charged
+		c.memo.noteReplaying(rs.ledger, name, item)
 		rs.replayIfClean(c, item, replay, made)
 		itemBytes += c.charged - charged
 		itemBytes += item.SizeVT() // with the parts that the replay has loaded
-		mayHaveRead += uint64(len(item.Write.Ops)) * c.current(item.Write.Tenant).largest
+		mayHaveRead += uint64(len(item.Write.Ops)) * c.current(item.Write.Tenant).Largest
 	}
 	made.Next = next
 	return made
@@ -82,40 +87,40 @@ func (rs *resolver) replayClean(c *change, r *shardpb.ReplayClean) *pb.ReplayedS
 
 // replayIfClean adds a write to a step's counts, and also one that an earlier attempt at the step has replayed.
 func (rs *resolver) replayIfClean(c *change, item *shardpb.Item, replay *shardpb.Resolve, made *pb.ReplayedStep) {
-	if item.State != open {
-		if item.Order == replay.Order && item.State == replayed {
+	if item.State != ledger.Open {
+		if item.Order == replay.Order && item.State == ledger.Replayed {
 			made.Replayed++
 		}
 		return
 	}
 	tenant := item.Write.Tenant
-	seq := c.current(tenant).seq
-	c.metHidden = false
+	seq := c.current(tenant).Seq
+	c.MetHidden = false
 	refusal := rs.replay(c, item, replay)
 	switch {
 	case refusal != nil:
 		made.Conflicting++
-	case isCreation(item) || c.current(tenant).seq > seq: // or else its client had made it again
+	case ledger.IsCreation(item) || c.current(tenant).Seq > seq: // or else its client had made it again
 		made.Replayed++
 	}
 }
 
 // itemsOfStep names the items that are open, or that the step's order has replayed, and the one after those, if any.
-func (s *source) itemsOfStep(r *shardpb.ReplayClean) (names [][]byte, next []byte) {
-	first, end := s.ledgerOf(r.Step.GetTenant())
-	start := slices.MaxFunc([][]byte{first, s.item(r.Step.GetFrom())}, bytes.Compare)
+func (c *change) itemsOfStep(r *shardpb.ReplayClean) (names [][]byte, next []byte) {
+	first, end := c.LedgerOf(r.Step.GetTenant())
+	start := slices.MaxFunc([][]byte{first, c.Item(r.Step.GetFrom())}, bytes.Compare)
 	work := page{itemsScannedPerStep, replayStepBytes}
-	s.scan(start, end, func(key, value []byte) bool {
+	c.scanPrefetching(start, end, int(r.Items)+1, func(key, value []byte) bool {
 		if len(names) == int(r.Items) || !work.take(len(value)) {
-			next = bytes.Clone(s.rest(key))
+			next = bytes.Clone(c.Rest(key))
 			return false
 		}
 		var outline shardpb.ItemOutline
-		s.check(outline.UnmarshalVTUnsafe(value))
-		if outline.State == open || outline.Order != 0 && outline.Order == r.Step.GetOrder() {
-			names = append(names, bytes.Clone(s.rest(key)))
+		c.Check(outline.UnmarshalVTUnsafe(value))
+		if outline.State == ledger.Open || outline.Order != 0 && outline.Order == r.Step.GetOrder() {
+			names = append(names, bytes.Clone(c.Rest(key)))
 		}
-		return s.err == nil
+		return c.Err == nil
 	})
 	return names, next
 }
@@ -130,5 +135,5 @@ func (c *change) openItems(tenant string) uint64 {
 	if tenant == "" {
 		return c.state.StrandedOpen
 	}
-	return c.watchOf(tenant).Open
+	return c.WatchOf(tenant).Open
 }

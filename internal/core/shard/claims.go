@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -51,7 +52,7 @@ func (c *change) noteClaimant() {
 
 // claimedIn returns the term of the last takeover that has claimed a tenant. It is right only while one is unfinished.
 func (c *change) claimedIn(tenant string) (term uint64) {
-	for _, p := range c.watchOf(tenant).Periods {
+	for _, p := range c.WatchOf(tenant).Periods {
 		term = max(term, p.Term)
 	}
 	return term
@@ -61,82 +62,82 @@ func (c *change) claimedIn(tenant string) (term uint64) {
 type undoneEpochs struct{ epoch, base uint64 }
 
 // takenOver returns the row as a takeover leaves it.
-func (r *row) takenOver(t *takeoverRecord, undone undoneEpochs) *row {
+func takenOver(r *keyspace.Row, t *takeoverRecord, undone undoneEpochs) *keyspace.Row {
 	rule, survivor := t.ClaimRule, ownership.Term(t.Term).Survivor()
 	epochBumps := rule.EpochBumps
-	if r.owner != survivor {
+	if r.Owner != survivor {
 		epochBumps = max(epochBumps, rule.DeposedEpochBumps)
 	} else if !rule.OwnToo {
 		return r
 	}
-	imported := r.shortOf(undone.base)
-	used := max(r.raisedEpoch(epochBumps)+rule.Margin+imported, undone.epoch)
+	imported := r.ShortOf(undone.base)
+	used := max(r.RaisedEpoch(epochBumps)+rule.Margin+imported, undone.epoch)
 	taken := *r
-	taken.owner = survivor
-	taken.epoch = ownership.NextEpoch(used, survivor)
-	taken.importedEpochs += imported
+	taken.Owner = survivor
+	taken.Epoch = ownership.NextEpoch(used, survivor)
+	taken.ImportedEpochs += imported
 	return &taken
 }
 
 // afterUnfinished returns a tenant's row as it would be if the unfinished takeovers after a term had claimed it.
-func (c *change) afterUnfinished(t *row, term uint64) *row {
+func (c *change) afterUnfinished(t *keyspace.Row, term uint64) *keyspace.Row {
 	for _, takeover := range c.unfinishedTakeovers() {
 		if takeover.Term > term {
-			t = t.takenOver(takeover, undoneEpochs{})
+			t = takenOver(t, takeover, undoneEpochs{})
 		}
 	}
 	return t
 }
 
 // addClaim has an entry change a tenant's row to another.
-func addClaim(e *shardpb.Entry, t namedRow, taken *row) {
-	if *taken != *t.row {
-		h := t.handOver(t.name, t.home, taken.owner, taken.epoch)
-		h.ImportedEpochs = taken.importedEpochs - t.importedEpochs
+func addClaim(e *shardpb.Entry, t keyspace.NamedRow, taken *keyspace.Row) {
+	if *taken != *t.Row {
+		h := t.HandOver(t.Name, t.Home, taken.Owner, taken.Epoch)
+		h.ImportedEpochs = taken.ImportedEpochs - t.ImportedEpochs
 		e.Handovers = append(e.Handovers, h)
 	} else if e.Claims != nil {
-		e.Claims.Kept = append(e.Claims.Kept, t.name)
+		e.Claims.Kept = append(e.Claims.Kept, t.Name)
 	}
 }
 
-// claimAtOnce gives a takeover's entry all the tenants, if they are few. Otherwise it gives it the rule, and those whose
-// epochs the other region could not work out from that, since they must pass what was undone here.
+// claimAtOnce gives a takeover's entry all the tenants, if they are few. Otherwise it gives it the rule, and those
+// whose epochs the other region could not work out from that, since they must pass what was undone here.
 func (c *change) claimAtOnce(e *shardpb.Entry, takeover *takeoverRecord) {
-	tenants, next := c.tenantsFrom(uncreated, c.smallStep())
+	tenants, next := c.tenantsFrom(keyspace.Uncreated, c.smallStep())
 	if next != nil {
 		e.ClaimRule = takeover.ClaimRule
 		e.Claims = &shardpb.Claims{}
 		tenants = c.undoneTenants()
 	}
 	for _, t := range tenants {
-		before := t.row
+		before := t.Row
 		if c.shardState.Claimant.Valid() {
-			before = c.afterUnfinished(t.row, c.claimedIn(t.name))
+			before = c.afterUnfinished(t.Row, c.claimedIn(t.Name))
 		}
-		epoch, base := c.undone(t.name)
-		taken := before.takenOver(takeover, undoneEpochs{epoch, base})
-		if next == nil || *taken != *before.takenOver(takeover, undoneEpochs{}) {
+		epoch, base := c.undone(t.Name)
+		taken := takenOver(before, takeover, undoneEpochs{epoch, base})
+		if next == nil || *taken != *takenOver(before, takeover, undoneEpochs{}) {
 			addClaim(e, t, taken)
 		}
 	}
 }
 
-func (c *change) undoneTenants() []namedRow {
+func (c *change) undoneTenants() []keyspace.NamedRow {
 	var names []string
-	start, end := c.table(schema.UndoneEpochs)
-	c.scan(start, end, func(key, _ []byte) bool {
-		names = append(names, string(c.rest(key)))
+	start, end := c.Table(schema.UndoneEpochs)
+	c.Scan(start, end, func(key, _ []byte) bool {
+		names = append(names, string(c.Rest(key)))
 		return true
 	})
-	return slices.DeleteFunc(c.rowsOf(names...), func(t namedRow) bool { return !t.exists() })
+	return slices.DeleteFunc(c.rowsOf(names...), func(t keyspace.NamedRow) bool { return !t.Exists() })
 }
 
 // claim appends an entry for those of the tenants that are unclaimed. A step's entry is needed even if none is.
-func (w *handoverWriter) claim(c *change, tenants []namedRow, claims *shardpb.Claims) {
+func (w *handoverWriter) claim(c *change, tenants []keyspace.NamedRow, claims *shardpb.Claims) {
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_CLAIM, Claims: claims}
 	for _, t := range tenants {
-		if term := c.claimedIn(t.name); t.exists() && term < c.lastTakeover().Term {
-			addClaim(e, t, c.afterUnfinished(t.row, term))
+		if term := c.claimedIn(t.Name); t.Exists() && term < c.lastTakeover().Term {
+			addClaim(e, t, c.afterUnfinished(t.Row, term))
 		}
 	}
 	if claims.From != nil || len(e.Handovers)+len(claims.Kept) > 0 {
@@ -147,7 +148,7 @@ func (w *handoverWriter) claim(c *change, tenants []namedRow, claims *shardpb.Cl
 func (c *change) lastTakeover() *takeoverRecord { return lastOf(c.state.Takeovers, 1)[0] }
 
 // claimedBy returns the tenants whose watches begin with a takeover's entry or a claim's.
-func (c *change) claimedBy(e *shardpb.Entry) []namedRow {
+func (c *change) claimedBy(e *shardpb.Entry) []keyspace.NamedRow {
 	if e.Claims == nil {
 		return c.allTenants()
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
@@ -14,8 +15,9 @@ func (s *Shard) coolLogs(b storage.Batch) {
 	if state.GetShardState() == nil {
 		return // It has not been loaded.
 	}
-	outbox, inbox := s.bank(state).log(s.region), s.bank(state).log(s.region.Other())
+	outbox := keyspace.BankOf(s.prefix, state).Log(s.region)
+	inbox := keyspace.BankOf(s.prefix, state).Log(s.region.Other())
 	b.Cool(
-		engine.Range{Start: outbox.key(0), End: outbox.key(state.ShardState.UndoFloor + 1)},
-		engine.Range{Start: inbox.key(0), End: inbox.key(math.MaxUint64)})
+		engine.Range{Start: outbox.Key(0), End: outbox.Key(state.ShardState.UndoFloor + 1)},
+		engine.Range{Start: inbox.Key(0), End: inbox.Key(math.MaxUint64)})
 }

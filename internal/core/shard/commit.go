@@ -3,9 +3,7 @@ package shard
 import (
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
-	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -13,7 +11,7 @@ import (
 // committer judges a commit or a change of quota by its tenant and records, and appends it to the outbox if it is accepted.
 type committer struct {
 	undos  *undoLog
-	ledger *ledger
+	ledger *ledgerWriter
 	outbox *outboxWriter
 
 	// entry is each commit's in turn. One that is given to its kind cannot be on the stack, and nothing keeps it.
@@ -27,7 +25,7 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
-	if c.state.HasDeletions && c.current(r.Tenant).deleted {
+	if c.state.HasDeletions && c.current(r.Tenant).Deleted {
 		return refused(noSuchTenant(r.Tenant))
 	}
 	first := c.findIdempotencyRecord(r.Tenant, r.IdempotencyKey)
@@ -38,7 +36,7 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 		return refused(errRetryOfHidden())
 	}
 	if first != nil && !cm.ledger.outlived(c, r, fingerprint, first) {
-		if first.inDoubt(c.state.KeyDoubts, c.here) {
+		if first.InDoubt(c.state.KeyDoubts, c.here) {
 			return refused(errKeyInDoubt(c.here))
 		}
 		if loss := c.lossThatMayHaveUsed(first); loss != nil {
@@ -50,23 +48,23 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 		if c.mayLackWrites() && c.overAnHourOld(first) {
 			return refused(errOldKeyAfterLoss())
 		}
-		if first.fingerprint != fingerprint {
+		if first.Fingerprint != fingerprint {
 			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
 		}
 		return cm.answer(c, r.Tenant, first)
 	}
-	if c.authority(r.Tenant).owner != c.here {
+	if c.authority(r.Tenant).Owner != c.here {
 		if first != nil {
 			return refused(errRetryElsewhere(r, c.authority(r.Tenant)))
 		}
 		return Result{Elsewhere: true}
 	}
 	t := c.current(r.Tenant)
-	if !t.exists() {
+	if !t.Exists() {
 		return refused(noSuchTenant(r.Tenant))
 	}
-	if r.Epoch != 0 && r.Epoch != t.epoch {
-		return refused(StaleEpoch(r.Epoch, t.epoch, t.owner))
+	if r.Epoch != 0 && r.Epoch != t.Epoch {
+		return refused(StaleEpoch(r.Epoch, t.Epoch, t.Owner))
 	}
 	if cm.ledger.repeatsForcedPiece(c, r, fingerprint) {
 		return refused(errRetryOfPiece())
@@ -93,18 +91,18 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	offset := cm.write(c, entry, made.before, added)
 	*entry = shardpb.Entry{}
 	t = c.current(r.Tenant)
-	return cm.answer(c, r.Tenant, &idempotencyRecord{
-		origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq, results: string(made.asked.GetResults()),
+	return cm.answer(c, r.Tenant, &keyspace.IdempotencyRecord{
+		Origin: c.here, Offset: offset, Epoch: t.Epoch, Seq: t.Seq, Results: string(made.asked.GetResults()),
 	})
 }
 
 // errRetryElsewhere refuses the retry of a stranded write in a region that does not own its tenant. Such a write is proposed only because
 // its key is known here, and its epoch is stale or its owner out of reach. If it were passed on, it would be proposed again.
-func errRetryElsewhere(r *pb.CommitRequest, t *row) *pb.Error {
-	if r.Epoch != 0 && r.Epoch < t.epoch {
-		return StaleEpoch(r.Epoch, t.epoch, t.owner)
+func errRetryElsewhere(r *pb.CommitRequest, t *keyspace.Row) *pb.Error {
+	if r.Epoch != 0 && r.Epoch < t.Epoch {
+		return StaleEpoch(r.Epoch, t.Epoch, t.Owner)
 	}
-	return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this repeats a stranded write, and only %s can make it; write there, or try again later", t.owner.Name())
+	return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this repeats a stranded write, and only %s can make it; write there, or try again later", t.Owner.Name())
 }
 
 // judgeOps returns what a commit would write, if its records allow it.
@@ -118,7 +116,7 @@ func (cm *committer) judgeOps(c *change, r *pb.CommitRequest, lost []*shardpb.Lo
 	}
 	var failed failures
 	for i, op := range r.Ops {
-		if isStandIn(before[i]) && needsRecord(op) {
+		if keyspace.IsStandIn(before[i]) && needsRecord(op) {
 			if failed.refusal != nil {
 				break
 			}
@@ -134,28 +132,28 @@ func (cm *committer) judgeOps(c *change, r *pb.CommitRequest, lost []*shardpb.Lo
 }
 
 // write gives an accepted write its place in the tenant's order, and keeps what undoes it.
-func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, added size) (offset uint64) {
+func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, added keyspace.Size) (offset uint64) {
 	t := c.current(e.Tenant)
-	e.Epoch, e.Seq = t.epoch, t.seq+1
-	e.RecordsAdded, e.BytesAdded = added.records, added.bytes
+	e.Epoch, e.Seq = t.Epoch, t.Seq+1
+	e.RecordsAdded, e.BytesAdded = added.Records, added.Bytes
 	if e.IdempotencyKey != "" {
 		e.AgeSeconds = ageSeconds(c.state)
 	}
-	undo := waitingUndo{floor: max(c.shardState.UndoFloor, c.shardState.Outbox.Trimmed), lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
+	undo := waitingUndo{floor: max(c.shardState.UndoFloor, c.shardState.Outbox.Trimmed), lastOrigin: t.LastOrigin, lastOffset: t.LastOffset, before: overwritten}
 	cm.ledger.supersedeRepeats(c, e)
 	cm.ledger.displace(c, e)
 	c.workOutMarks(e, overwritten)
 	c.attachDictionaries(e)
 	c.noteReview(e)
 	undo.offset = cm.outbox.append(c, e)
-	if slices.ContainsFunc(overwritten, isStandIn) { // It cannot be undone, so if a takeover strands it the shard is re-seeded.
+	if slices.ContainsFunc(overwritten, keyspace.IsStandIn) { // It cannot be undone, so if a takeover strands it the shard is re-seeded.
 		undo.before, c.shardState.IrreversibleAt, c.restated = nil, undo.offset, true
 	}
 	cm.undos.keepUndo(c, undo)
 	return undo.offset
 }
 
-func (cm *committer) answer(c *change, tenant string, r *idempotencyRecord) (answer Result) {
+func (cm *committer) answer(c *change, tenant string, r *keyspace.IdempotencyRecord) (answer Result) {
 	if !c.awaited {
 		return answer
 	}
@@ -165,33 +163,18 @@ func (cm *committer) answer(c *change, tenant string, r *idempotencyRecord) (ans
 	}{body: pb.Response_Commit{Commit: c.describeCommit(tenant, r)}}
 	parts.response.Body = &parts.body
 	answer.Response = &parts.response
-	if r.origin == c.here {
-		answer.Offset = r.offset
+	if r.Origin == c.here {
+		answer.Offset = r.Offset
 	}
 	return answer
 }
 
-func (c *change) describeCommit(tenant string, r *idempotencyRecord) *pb.CommitResponse {
-	p := c.shardState.Position(r.origin, r.offset)
+func (c *change) describeCommit(tenant string, r *keyspace.IdempotencyRecord) *pb.CommitResponse {
+	p := c.shardState.Position(r.Origin, r.Offset)
 	return &pb.CommitResponse{
-		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.epoch, Seq: r.seq, Span: p.Incarnation + uint64(p.Term),
-		Results: decodeResults(r.results),
+		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.Epoch, Seq: r.Seq, Span: p.Incarnation + uint64(p.Term),
+		Results: decodeResults(r.Results),
 	}
-}
-
-// fingerprint tells a repeat of a write from another write under the same key. Conditions are left
-// out: a retry after a failover may rightly carry new ones.
-func fingerprint(ops []*pb.Op, resolves ...string) (sum uint64) {
-	for _, id := range resolves {
-		sum = xxh3.HashStringSeed(id, sum)
-	}
-	for _, op := range ops {
-		sum = xxh3.HashSeed(op.Value, xxh3.HashStringSeed(op.Key, sum))
-		if !op.Replaces() {
-			sum = xxh3.HashSeed(codec.Encode(op.Add), xxh3.HashStringSeed("\x00"+op.Verb(), sum))
-		}
-	}
-	return sum
 }
 
 // isDelete takes an operation of an entry.

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -29,8 +30,8 @@ func (s *Shard) Compress(r *pb.CommitRequest) *CompressedCommit {
 	t := absent
 	var d *compression.Dictionary
 	s.look(func(read *reading) {
-		_, t = s.tenants.Load().fetch(&read.source, r.Tenant)
-		d = read.dictionary(r.Tenant, t.dictionary.id)
+		_, t = s.tenants.Load().fetch(&read.Source, r.Tenant)
+		d = read.Dictionary(r.Tenant, t.Dictionary.Id)
 	})
 	return s.compressFor(t, d, r)
 }
@@ -38,29 +39,31 @@ func (s *Shard) Compress(r *pb.CommitRequest) *CompressedCommit {
 // CompressAtOnce is like Compress, but returns nil where that would read the store.
 func (s *Shard) CompressAtOnce(r *pb.CommitRequest) *CompressedCommit {
 	if r.WorkedOut() { // Its documents are compressed once they are known.
-		command := &shardpb.Command{Body: &shardpb.Command_Commit{Commit: r}, Fingerprint: fingerprint(r.Ops, r.Resolves...)}
+		command := &shardpb.Command{
+			Body: &shardpb.Command_Commit{Commit: r}, Fingerprint: keyspace.Fingerprint(r.Ops, r.Resolves...),
+		}
 		return &CompressedCommit{request: r, encoded: codec.Encode(command)}
 	}
 	_, t := s.tenants.Load().cached(r.Tenant)
 	if t == nil {
 		return nil
 	}
-	if t.dictionary.id == 0 {
+	if t.Dictionary.Id == 0 {
 		return s.compressFor(t, nil, r)
 	}
-	if d := s.behind.Load().dictionaries.cached(r.Tenant, t.dictionary.id); d != nil {
+	if d := s.behind.Load().dictionaries.Cached(r.Tenant, t.Dictionary.Id); d != nil {
 		return s.compressFor(t, d, r)
 	}
 	return nil
 }
 
 // compressFor takes the tenant's dictionary, or nil.
-func (s *Shard) compressFor(t *row, current *compression.Dictionary, r *pb.CommitRequest) *CompressedCommit {
+func (s *Shard) compressFor(t *keyspace.Row, current *compression.Dictionary, r *pb.CommitRequest) *CompressedCommit {
 	if current != nil && s.onlyInMemory(r.Tenant, current.ID()) {
 		current = nil
 	}
 	var shared *compression.Dictionary
-	if t.dictionary.shared(s.region, s.behind.Load().delivered) {
+	if t.Dictionary.Shared(s.region, s.behind.Load().delivered) {
 		shared = current
 	}
 	room := commitRooms.Get().(*commitRoom)
@@ -70,7 +73,7 @@ func (s *Shard) compressFor(t *row, current *compression.Dictionary, r *pb.Commi
 	commit.Ops = room.compressOps(shared, r.Ops)
 	room.body.Commit = commit
 	command.Body = &room.body
-	command.Fingerprint = fingerprint(r.Ops, r.Resolves...)
+	command.Fingerprint = keyspace.Fingerprint(r.Ops, r.Resolves...)
 	command.MayCondense = mayCondense(r.Ops)
 	if d := s.worthOffering(t, current, shared, r.Ops, commit.Ops); d != nil {
 		commit.Ops = room.compressOps(d, r.Ops)
@@ -117,13 +120,13 @@ const trainingGap = 8
 // worthOffering returns a dictionary that a commit should bring with it, or nil. The commit has been compressed with
 // the shared one.
 func (s *Shard) worthOffering(
-	t *row, current, shared *compression.Dictionary, plain, compressed []*pb.Op,
+	t *keyspace.Row, current, shared *compression.Dictionary, plain, compressed []*pb.Op,
 ) *compression.Dictionary {
 	_, size := smallBytes(compressed)
 	if size < compression.FewestSampleBytes || suits(shared, compressed) {
 		return nil
 	}
-	if t.mayRenewDictionary() && (t.seq < trainingGap || t.seq%trainingGap == 0) {
+	if t.MayRenewDictionary() && (t.Seq < trainingGap || t.Seq%trainingGap == 0) {
 		documents := make([][]byte, len(plain))
 		for i, op := range plain {
 			documents[i] = op.Value
@@ -151,7 +154,7 @@ func (s *Shard) Takes(tenant string) bool {
 // ProposeCommit is Propose for a client's commit.
 func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 	_, t := s.tenants.Load().cached(p.request.Tenant)
-	if s.state.HasDeletions && t != nil && !t.takesCommits(p.Scope) {
+	if s.state.HasDeletions && t != nil && !t.TakesCommits(p.Scope) {
 		withheld := &shardpb.Command_WithheldCommit{WithheldCommit: p.request.Tenant}
 		s.Propose(&shardpb.Command{Body: withheld, Scope: p.Scope}, done)
 		return
@@ -163,8 +166,8 @@ func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 	}
 	command := &s.commitHeader
 	*command = shardpb.Command{Lost: lost, MayRecount: s.mayRecount(p.request.Tenant, lost), Scope: p.Scope}
-	if p.Scope == nil && t != nil && t.exists() {
-		s.proposedFor = pb.TenantScope{FirstHome: t.firstHome, Creation: t.creation}
+	if p.Scope == nil && t != nil && t.Exists() {
+		s.proposedFor = pb.TenantScope{FirstHome: t.FirstHome, Creation: t.Creation}
 		command.ProposedFor = &s.proposedFor
 	}
 	s.propose(command, p.encoded, done)

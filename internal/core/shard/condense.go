@@ -9,12 +9,11 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// An undo keeps the replaced record once for each operation, and its size is bounded. A commit that writes one record a thousand
-// times replaces that record only once, and must not be refused for the bound. Only its last operation on a record has any
-// effect, so such a commit is condensed to those.
+// An undo keeps the replaced record once for each operation, and its size is bounded. A commit that writes one record a
+// thousand times replaces that record only once, and must not be refused for the bound. Only its last operation on a
+// record has any effect, so such a commit is condensed to those.
 
-// mayCondense reports whether a commit could pass the bound only because it repeats a key. The command records the answer, so
-// that one which an earlier release proposed and refused is still refused when its log is applied again.
+// mayCondense reports whether a commit could pass the bound only because it repeats a key. Its command says so.
 func mayCondense(ops []*pb.Op) bool {
 	if len(ops)*limits.RecordBytes <= limits.OverwrittenBytes {
 		return false
@@ -42,9 +41,12 @@ func (cm *committer) commitOrCondense(c *change, command *shardpb.Command) Resul
 		}
 		// Every condition sees the record as it was before the commit, so the one operation can carry them all.
 		kept := condensed[place]
-		etags := slices.DeleteFunc([]string{kept.IfMatch, op.IfMatch}, func(etag string) bool { return etag == "" || etag == "*" })
+		etags := slices.DeleteFunc([]string{kept.IfMatch, op.IfMatch}, func(etag string) bool {
+			return etag == "" || etag == "*"
+		})
 		if len(etags) == 2 && etags[0] != etags[1] {
-			return refused(pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q cannot have both of the ETags that the commit asks for", op.Key))
+			return refused(pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED,
+				"record %q cannot have both of the ETags that the commit asks for", op.Key))
 		}
 		kept.Value, kept.IfMatch, kept.IfAbsent = op.Value, cmp.Or(append(etags, kept.IfMatch, op.IfMatch)...), kept.IfAbsent || op.IfAbsent
 	}

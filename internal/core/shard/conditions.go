@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/edit"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -37,8 +38,8 @@ func etagOf(logs *ownership.ShardState, stored []byte) string {
 	if stored == nil {
 		return ""
 	}
-	r := parseRecord(stored)
-	return logs.Position(r.origin, r.offset).ETag()
+	r := keyspace.ParseRecord(stored)
+	return logs.Position(r.Origin, r.Offset).ETag()
 }
 
 // failures gathers the operations that their records do not allow. The refusal lists all, and explains the first.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -34,16 +36,16 @@ type verdict struct {
 
 // superseding returns what closes an item that has been made again.
 func (v verdict) superseding(item []byte, actor string) *shardpb.Resolution {
-	return &shardpb.Resolution{Item: item, State: superseded, Actor: actor, RemadeBy: v.madeBy, Replaced: v.replaced}
+	return &shardpb.Resolution{Item: item, State: ledger.Superseded, Actor: actor, RemadeBy: v.madeBy, Replaced: v.replaced}
 }
 
 // present is what a verdict needs beyond the store. The loop has it in memory, and a reader does not.
 type present interface {
 	// findIdempotencyRecord returns the idempotency record of a tenant's idempotency key, or nil.
-	findIdempotencyRecord(tenant, key string) *idempotencyRecord
+	findIdempotencyRecord(tenant, key string) *keyspace.IdempotencyRecord
 	// idempotencyRecordUnder is the same, given the hash of the two.
-	idempotencyRecordUnder(h keyHash) *idempotencyRecord
-	storedRow(tenant string) *row
+	idempotencyRecordUnder(h keyspace.KeyHash) *keyspace.IdempotencyRecord
+	storedRow(tenant string) *keyspace.Row
 	logs() *ownership.ShardState
 	// defaultQuota is the most bytes that a tenant with no quota of its own may hold, or zero for no limit.
 	defaultQuota() uint64
@@ -51,7 +53,7 @@ type present interface {
 }
 
 // storedRow returns a tenant's row as this batch will store it.
-func (c *change) storedRow(tenant string) *row { return c.current(tenant) }
+func (c *change) storedRow(tenant string) *keyspace.Row { return c.current(tenant) }
 
 func (c *change) logs() *ownership.ShardState  { return c.shardState }
 func (r *reading) logs() *ownership.ShardState { return r.view.ShardState }
@@ -74,11 +76,12 @@ func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
 
 func (s *source) judgeWrite(item *shardpb.Item, now present) verdict {
 	w := item.Write
-	watch, tenant := s.watchOf(w.Tenant), now.storedRow(w.Tenant)
+	watch, tenant := s.WatchOf(w.Tenant), now.storedRow(w.Tenant)
 	if conflict := s.judgeTenant(item, watch, tenant); conflict != noConflict {
 		return verdict{conflict: conflict}
 	}
-	if s.loadParts(item); w.Undo == nil || len(w.Undo.Before) != len(w.Ops) { // it was salvaged without its undo
+	s.LoadParts(item)
+	if w.Undo == nil || len(w.Undo.Before) != len(w.Ops) { // it was salvaged without its undo
 		return verdict{conflict: conflictUnknown}
 	}
 	var v verdict
@@ -88,18 +91,19 @@ func (s *source) judgeWrite(item *shardpb.Item, now present) verdict {
 	} else {
 		v, made.before = s.judgeRecords(item, watch)
 	}
-	if v.conflict == noConflict && !tenant.hasRoomFor(growth(made.ops, made.before), now.defaultQuota()) {
+	if v.conflict == noConflict && !tenant.HasRoomFor(growth(made.ops, made.before), now.defaultQuota()) {
 		v.conflict = conflictQuota
 	}
 	return v
 }
 
-// judgeRecords prefers a conflict that replaying earlier items would not end. If there is none, it returns every operation's stored record.
+// judgeRecords prefers a conflict that replaying earlier items would not end. If there is none, it returns every
+// operation's stored record.
 func (s *source) judgeRecords(item *shardpb.Item, watch *shardpb.Watch) (v verdict, records [][]byte) {
 	w, j := item.Write, s.judging(item, watch)
 	read := 0
 	for i, op := range w.Ops {
-		stored := s.get(s.record(w.Tenant, op.Key))
+		stored := s.Get(s.Record(w.Tenant, op.Key))
 		switch conflict := j.judgeRecord(i, stored); {
 		case conflict == conflictWritten || conflict == conflictUnknown:
 			return verdict{conflict: conflict, record: op.Key}, nil
@@ -107,7 +111,8 @@ func (s *source) judgeRecords(item *shardpb.Item, watch *shardpb.Watch) (v verdi
 			v = verdict{conflict: conflict, record: op.Key}
 		}
 		// Records that are as the write found them are within this bound, as the write itself was.
-		if read += len(stored); read > limits.OverwrittenBytes && v.conflict != noConflict {
+		read += len(stored)
+		if read > limits.OverwrittenBytes && v.conflict != noConflict {
 			break
 		}
 		records = append(records, stored)
@@ -133,16 +138,16 @@ func (s *source) judging(item *shardpb.Item, watch *shardpb.Watch) judging {
 // enough: after a stranded A→B and a later A→C→A, the replay would undo the client's return to A.
 func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 	w := j.item.Write
-	found, current := parseRecord(w.Undo.Before[op]), parseRecord(stored)
+	found, current := keyspace.ParseRecord(w.Undo.Before[op]), keyspace.ParseRecord(stored)
 	foundNone := len(w.Undo.Before[op]) == 0
-	lastSeq := current.seq
+	lastSeq := current.Seq
 	switch {
-	case stored == nil && !j.deletesKnown, isStandIn(stored):
+	case stored == nil && !j.deletesKnown, keyspace.IsStandIn(stored):
 		return conflictUnknown
 	case stored == nil:
 		lastSeq = j.lastDelete(w.Tenant, w.Ops[op].Key)
 	case foundNone:
-	case current.place() == found.place() && j.foundDocument(op, current.compressed):
+	case current.Place() == found.Place() && j.foundDocument(op, current.Compressed):
 		return noConflict
 	}
 	var remade []*shardpb.Item
@@ -155,12 +160,13 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 		}
 	}
 	switch {
-	case slices.ContainsFunc(remade, func(r *shardpb.Item) bool { return !foundNone && placeOf(r) == found.place() }):
+	case slices.ContainsFunc(remade, func(r *shardpb.Item) bool { return !foundNone && ledger.PlaceOf(r) == found.Place() }):
 		return noConflict
 	case len(remade) > 0 && !slices.ContainsFunc(remade, j.earlierInBranch),
 		len(remade) > 0 && j.ownMark(w.Tenant, w.Ops[op].Key, lastSeq).Base != lastSeq:
-		// The record was left by the replay of an earlier branch, or by edits, which may have been replayed in any order.
-		if j.awaitsReplay(w.Tenant, found.place()) {
+		// The record was left by the replay of an earlier branch, or by edits, which may have been replayed in any
+		// order.
+		if j.AwaitsReplay(w.Tenant, found.Place()) {
 			return conflictEarlier
 		}
 		return noConflict
@@ -172,17 +178,16 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 	}
 }
 
-// foundDocument reports whether an operation overwrote this document. It decompresses only if the two are stored differently.
+// foundDocument reports whether an operation overwrote this document. It decompresses only if the two are stored
+// differently.
 func (j judging) foundDocument(op int, compressed []byte) bool {
 	w := j.item.Write
 	if hash := hashBefore(w, op); hash != 0 {
-		return hash == hashDocument(j.decompress(w.Tenant, compressed))
+		return hash == hashDocument(j.Decompress(w.Tenant, compressed))
 	}
-	if bytes.Equal(compressed, parseRecord(w.Undo.Before[op]).compressed) {
+	if bytes.Equal(compressed, keyspace.ParseRecord(w.Undo.Before[op]).Compressed) {
 		return true
 	}
 	before, found := j.documentBefore(w, op)
-	return found && bytes.Equal(j.decompress(w.Tenant, compressed), before)
+	return found && bytes.Equal(j.Decompress(w.Tenant, compressed), before)
 }
-
-func (r record) place() itemPlace { return itemPlace{r.epoch, r.seq, r.offset} }

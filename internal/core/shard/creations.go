@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -16,15 +18,13 @@ import (
 // the item, and the stranded writes are judged record by record. Any other tenant may be somebody
 // else's, so none of the stranded writes goes into it until an operator has forced the creation.
 
-func isCreation(item *shardpb.Item) bool { return item.Write.Kind == shardpb.Kind_KIND_CREATION }
-
 func homeOf(creation *shardpb.Item) pb.Region { return creation.Write.Handovers[0].Home }
 
-func judgeCreation(item *shardpb.Item, tenant *row) verdict {
+func judgeCreation(item *shardpb.Item, tenant *keyspace.Row) verdict {
 	switch {
-	case !tenant.exists():
+	case !tenant.Exists():
 		return verdict{}
-	case tenant.identity() == identityOf(item.Write):
+	case tenant.Identity() == keyspace.IdentityOf(item.Write):
 		return verdict{made: true}
 	default:
 		return verdict{conflict: conflictTenant}
@@ -32,37 +32,44 @@ func judgeCreation(item *shardpb.Item, tenant *row) verdict {
 }
 
 // judgeTenant says whether a stranded write's tenant is the one that it was written to.
-func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *row) pb.StrandedConflict {
-	switch state := s.unmadeCreation(write, watch).GetState(); {
-	case state == open:
+func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *keyspace.Row) pb.StrandedConflict {
+	switch state := s.UnmadeCreation(write, watch).GetState(); {
+	case state == ledger.Open:
 		return conflictEarlier
-	case state == discarded || !tenant.exists() || s.isStray(write, watch, tenant):
+	case state == ledger.Discarded || !tenant.Exists() || s.isStray(write, watch, tenant):
+		return conflictTenant
+	case !ledger.WrittenTo(write).Known() && s.hasCondemned(write.Write.Tenant): // Old disks may have revived that one.
 		return conflictTenant
 	default:
 		return noConflict
 	}
 }
 
-// isStray reports whether a write may be of another tenant than the one that has its name, and no forced creation says that the two are one.
-// Force on the write itself cannot say that, since every rescued write needs it. If damage has hidden whose the write is, it is taken
-// for the present tenant's only if that has had the write's epoch, or the ledger has its creation from before.
-func (s *source) isStray(write *shardpb.Item, watch *shardpb.Watch, tenant *row) bool {
-	name, to := write.Write.Tenant, writtenTo(write)
-	if !tenant.exists() || to == tenant.identity() {
+// isStray reports whether a write may be of another tenant than the one that has its name, and no forced creation says
+// that the two are one. Force on the write itself cannot say that, since every rescued write needs it. If damage has
+// hidden whose the write is, it is taken for the present tenant's only if that has had the write's epoch, or the ledger
+// has its creation from before.
+func (s *source) isStray(write *shardpb.Item, watch *shardpb.Watch, tenant *keyspace.Row) bool {
+	name, to := write.Write.Tenant, ledger.WrittenTo(write)
+	if !tenant.Exists() || to == tenant.Identity() {
 		return false
 	}
-	if !isRescued(write) {
+	if !to.Known() && !ledger.IsRescued(write) {
 		return s.isOfEarlierTenant(write, tenant)
 	}
-	unknown, joined, rival := to == identity{}, false, false
+	unknown := !to.Known()
+	joined := false
+	rival := false
 	isJoined := func(creation *shardpb.Item) bool {
-		return creation.State == replayed || identityOf(creation.Write) == tenant.identity()
+		return creation.State == ledger.Replayed || keyspace.IdentityOf(creation.Write) == tenant.Identity()
 	}
 	visit := func(creation *shardpb.Item) {
-		joined = joined || isJoined(creation) && (unknown && mayHaveHad(creation, write.WrittenEpoch) || to == identityOf(creation.Write))
+		joined = joined ||
+			isJoined(creation) &&
+				(unknown && mayHaveHad(creation, write.WrittenEpoch) || to == keyspace.IdentityOf(creation.Write))
 	}
 	for _, name := range watch.Creations {
-		if creation := (&shardpb.Item{}); s.load(s.item(name), creation) && s.err == nil {
+		if creation := (&shardpb.Item{}); s.Load(s.Item(name), creation) && s.Err == nil {
 			visit(creation)
 			rival = rival || unknown && !isJoined(creation)
 		}
@@ -71,46 +78,38 @@ func (s *source) isStray(write *shardpb.Item, watch *shardpb.Watch, tenant *row)
 	return rival || !joined && !(unknown && s.hasHadEpoch(name, tenant, write.WrittenEpoch))
 }
 
-// isOfEarlierTenant is for a write that was stranded apart from its tenant's creation, as when that was lost with a
-// region's disks, and the write was made under a takeover whose rival won. Only the epochs then tell whose it is.
-func (s *source) isOfEarlierTenant(write *shardpb.Item, tenant *row) bool {
-	if write.Write.Epoch >= tenant.firstEpoch {
+// isOfEarlierTenant is for a write that does not say whose it is. If it was stranded apart from its tenant's creation,
+// only the epochs tell.
+func (s *source) isOfEarlierTenant(write *shardpb.Item, tenant *keyspace.Row) bool {
+	if write.Write.Epoch >= tenant.FirstEpoch {
 		return false
 	}
 	var last *shardpb.Item
 	strandedTogether := false
 	s.creationsOf(write.Write.Tenant, func(creation *shardpb.Item) {
-		strandedTogether = strandedTogether || follows(write, creation)
+		strandedTogether = strandedTogether || ledger.Follows(write, creation)
 		if beganAt(creation) <= write.Write.Epoch && (last == nil || beganAt(last) <= beganAt(creation)) {
 			last = creation
 		}
 	})
-	return !strandedTogether && last != nil && last.State != replayed && identityOf(last.Write) != tenant.identity()
+	return !strandedTogether && last != nil && last.State != ledger.Replayed &&
+		keyspace.IdentityOf(last.Write) != tenant.Identity()
 }
 
-// mayHaveHad reports whether a creation's tenant may have had an epoch, which is zero if unknown. One that a takeover undid got no further than its first.
+// mayHaveHad reports whether a creation's tenant may have had an epoch, which is zero if unknown. One that a takeover
+// undid got no further than its first.
 func mayHaveHad(creation *shardpb.Item, epoch uint64) bool {
-	return epoch == 0 || beganAt(creation) == epoch || isRescued(creation) && beganAt(creation) < epoch
+	return epoch == 0 || beganAt(creation) == epoch || ledger.IsRescued(creation) && beganAt(creation) < epoch
 }
 
-func (s *source) hasHadEpoch(name string, tenant *row, epoch uint64) bool {
-	return epoch == tenant.firstEpoch || slices.ContainsFunc(s.history(name), func(change *pb.EpochChange) bool { return change.Epoch == epoch })
-}
-
-// unmadeCreation returns the creation that was stranded with a write, if that is open or discarded, and otherwise nil.
-func (s *source) unmadeCreation(write *shardpb.Item, watch *shardpb.Watch) *shardpb.Item {
-	for _, name := range watch.Creations {
-		creation := &shardpb.Item{}
-		if s.load(s.item(name), creation) && (creation.State == open || creation.State == discarded) && follows(write, creation) {
-			return creation
-		}
-	}
-	return nil
+func (s *source) hasHadEpoch(name string, tenant *keyspace.Row, epoch uint64) bool {
+	return epoch == tenant.FirstEpoch ||
+		slices.ContainsFunc(s.history(name), func(change *pb.EpochChange) bool { return change.Epoch == epoch })
 }
 
 // mayBeAnothersTenant reports whether a write's tenant was undone, and its name now belongs to another.
-func (s *source) mayBeAnothersTenant(write *shardpb.Item, tenant *row) bool {
-	creation := s.unmadeCreation(s.original(write), s.watchOf(write.Write.Tenant))
+func (s *source) mayBeAnothersTenant(write *shardpb.Item, tenant *keyspace.Row) bool {
+	creation := s.UnmadeCreation(s.original(write), s.WatchOf(write.Write.Tenant))
 	return creation != nil && judgeCreation(creation, tenant).conflict == conflictTenant
 }
 
@@ -119,17 +118,20 @@ func (s *source) mayBeAnothersTenant(write *shardpb.Item, tenant *row) bool {
 func (s *source) errTenantUndone(write *shardpb.Item) *pb.Error {
 	tenant := write.Write.Tenant
 	remedy := "repeat it with PUT /v1/tenants/" + tenant + " and the same Idempotency-Key"
-	if creation := s.unmadeCreation(write, s.watchOf(tenant)); creation.GetState() == open {
-		remedy = "replay that with POST /v1/stranded/" + idSpelling.EncodeToString(nameOf(creation)) + "/replay, or " + remedy
+	if creation := s.UnmadeCreation(write, s.WatchOf(tenant)); creation.GetState() == ledger.Open {
+		remedy = "replay that with POST /v1/stranded/" + ledger.IDSpelling.EncodeToString(ledger.NameOf(creation)) + "/replay, or " + remedy
 	}
-	return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "the creation of tenant %q was undone; %s, and then replay this write again", tenant, remedy)
+	return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND,
+		"the creation of tenant %q was undone; %s, and then replay this write again", tenant, remedy)
 }
 
-// creationsOf visits those that the ledger has of a name. Each comes before the writes of its epoch, but several may have been rescued in one.
+// creationsOf visits those that the ledger has of a name. Each comes before the writes of its epoch, but several may
+// have been rescued in one.
 func (s *source) creationsOf(tenant string, visit func(*shardpb.Item)) {
 	creationIn := func(stored []byte) *shardpb.Item {
 		item := &shardpb.Item{}
-		if s.check(item.UnmarshalVT(stored)); s.err != nil || !isCreation(item) {
+		s.Check(item.UnmarshalVT(stored))
+		if s.Err != nil || !ledger.IsCreation(item) {
 			return nil
 		}
 		visit(item)
@@ -137,13 +139,13 @@ func (s *source) creationsOf(tenant string, visit func(*shardpb.Item)) {
 	}
 	var rescued [][]byte
 	s.firstOfEachEpoch(tenant, func(name, stored []byte) {
-		if item := creationIn(stored); item != nil && isRescued(item) {
+		if item := creationIn(stored); item != nil && ledger.IsRescued(item) {
 			rescued = append(rescued, slices.Clone(name))
 		}
 	})
 	for _, first := range rescued {
-		end := s.item(binary.BigEndian.AppendUint64(itemPrefix(tenant, epochOf(first), 0), 1))
-		s.scan(append(s.item(first), 0), end, func(_, stored []byte) bool { return creationIn(stored) != nil })
+		end := s.Item(binary.BigEndian.AppendUint64(ledger.Prefix(tenant, ledger.EpochOf(first), 0), 1))
+		s.Scan(append(s.Item(first), 0), end, func(_, stored []byte) bool { return creationIn(stored) != nil })
 	}
 }
 
@@ -151,9 +153,9 @@ func (s *source) creationsOf(tenant string, visit func(*shardpb.Item)) {
 func (s *source) firstOfEachEpoch(tenant string, visit func(name, stored []byte)) {
 	for next, found := uint64(0), true; found; {
 		found = false
-		s.scan(s.item(itemPrefix(tenant, next, 0)), s.item(append([]byte(tenant), 1)), func(key, value []byte) bool {
-			next, found = epochOf(s.rest(key))+1, true
-			visit(s.rest(key), value)
+		s.Scan(s.Item(ledger.Prefix(tenant, next, 0)), s.Item(append([]byte(tenant), 1)), func(key, value []byte) bool {
+			next, found = ledger.EpochOf(s.Rest(key))+1, true
+			visit(s.Rest(key), value)
 			return false
 		})
 	}
@@ -161,7 +163,7 @@ func (s *source) firstOfEachEpoch(tenant string, visit func(name, stored []byte)
 
 // strandedEpoch returns the highest epoch among a tenant's items of the ledger, open or closed.
 func (s *source) strandedEpoch(tenant string) (epoch uint64) {
-	s.firstOfEachEpoch(tenant, func(name, _ []byte) { epoch = epochOf(name) })
+	s.firstOfEachEpoch(tenant, func(name, _ []byte) { epoch = ledger.EpochOf(name) })
 	return max(epoch, s.hiddenEpoch(tenant))
 }
 
@@ -169,29 +171,27 @@ func (s *source) strandedEpoch(tenant string) (epoch uint64) {
 // tenants of a takeover: so its writes can follow at once, even while the other region is away.
 func (rs *resolver) replayCreation(c *change, item *shardpb.Item, r *shardpb.Resolve) {
 	tenant := item.Write.Tenant
-	done := &shardpb.Resolution{Item: nameOf(item), State: replayed, Actor: r.Actor, Order: r.Order}
-	if c.current(tenant).exists() {
+	done := &shardpb.Resolution{Item: ledger.NameOf(item), State: ledger.Replayed, Actor: r.Actor, Order: r.Order}
+	if c.current(tenant).Exists() {
 		rs.close(c, done) // it was forced, which says that the two tenants are one
 		return
 	}
 	// The undone tenant may have been through every takeover and every raise.
 	used := max(c.aboveStranded(item.Write.Epoch, item), item.BaseEpoch+c.epochsOfTakeovers(), c.aboveDeleted(tenant))
 	epoch := ownership.NextEpoch(used, c.here)
-	rs.handovers.appendCreation(c, &shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch, Creation: identityOf(item.Write).creation}, done)
-	// An item of an earlier release may carry its tenant's quota, and a later home.
-	if maxBytes := item.Write.MaxBytes; maxBytes != nil {
-		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_QUOTA, Tenant: tenant, MaxBytes: maxBytes})
-	}
-	if home, t := lastOf(item.Write.Handovers, 1)[0].Home, c.current(tenant); home != homeOf(item) {
-		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: []*shardpb.Handover{t.handOver(tenant, home, t.owner, t.epoch)}})
-	}
+	rs.handovers.appendCreation(c, &shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch, Creation: keyspace.IdentityOf(item.Write).Creation}, done)
 }
 
-// appendCreation creates a tenant, closes the stranded creations that this repeats, and makes the settings that were lost with those.
+// appendCreation creates a tenant, closes the stranded creations that this repeats, and makes the settings that were
+// lost with those.
 func (w *handoverWriter) appendCreation(c *change, h *shardpb.Handover, resolutions ...*shardpb.Resolution) {
-	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, EpochBumps: c.shardState.Outbox.EpochBumps, Handovers: []*shardpb.Handover{h}, Resolutions: resolutions}
+	e := &shardpb.Entry{
+		Kind: shardpb.Kind_KIND_CREATION, EpochBumps: c.shardState.Outbox.EpochBumps, Handovers: []*shardpb.Handover{h},
+		Resolutions: resolutions,
+	}
 	w.ledger.supersedeRepeats(c, e)
-	w.outbox.append(c, e)
+	offset := w.outbox.append(c, e)
+	c.noteCreatedHere(h.Tenant, offset)
 	for _, setting := range c.deferredFor(h) {
 		w.setAgain(c, setting)
 		w.outbox.keepKeys(c, h.Tenant, c.keysReplacedBy(setting)...)

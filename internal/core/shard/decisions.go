@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -13,23 +15,24 @@ import (
 )
 
 // A takeover can strand an operator's decisions as it does writes: a discard that was saved but could not be
-// acknowledged, a quota that was set in a cut, or a move that changed only a tenant's home. None of them touches a record, so
-// the survivor makes them again as it files them, unless somebody has decided otherwise since the takeover.
+// acknowledged, a quota that was set in a cut, or a move that changed only a tenant's home. None of them touches a
+// record, so the survivor makes them again as it files them, unless somebody has decided otherwise since the takeover.
 
-// noteStrandedDiscards marks the items that a stranded entry discarded. Both regions do, so whichever owns the tenant can close them.
-func (l *ledger) noteStrandedDiscards(c *change, e *shardpb.Entry) {
+// noteStrandedDiscards marks the items that a stranded entry discarded. Both regions do, so whichever owns the tenant
+// can close them.
+func (l *ledgerWriter) noteStrandedDiscards(c *change, e *shardpb.Entry) {
 	for _, r := range e.Resolutions {
-		if r.State == discarded {
+		if r.State == ledger.Discarded {
 			l.noteStrandedDiscard(c, r.Item, r.Actor)
 		}
 	}
 }
 
-func (l *ledger) noteStrandedDiscard(c *change, name []byte, actor string) {
+func (l *ledgerWriter) noteStrandedDiscard(c *change, name []byte, actor string) {
 	l.editNote(c, name, func(note *shardpb.Lacking) { note.StrandedDiscardBy = cmp.Or(note.StrandedDiscardBy, &actor) })
-	if item := (&shardpb.Item{}); c.load(c.item(name), item) && item.StrandedDiscardBy == nil {
+	if item := (&shardpb.Item{}); c.Load(c.Item(name), item) && item.StrandedDiscardBy == nil {
 		item.StrandedDiscardBy = &actor
-		c.set(c.item(name), codec.Encode(item))
+		c.set(c.Item(name), codec.Encode(item))
 	}
 }
 
@@ -41,15 +44,17 @@ func (s *source) settingsOf(e *shardpb.Entry) []string {
 	return nil
 }
 
-// homesSetBy returns the homes that a move sets without handing their tenants over. One that hands a tenant over is not done until the other
-// region has it, so no takeover can strand one that was acknowledged. A home that the move found right counts too, since a rival's older change may return.
+// homesSetBy returns the homes that a move sets without handing their tenants over. One that hands a tenant over is not
+// done until the other region has it, so no takeover can strand one that was acknowledged. A home that the move found
+// right counts too, since a rival's older change may return.
 func homesSetBy(e *shardpb.Entry) (homes []*shardpb.Handover) {
 	if e.Kind != shardpb.Kind_KIND_MOVE {
 		return nil
 	}
 	changed := map[string]bool{}
 	for _, h := range e.Handovers {
-		if changed[h.Tenant] = true; h.Owner == h.WasOwner {
+		changed[h.Tenant] = true
+		if h.Owner == h.WasOwner {
 			homes = append(homes, h)
 		}
 	}
@@ -61,7 +66,8 @@ func homesSetBy(e *shardpb.Entry) (homes []*shardpb.Handover) {
 	return homes
 }
 
-// firstNames adds names to a sorted list, and keeps its first few. The result does not depend on the order in which they are added.
+// firstNames adds names to a sorted list, and keeps its first few. The result does not depend on the order in which
+// they are added.
 func firstNames(list, names []string) []string {
 	list = slices.Clone(list)
 	for _, name := range names {
@@ -77,9 +83,9 @@ func (c *change) countSetting(e *shardpb.Entry, tenant string, count func(*shard
 	if !c.state.Watching || e.Restored {
 		return
 	}
-	if w := c.watchOf(tenant); len(w.Periods) > 0 {
+	if w := c.WatchOf(tenant); len(w.Periods) > 0 {
 		count(w.Periods[len(w.Periods)-1])
-		c.set(c.named(schema.Watches, tenant), codec.Encode(w))
+		c.set(c.Named(schema.Watches, tenant), codec.Encode(w))
 	}
 }
 
@@ -102,10 +108,11 @@ func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 
 func (rs *resolver) restoreHomes(c *change, stranded *shardpb.Entry) {
 	e := &shardpb.Entry{Kind: stranded.Kind, Restored: true, Settings: stranded.Settings}
-	for _, h := range homesSetBy(stranded) { // Even where the home is right, the decision must be in force, to outrank an older one that returns.
+	for _, h := range homesSetBy(stranded) {
+		// Even where the home is right, the decision must be in force, to outrank an older one that returns.
 		if t := c.current(h.Tenant); c.mayRestore(h.Tenant, stranded, (*shardpb.WatchPeriod).GetMoves) &&
-			!isSince(c.decisionOn(&shardpb.Setting{Tenant: h.Tenant, Kind: stranded.Kind}), stranded, h.Tenant) {
-			e.Handovers = append(e.Handovers, t.handOver(h.Tenant, h.Home, t.owner, t.epoch))
+			!isSince(c.DecisionOn(&shardpb.Setting{Tenant: h.Tenant, Kind: stranded.Kind}), stranded, h.Tenant) {
+			e.Handovers = append(e.Handovers, t.HandOver(h.Tenant, h.Home, t.Owner, t.Epoch))
 		}
 	}
 	if len(e.Handovers) > 0 {
@@ -113,32 +120,38 @@ func (rs *resolver) restoreHomes(c *change, stranded *shardpb.Entry) {
 	}
 }
 
-// restoreQuota makes a stranded change again, unless a later one has replaced it. Either way its idempotency key is kept.
-// A retry is no later change (quota_history.go), so a change is made again over its own.
+// restoreQuota makes a stranded change again, unless a later one has replaced it. Either way its idempotency key is
+// kept. A retry is no later change (quota_history.go), so a change is made again over its own.
 func (rs *resolver) restoreQuota(c *change, stranded *shardpb.Entry) {
-	tenant, now := stranded.Tenant, c.decisionOn(&shardpb.Setting{Tenant: stranded.Tenant, Kind: stranded.Kind})
+	tenant, now := stranded.Tenant, c.DecisionOn(&shardpb.Setting{Tenant: stranded.Tenant, Kind: stranded.Kind})
 	d := decisionIn(stranded, tenant)
 	keys, beneath := c.missingKeys(tenant, d, c.findIdempotencyRecord), beneathRetries(now, d)
 	replaced := isSince(beneath, stranded, tenant) || onlyRetries(d, now)
 	changes := (*shardpb.WatchPeriod).GetQuotas
 	if now.GetAgain() != nil || beneath != now {
-		changes = func(*shardpb.WatchPeriod) int64 { return 0 } // What the watch has counted is no longer in force, or is those retries.
+		// What the watch has counted is no longer in force, or is those retries.
+		changes = func(*shardpb.WatchPeriod) int64 { return 0 }
 	}
 	if !replaced && c.mayRestore(tenant, stranded, changes) {
-		was := c.current(tenant).quota.maxBytes()
-		rs.outbox.append(c, &shardpb.Entry{Kind: stranded.Kind, Tenant: tenant, MaxBytes: stranded.MaxBytes, WasMaxBytes: was, Restored: true, Settings: stranded.Settings})
+		was := c.current(tenant).Quota.MaxBytes()
+		rs.outbox.append(c, &shardpb.Entry{
+			Kind: stranded.Kind, Tenant: tenant, MaxBytes: stranded.MaxBytes, WasMaxBytes: was, Restored: true,
+			Settings: stranded.Settings,
+		})
 	}
-	if c.current(tenant).identity() == (identity{d.GetFirstHome(), d.GetCreation()}) {
+	if c.current(tenant).Identity() == (keyspace.Identity{FirstHome: d.GetFirstHome(), Creation: d.GetCreation()}) {
 		rs.outbox.keepKeys(c, tenant, keys...)
 	}
 }
 
-// deferSettings keeps those of a stranded entry whose tenants were undone too, until they are created again (lost_decisions.go).
+// deferSettings keeps those of a stranded entry whose tenants were undone too, until they are created again
+// (lost_decisions.go).
 func (rs *resolver) deferSettings(c *change, stranded *shardpb.Entry) {
 	e, tenants := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESCUE}, slices.Sorted(slices.Values(c.settingsOf(stranded)))
 	for _, s := range stranded.Settings {
 		d := s.Decision
-		if _, listed := slices.BinarySearch(tenants, s.Tenant); listed && d.FirstHome.Valid() && c.current(s.Tenant).identity() != (identity{d.FirstHome, d.Creation}) {
+		if _, listed := slices.BinarySearch(tenants, s.Tenant); listed && d.FirstHome.Valid() &&
+			c.current(s.Tenant).Identity() != (keyspace.Identity{FirstHome: d.FirstHome, Creation: d.Creation}) {
 			e.Deferred = append(e.Deferred, c.settingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: ownership.NewShardState(c.here)}, s))
 		}
 	}
@@ -147,8 +160,8 @@ func (rs *resolver) deferSettings(c *change, stranded *shardpb.Entry) {
 	}
 }
 
-// isSince reports whether a tenant's setting was decided after a takeover or a loss that came after a stranded entry. A watch does not
-// always know: the entry may be from disks that return long after their region has gone on without them.
+// isSince reports whether a tenant's setting was decided after a takeover or a loss that came after a stranded entry. A
+// watch does not always know: the entry may be from disks that return long after their region has gone on without them.
 func isSince(d *shardpb.Decision, stranded *shardpb.Entry, tenant string) bool {
 	if was := decisionIn(stranded, tenant); was != nil {
 		return compareTermsAndBumps(d, was) > 0
@@ -156,7 +169,7 @@ func isSince(d *shardpb.Decision, stranded *shardpb.Entry, tenant string) bool {
 	return d.GetTerm() > stranded.Term
 }
 
-// decisionIn returns nil if the entry is from before settings were listed.
+// decisionIn returns nil if the entry decides nothing for the tenant.
 func decisionIn(e *shardpb.Entry, tenant string) *shardpb.Decision {
 	if i := slices.IndexFunc(e.Settings, func(s *shardpb.Setting) bool { return s.Tenant == tenant }); i >= 0 {
 		return e.Settings[i].Decision
@@ -164,17 +177,22 @@ func decisionIn(e *shardpb.Entry, tenant string) *shardpb.Decision {
 	return nil
 }
 
-// mayRestore reports whether a tenant is surely the one that a stranded entry changed a setting of, and has had no such change since.
-// The decision names its tenant. If that is another, only forced creations can say that the two are one.
+// mayRestore reports whether a tenant is surely the one that a stranded entry changed a setting of, and has had no such
+// change since. The decision names its tenant. If that is another, only forced creations can say that the two are one.
 func (c *change) mayRestore(tenant string, stranded *shardpb.Entry, changes func(*shardpb.WatchPeriod) int64) bool {
-	t, w, d := c.current(tenant), c.watchOf(tenant), decisionIn(stranded, tenant)
+	t := c.current(tenant)
+	w := c.WatchOf(tenant)
+	d := decisionIn(stranded, tenant)
 	since := slices.DeleteFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term <= stranded.Term })
-	if !t.exists() || t.owner != c.here || len(since) == 0 || slices.ContainsFunc(since, func(p *shardpb.WatchPeriod) bool { return changes(p) > 0 }) ||
-		followsMadeAgain(c.decisionOn(&shardpb.Setting{Tenant: tenant, Kind: stranded.Kind}), d) {
+	if !t.Exists() || t.Owner != c.here || len(since) == 0 ||
+		slices.ContainsFunc(since, func(p *shardpb.WatchPeriod) bool { return changes(p) > 0 }) ||
+		followsMadeAgain(c.DecisionOn(&shardpb.Setting{Tenant: tenant, Kind: stranded.Kind}), d) {
 		return false
 	}
-	return t.identity() == (identity{d.GetFirstHome(), d.GetCreation()}) || !slices.ContainsFunc(w.Creations, func(name []byte) bool {
-		creation := &shardpb.Item{}
-		return !c.load(c.item(name), creation) || creation.State == discarded || creation.State == open && !judgeCreation(creation, t).made
-	})
+	return t.Identity() == (keyspace.Identity{FirstHome: d.GetFirstHome(), Creation: d.GetCreation()}) ||
+		!slices.ContainsFunc(w.Creations, func(name []byte) bool {
+			creation := &shardpb.Item{}
+			return !c.Load(c.Item(name), creation) || creation.State == ledger.Discarded ||
+				creation.State == ledger.Open && !judgeCreation(creation, t).made
+		})
 }

@@ -5,24 +5,25 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-func (l *lone) condemn(name string, tenant identity) {
-	order := &pb.DeletionStep{Tenant: name, FirstHome: tenant.firstHome, Creation: tenant.creation}
+func (l *lone) condemn(name string, tenant keyspace.Identity) {
+	order := &pb.DeletionStep{Tenant: name, FirstHome: tenant.FirstHome, Creation: tenant.Creation}
 	if e := l.do(&shardpb.Command{Body: &shardpb.Command_Condemn{Condemn: order}}).GetError(); e != nil {
 		l.t.Fatal(e)
 	}
 }
 
-func (l *lone) rowOf(name string) *row {
-	_, t := l.tenants.Load().fetch(l.source(l.group.Store()), name)
+func (l *lone) rowOf(name string) *keyspace.Row {
+	_, t := l.tenants.Load().fetch(&l.source(l.group.Store()).Source, name)
 	return t
 }
 
-func (l *lone) condemnAcme() { l.condemn("acme", l.rowOf("acme").identity()) }
+func (l *lone) condemnAcme() { l.condemn("acme", l.rowOf("acme").Identity()) }
 
 // stepPurges takes one step of each that is due, and returns the writes that it has had the audit trail count.
 func (l *lone) stepPurges(delivered uint64) (audited uint64) {
@@ -67,8 +68,8 @@ func TestAPurgeLeavesNothingUnderTheNameButTheDeletion(t *testing.T) {
 	}
 	for _, region := range []*lone{east, west} {
 		for table := range schema.OfTenants {
-			_, end := region.keys.ofTenant(table, "acme")
-			has := region.source(region.group.Store()).hasKeys(region.keys.named(table, "acme"), end)
+			_, end := region.keys.OfTenant(table, "acme")
+			has := region.source(region.group.Store()).hasKeys(region.keys.Named(table, "acme"), end)
 			kept := table == schema.Condemned || table == schema.Deletions || table == schema.Watches // until a tick
 			if has != kept {
 				t.Errorf("in %s, whether table %v has the tenant is %t", region.region.Name(), table, has)
@@ -123,18 +124,18 @@ func TestAWriteStrandedApartFromItsCreationDoesNotEnterANamesake(t *testing.T) {
 	west.takeOver()
 	east.rejoin(west)
 	exchange(east, west)
-	west.createNewco(&shardpb.Create{Home: pb.West, Creation: 3, AboveStranded: true})
+	west.createNewco(&shardpb.Create{Home: pb.West, Creation: 3})
 
 	s, visited := west.source(west.group.Store()), false
 	s.creationsOf("newco", func(creation *shardpb.Item) {
 		visited = true
 		e := &shardpb.Entry{Tenant: "newco", Epoch: beganAt(creation), Seq: 1, Term: creation.Write.Term + 1}
 		write := &shardpb.Item{Write: e, Origin: pb.West, StrandedBy: creation.StrandedBy}
-		if conflict := s.judgeTenant(write, s.watchOf("newco"), west.rowOf("newco")); conflict != conflictTenant {
+		if conflict := s.judgeTenant(write, s.WatchOf("newco"), west.rowOf("newco")); conflict != conflictTenant {
 			t.Errorf("its conflict is %v", conflict)
 		}
 	})
-	if !visited || !west.rowOf("newco").exists() {
+	if !visited || !west.rowOf("newco").Exists() {
 		t.Fatal("the name has not had two tenants")
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -16,20 +18,22 @@ import (
 func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.StrandedWrite {
 	w := item.Write
 	described := &pb.StrandedWrite{
-		Id: idSpelling.EncodeToString(name), Kind: kindName(w.Kind), Tenant: w.Tenant, Epoch: w.Epoch, Seq: w.Seq, Token: itemPosition(item).Token(w.Tenant),
+		Id: ledger.IDSpelling.EncodeToString(name), Kind: kindName(w.Kind), Tenant: w.Tenant, Epoch: w.Epoch,
+		Seq: w.Seq, Token: ledger.PositionOf(item).Token(w.Tenant),
 		IdempotencyKey: w.IdempotencyKey, State: item.State, Term: ownership.Term(item.StrandedBy).Number(),
 		WrittenUnixMs: w.UnixMs, ResolvedBy: item.ResolvedBy, ResolvedUnixMs: item.ResolvedUnixMs, Emptied: item.Emptied,
 		Resolves: w.Resolves,
 	}
-	if described.OutcomeUnknown = isRescued(item); described.OutcomeUnknown {
+	described.OutcomeUnknown = ledger.IsRescued(item)
+	if described.OutcomeUnknown {
 		described.Token, described.MayBeInForce = "", item.MayBeInForce
 	}
-	if isCreation(item) {
+	if ledger.IsCreation(item) {
 		described.Home = homeOf(item)
 	} else {
 		described.BeforeUnknown, described.Incomplete = w.Undo == nil && !item.Emptied, w.Incomplete
 	}
-	if item.State == open {
+	if item.State == ledger.Open {
 		v := s.judge(item, now)
 		described.Conflict, described.ConflictKey = v.conflict, v.record
 	}
@@ -42,7 +46,7 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 // The others need a bound, since a thousand small operations may have had a megabyte put under each
 // key since. The current documents are the first to go, as they can be read from their records.
 func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
-	s.loadParts(item)
+	s.LoadParts(item)
 	w := item.Write
 	asked, askedBytes := s.describeAsked(w)
 	described.Asked = asked
@@ -53,7 +57,8 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 		left := room
 		for i := range w.Ops {
 			documents[i] = document(i)
-			if left -= len(documents[i]); left < 0 {
+			left -= len(documents[i])
+			if left < 0 {
 				clear(documents)
 				return documents, true
 			}
@@ -73,8 +78,8 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 		described.BeforeOmitted, lost = true, false
 	}
 	current, described.CurrentOmitted = column(func(op int) []byte {
-		if stored := s.get(s.record(w.Tenant, w.Ops[op].Key)); !isStandIn(stored) {
-			return s.decompress(w.Tenant, parseRecord(stored).compressed)
+		if stored := s.Get(s.Record(w.Tenant, w.Ops[op].Key)); !keyspace.IsStandIn(stored) {
+			return s.Decompress(w.Tenant, keyspace.ParseRecord(stored).Compressed)
 		}
 		lost = true
 		return nil
@@ -85,7 +90,7 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 	}
 	for i, op := range w.Ops {
 		described.Ops = append(described.Ops, &pb.StrandedOp{
-			Key: op.Key, Before: before[i], Value: s.decompress(w.Tenant, op.Value), Current: current[i],
+			Key: op.Key, Before: before[i], Value: s.Decompress(w.Tenant, op.Value), Current: current[i],
 			IfMatch: op.IfMatch, IfAbsent: op.IfAbsent,
 		})
 		nameNullDocuments(described.Ops[i])
@@ -95,7 +100,7 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 			described.Ops = slices.Delete(described.Ops, i, i+1)
 		}
 	}
-	if item.State == open && !isCreation(item) && !described.CurrentOmitted {
+	if item.State == ledger.Open && !ledger.IsCreation(item) && !described.CurrentOmitted {
 		described.CurrentDigest = currentDigest(len(current), func(op int) []byte { return current[op] })
 	}
 }
@@ -109,7 +114,8 @@ func nameNullDocuments(op *pb.StrandedOp) {
 	}
 }
 
-// currentDigest names the documents that an item's records hold, so that a replay can insist on those that an operator was shown.
+// currentDigest names the documents that an item's records hold, so that a replay can insist on those that an operator
+// was shown.
 func currentDigest(ops int, document func(op int) []byte) string {
 	sum := sha256.New()
 	for op := range ops {
@@ -117,14 +123,14 @@ func currentDigest(ops int, document func(op int) []byte) string {
 		sum.Write(binary.AppendUvarint(nil, uint64(len(text))))
 		sum.Write(text)
 	}
-	return idSpelling.EncodeToString(sum.Sum(nil)[:16])
+	return ledger.IDSpelling.EncodeToString(sum.Sum(nil)[:16])
 }
 
 // documentBefore returns what a stranded write's operation overwrote. A salvaged write may not know. It reports
 // false if the document was too much to keep, or only an earlier item had it and that item was lost to damage.
 func (s *source) documentBefore(w *shardpb.Entry, op int) (document []byte, found bool) {
 	compressed, found := s.compressedBefore(w, op)
-	return s.decompress(w.Tenant, compressed), found
+	return s.Decompress(w.Tenant, compressed), found
 }
 
 func (s *source) compressedBefore(w *shardpb.Entry, op int) (compressed []byte, found bool) {
@@ -136,20 +142,22 @@ func (s *source) compressedBefore(w *shardpb.Entry, op int) (compressed []byte, 
 	}
 	before, refers := reference(w.Undo.Before[op])
 	if refers {
-		p := ownership.Position{Incarnation: w.Incarnation, Offset: before.offset}
+		p := ownership.Position{Incarnation: w.Incarnation, Offset: before.Offset}
 		var earlier shardpb.Item
-		if !s.load(s.item(itemName(p, &shardpb.Entry{Tenant: w.Tenant, Epoch: before.epoch, Seq: before.seq})), &earlier) {
+		if !s.Load(s.Item(ledger.Name(p, &shardpb.Entry{Tenant: w.Tenant, Epoch: before.Epoch, Seq: before.Seq})), &earlier) {
 			return nil, false
 		}
-		s.loadOps(&earlier)
-		before.compressed = documentLeft(earlier.Write, w.Ops[op].Key)
+		s.LoadOps(&earlier)
+		before.Compressed = documentLeft(earlier.Write, w.Ops[op].Key)
 	}
-	return before.compressed, true
+	return before.Compressed, true
 }
 
 // holdsAsShown reports whether stored records have the documents that a currentDigest names.
 func (s *source) holdsAsShown(tenant string, stored [][]byte, digest string) bool {
-	document := func(op int) []byte { return s.decompress(tenant, parseRecord(stored[op]).compressed) }
-	lost := func(r []byte) bool { return isStandIn(r) || s.lacksDictionary(tenant, parseRecord(r).compressed) }
+	document := func(op int) []byte { return s.Decompress(tenant, keyspace.ParseRecord(stored[op]).Compressed) }
+	lost := func(r []byte) bool {
+		return keyspace.IsStandIn(r) || s.LacksDictionary(tenant, keyspace.ParseRecord(r).Compressed)
+	}
 	return !slices.ContainsFunc(stored, lost) && digest == currentDigest(len(stored), document)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -39,7 +40,7 @@ func TestAnEntryHaltsTheShardIfItsDictionaryIsMissing(t *testing.T) {
 	east.do(commitOf(&pb.CommitRequest{Tenant: "acme", Ops: ops}))
 	batch := east.ReadBatch(west.ShardState().Inbox.End+1, 1<<20)
 	batch.InboxKey = west.ShardState().InboxKey
-	last := looseEntry(batch.Entries[len(batch.Entries)-1])
+	last := keyspace.LooseEntry(batch.Entries[len(batch.Entries)-1])
 	last.Dictionaries = nil
 	batch.Entries[len(batch.Entries)-1] = codec.Encode(last)
 	if west.receive(batch) == nil || !strings.Contains(west.State().Alarm, "dictionary") {
@@ -52,9 +53,9 @@ func TestALoosenedWriteIsKnownForTheCompressedOne(t *testing.T) {
 	ops, documents := alikeOps()
 	east.do(commitOf(&pb.CommitRequest{Tenant: "acme", Ops: ops}))
 	east.look(func(r *reading) {
-		piece := []*pb.Op{{Key: "1", Value: parseRecord(r.get(r.record("acme", "1"))).compressed}}
+		piece := []*pb.Op{{Key: "1", Value: keyspace.ParseRecord(r.Get(r.Record("acme", "1"))).Compressed}}
 		other := []*pb.Op{{Key: "1", Value: documents[2]}}
-		if !needsDictionary(piece) || !r.hasPuts("acme", ops, piece) || r.hasPuts("acme", other, piece) {
+		if !needsDictionary(piece) || !r.HasPuts("acme", ops, piece) || r.HasPuts("acme", other, piece) {
 			t.Error("a record must be compressed, and be a piece of its own write alone")
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -62,7 +63,7 @@ func (r *reading) digest(byTenant bool) *pb.Response {
 				if t == schema.Records {
 					digest.Records++
 				}
-				if t == schema.Tenants && string(key) != uncreated {
+				if t == schema.Tenants && string(key) != keyspace.Uncreated {
 					digest.Tenants++
 				}
 				if byTenant && t.ByTenant() {
@@ -81,17 +82,17 @@ func (r *reading) digest(byTenant bool) *pb.Response {
 // scanShared visits a table without the few things in which regions that have the same entries may still differ, since
 // they mean nothing. Each key is without its table.
 func (s *source) scanShared(shard uint32, t schema.Table, visit func(key, value []byte) bool) {
-	start, end := s.table(t)
-	s.scan(start, end, func(key, value []byte) bool {
-		key = s.rest(key)
+	start, end := s.Table(t)
+	s.Scan(start, end, func(key, value []byte) bool {
+		key = s.Rest(key)
 		switch t {
 		case schema.Tenants:
-			tenant := parseRow(value)
-			if string(key) == uncreated && *tenant == *firstUncreated(shard) {
+			tenant := keyspace.ParseRow(value)
+			if string(key) == keyspace.Uncreated && *tenant == *firstUncreated(shard) {
 				return true // This row is stored only where a handover of it was undone.
 			}
-			tenant.largest, tenant.dictionary = 0, tenantDictionary{}
-			value = tenant.appendTo(nil)
+			tenant.Largest, tenant.Dictionary = 0, keyspace.TenantDictionary{}
+			value = tenant.AppendTo(nil)
 		case schema.History:
 			value = codec.Encode(&pb.Tenant{History: s.history(string(key))})
 			if len(value) == 0 {
@@ -99,7 +100,7 @@ func (s *source) scanShared(shard uint32, t schema.Table, visit func(key, value 
 			}
 		case schema.Namesakes: // They are in the order of filing.
 			var namesakes shardpb.Namesakes
-			s.check(namesakes.UnmarshalVTUnsafe(value))
+			s.Check(namesakes.UnmarshalVTUnsafe(value))
 			slices.SortFunc(namesakes.Items, bytes.Compare)
 			value = codec.Encode(&namesakes)
 		}
@@ -108,7 +109,7 @@ func (s *source) scanShared(shard uint32, t schema.Table, visit func(key, value 
 }
 
 type tenantDigest struct {
-	row             *row
+	row             *keyspace.Row
 	count           uint64
 	records, ledger sum
 }
@@ -117,7 +118,7 @@ type tenantDigests map[string]*tenantDigest
 
 func (all tenantDigests) add(in schema.Table, key, value []byte) {
 	name, _, _ := bytes.Cut(key, []byte{0})
-	if string(name) == uncreated || in == schema.Condemned || in == schema.Deletions {
+	if string(name) == keyspace.Uncreated || in == schema.Condemned || in == schema.Deletions {
 		return
 	}
 	t := all[string(name)]
@@ -127,7 +128,7 @@ func (all tenantDigests) add(in schema.Table, key, value []byte) {
 	}
 	switch in {
 	case schema.Tenants:
-		t.row = parseRow(value)
+		t.row = keyspace.ParseRow(value)
 	case schema.Records:
 		t.count++
 		t.records.add(key, value)

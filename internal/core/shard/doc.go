@@ -13,7 +13,9 @@
 //   - An offset of the outbox is not reused within an incarnation. A stranded entry stays where it
 //     is, flagged, and crosses the link like any other.
 //
-// Each kind of entry is declared in a file of its own (kind.go), and each table in package schema.
+// Each kind of entry is declared in a file of its own (kind.go). What needs no running shard is in the packages
+// beneath: schema declares the tables, keyspace encodes and reads them, ledger says what an item is, salvage finds
+// the writes that only an old or damaged replica has, and rebuild mends damaged values.
 //
 // Commands apply on a worker, through the parts that the applier lists (apply.go).
 // Reads run on any goroutine, against the store and a published view.

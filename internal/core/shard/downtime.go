@@ -11,7 +11,9 @@ import (
 // LossOfDowntime returns the record of a restart before which the region may have run on other machines, unless it is
 // listed already. The window needs only its offset and its times.
 func (s *Shard) LossOfDowntime(restart uint64, window *pb.LossWindow) *shardpb.LossRecord {
-	id, region, listed := fmt.Sprintf(lossIDFormat, s.ID, restart), s.ShardState().Region, s.state.Losses
+	id := fmt.Sprintf(lossIDFormat, s.ID, restart)
+	region := s.ShardState().Region
+	listed := s.state.Losses
 	if indexOfLoss(listed, id) >= 0 {
 		return nil
 	}
@@ -22,16 +24,41 @@ func (s *Shard) LossOfDowntime(restart uint64, window *pb.LossWindow) *shardpb.L
 }
 
 // LossOfLapse is LossOfDowntime for a region that had no lease. Its window is left for the leader to end, as a
-// restart's is. There is none if the shard has listed a loss that reaches as far.
+// restart's is. There is none if another loss stands for it: an open one that reaches as far, or a cleared one that
+// names it. The dates of a cleared one prove nothing, since a wrong calendar would then hide a loss with no alarm.
 func (s *Shard) LossOfLapse(id uint64, window *pb.LossWindow) *shardpb.LossRecord {
-	covers := func(listed *shardpb.LossRecord) bool {
-		to := listed.Loss.Window.ToUnixMs
-		return listed.Loss.Region == s.region && (to == 0 || to >= window.ToUnixMs)
-	}
+	namesIt := func(listed *shardpb.LossRecord) bool { return listed.CoversLapse == id }
 	record := s.LossOfDowntime(id, window)
-	if record == nil || slices.ContainsFunc(s.state.Losses, covers) {
+	if record == nil || s.OpenLossUpTo(window.ToUnixMs) != "" || slices.ContainsFunc(s.state.Losses, namesIt) {
 		return nil
 	}
 	window.ToUnixMs = 0
+	return record
+}
+
+// OpenLossUpTo returns the id of an open loss of this region's whose window reaches that time, or "".
+func (s *Shard) OpenLossUpTo(unixMs int64) string {
+	for _, listed := range s.state.Losses {
+		loss := listed.Loss
+		reaches := loss.Window.ToUnixMs == 0 || loss.Window.ToUnixMs >= unixMs
+		if loss.Region == s.region && !loss.Cleared && reaches {
+			return loss.Id
+		}
+	}
+	return ""
+}
+
+// NamingLapse returns the next version of a loss that stood for a lapse, if it has been cleared and does not name one.
+func (s *Shard) NamingLapse(loss string, lapse uint64) *shardpb.LossRecord {
+	i := indexOfLoss(s.state.Losses, loss)
+	if i < 0 {
+		return nil
+	}
+	record := s.state.Losses[i]
+	if !record.Loss.Cleared || record.Loss.Window.ToUnixMs == 0 || record.CoversLapse != 0 {
+		return nil
+	}
+	record = record.CloneVT()
+	record.CoversLapse = lapse
 	return record
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
@@ -24,17 +26,22 @@ func EmptyStep(items uint32) *shardpb.Command {
 func (s *Shard) EmptyingDue() bool { return emptyingDue(s.state) }
 
 func emptyingDue(state *shardpb.State) bool {
-	return awaitsEmptying(state) && state.AgeMs >= state.EmptyingSinceMs+uint64(closedItemsKept.Milliseconds()) && state.ShardState.Writable()
+	return awaitsEmptying(state) && state.AgeMs >= state.EmptyingSinceMs+uint64(closedItemsKept.Milliseconds()) &&
+		state.ShardState.Writable()
 }
 
 func awaitsEmptying(state *shardpb.State) bool {
-	return state.StrandedStates&^(1<<open) != 0 && !state.AllEmptied
+	return state.StrandedStates&^(1<<ledger.Open) != 0 && !state.AllEmptied
 }
 
 // emptyLater begins the wait again.
 func (c *change) emptyLater() {
 	state := c.state
-	state.EmptyingSinceMs, state.EmptyFrom, state.EmptyAgain, state.AllEmptied, c.restated = state.AgeMs, nil, false, false, true
+	state.EmptyingSinceMs = state.AgeMs
+	state.EmptyFrom = nil
+	state.EmptyAgain = false
+	state.AllEmptied = false
+	c.restated = true
 }
 
 func (rs *resolver) emptyStep(c *change, step *shardpb.Step) {
@@ -43,39 +50,42 @@ func (rs *resolver) emptyStep(c *change, step *shardpb.Step) {
 		return
 	}
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION}
-	start, room := c.item(state.EmptyFrom), roomOf(step)
-	_, end := c.table(schema.Ledger)
+	start, room := c.Item(state.EmptyFrom), roomOf(step)
+	_, end := c.Table(schema.Ledger)
 	state.EmptyFrom, c.restated = nil, true
-	c.scan(start, end, func(key, value []byte) bool {
+	c.Scan(start, end, func(key, value []byte) bool {
 		if !room.take(len(value)) {
-			state.EmptyFrom = bytes.Clone(c.rest(key))
+			state.EmptyFrom = bytes.Clone(c.Rest(key))
 			return false
 		}
 		var item shardpb.Item
-		if c.check(item.UnmarshalVTUnsafe(value)); c.err != nil || item.State == open || item.Emptied || isCreation(&item) {
-			return c.err == nil
+		c.Check(item.UnmarshalVTUnsafe(value))
+		if c.Err != nil || item.State == ledger.Open || item.Emptied || ledger.IsCreation(&item) {
+			return c.Err == nil
 		}
 		switch tenant := item.Write.Tenant; {
-		case c.watchOf(tenant).Open > 0: // To close those will begin the wait again.
-		case c.authority(tenant).owner != c.here || c.get(c.named(schema.Watches, tenant)) != nil:
+		case c.WatchOf(tenant).Open > 0: // To close those will begin the wait again.
+		case c.authority(tenant).Owner != c.here || c.Get(c.Named(schema.Watches, tenant)) != nil:
 			state.EmptyAgain = true
 		default:
-			e.Emptied, e.EmptiedItems = append(e.Emptied, bytes.Clone(c.rest(key))), append(e.EmptiedItems, withoutDocuments(&item))
+			e.Emptied, e.EmptiedItems = append(e.Emptied, bytes.Clone(c.Rest(key))), append(e.EmptiedItems, withoutDocuments(&item))
 		}
-		return c.err == nil
+		return c.Err == nil
 	})
 	if len(e.Emptied) > 0 {
 		rs.outbox.append(c, e)
 	}
-	if state.AllEmptied = len(state.EmptyFrom) == 0; state.AllEmptied && state.EmptyAgain {
+	state.AllEmptied = len(state.EmptyFrom) == 0
+	if state.AllEmptied && state.EmptyAgain {
 		c.emptyLater()
 	}
 }
 
 // empty cannot be undone, so an entry has this effect in both regions even if it is stranded.
-func (l *ledger) empty(c *change, e *shardpb.Entry, stranded bool) {
+func (l *ledgerWriter) empty(c *change, e *shardpb.Entry, stranded bool) {
 	for i, name := range e.Emptied {
-		if l.emptyItem(c, name); i < len(e.EmptiedItems) {
+		l.emptyItem(c, name)
+		if i < len(e.EmptiedItems) {
 			l.restoreEmptied(c, name, e.EmptiedItems[i], stranded)
 		}
 	}
@@ -83,29 +93,32 @@ func (l *ledger) empty(c *change, e *shardpb.Entry, stranded bool) {
 
 // withoutDocuments empties an item, and encodes it.
 func withoutDocuments(item *shardpb.Item) []byte {
-	item.Write.Ops, item.Write.Undo, item.Emptied = nil, nil, true
+	item.Write.Ops = nil
+	item.Write.Undo = nil
+	item.Emptied = true
 	item.Write.Asked = nil
 	return codec.Encode(item)
 }
 
-func (l *ledger) emptyItem(c *change, name []byte) {
+func (l *ledgerWriter) emptyItem(c *change, name []byte) {
 	item := &shardpb.Item{}
 	switch {
 	case l.editNote(c, name, func(note *shardpb.Lacking) { note.Emptied = true }):
 		c.deleteParts(name)
-	case c.load(c.item(name), item) && item.State != open && !item.Emptied:
+	case c.Load(c.Item(name), item) && item.State != ledger.Open && !item.Emptied:
 		if len(item.Write.Ops) == 0 {
 			c.deleteParts(name)
 		}
-		c.set(c.item(name), withoutDocuments(item))
+		c.set(c.Item(name), withoutDocuments(item))
 	}
 }
 
 // deleteParts also ends the search for any that a re-seed went without.
 func (c *change) deleteParts(name []byte) {
-	for _, part := range []itemPart{partOps, partUndo} {
-		if c.delete(c.itemPart(name, part)); c.state.MayHaveStandIns {
-			c.delete(c.noteOf(c.itemPart(name, part)))
+	for _, part := range []keyspace.ItemPart{keyspace.PartOps, keyspace.PartUndo} {
+		c.delete(c.ItemPart(name, part))
+		if c.state.MayHaveStandIns {
+			c.delete(c.NoteOf(c.ItemPart(name, part)))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -23,8 +24,8 @@ func (l *lone) waitAndEmpty(hours int, delivered uint64) {
 func (l *lone) ledgerHolds() (holds bool) {
 	src := l.source(l.group.Store())
 	for _, t := range []schema.Table{schema.Ledger, schema.ItemParts} {
-		start, end := src.table(t)
-		src.scan(start, end, func(_, value []byte) bool {
+		start, end := src.Table(t)
+		src.Scan(start, end, func(_, value []byte) bool {
 			holds = holds || t == schema.ItemParts || strings.Contains(string(value), "secret")
 			return true
 		})
@@ -69,7 +70,7 @@ func TestClosedItemsGiveUpTheirDocumentsOnceNothingCanNeedThem(t *testing.T) {
 			if east.ledgerHolds() || west.ledgerHolds() || fmt.Sprint(got) != fmt.Sprint(west.ledger()) {
 				t.Fatalf("the ledgers are %v and %v", got, west.ledger())
 			}
-			if !got[0].Emptied || got[0].State != replayed || got[1].State != discarded || got[1].Incomplete || got[1].BeforeUnknown {
+			if !got[0].Emptied || got[0].State != ledger.Replayed || got[1].State != ledger.Discarded || got[1].Incomplete || got[1].BeforeUnknown {
 				t.Fatalf("the items are %v", got)
 			}
 		})

@@ -3,6 +3,8 @@ package shard
 import (
 	"bytes"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -11,11 +13,6 @@ import (
 // stamp gives an entry that leaves its log all that the log's spans said of it.
 func stamp(e *shardpb.Entry, p ownership.Position) {
 	e.Incarnation, e.Term, e.TokenKey = p.Incarnation, uint64(p.Term), p.Key[:]
-}
-
-// stamped returns the position of an entry that was given its stamp.
-func stamped(origin pb.Region, offset uint64, e *shardpb.Entry) ownership.Position {
-	return ownership.Position{Origin: origin, Incarnation: e.Incarnation, Offset: offset, Term: ownership.Term(e.Term), Key: ownership.KeyOf(e.TokenKey)}
 }
 
 // extend stores an entry at the end of a log.
@@ -28,8 +25,8 @@ func (l *logStore) extend(c *change, origin pb.Region, e *shardpb.Entry, raw []b
 		})
 		c.restated = true
 	}
-	if c.hasSeq(e) {
-		log.LastRequest = requestOf(e)
+	if c.HasSeq(e) {
+		log.LastRequest = ledger.RequestOf(e)
 	}
 	if origin == c.here {
 		l.add(c, &l.tails.outbox, log.End, raw)
@@ -52,7 +49,7 @@ func (l *logStore) lastWritten(c *change, origin pb.Region) (unixMs int64) {
 	log := c.shardState.Log(origin)
 	for offset := log.End; offset > log.Trimmed && unixMs == 0; offset-- {
 		var e shardpb.Entry
-		c.check(e.UnmarshalVTUnsafe(c.itemAt(&cursor{series: c.log(origin)}, offset)))
+		c.Check(e.UnmarshalVTUnsafe(c.ItemAt(&keyspace.Cursor{Series: c.Log(origin)}, offset)))
 		unixMs = e.UnixMs
 	}
 	return unixMs
@@ -60,7 +57,7 @@ func (l *logStore) lastWritten(c *change, origin pb.Region) (unixMs int64) {
 
 // effects makes an entry of either log take effect on the tenants and their records, and takes that back if it is stranded.
 type effects struct {
-	ledger *ledger
+	ledger *ledgerWriter
 }
 
 // enact gives an entry its effect, the same in the region that wrote it and in the other.

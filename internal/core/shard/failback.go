@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
@@ -17,11 +18,11 @@ func (w *handoverWriter) planFailback(c *change, m *shardpb.Move, from string) (
 	var names []string
 	next = &from
 	for page := 0; next != nil && page < pagesPerStep && len(names)+c.smallStep() <= c.stepTenants; page++ {
-		var tenants []namedRow
+		var tenants []keyspace.NamedRow
 		tenants, next = c.tenantsFrom(*next, c.smallStep())
 		for _, t := range tenants {
-			if t.home == m.To && t.owner == c.here && m.To != c.here {
-				names = append(names, t.name)
+			if t.Home == m.To && t.Owner == c.here && m.To != c.here {
+				names = append(names, t.Name)
 			}
 		}
 	}
@@ -29,12 +30,13 @@ func (w *handoverWriter) planFailback(c *change, m *shardpb.Move, from string) (
 		w.raise(c, c.rowsOf(names...))
 	}
 	for _, t := range c.rowsOf(names...) {
-		handovers = append(handovers, t.handOver(t.name, m.To, m.To, ownership.NextEpoch(t.epoch, m.To)))
+		handovers = append(handovers, t.HandOver(t.Name, m.To, m.To, ownership.NextEpoch(t.Epoch, m.To)))
 	}
 	return handovers, next
 }
 
-// continues reports whether a repeat of an order that is remembered is to take a step, or to cancel those that are left.
+// continues reports whether a repeat of an order that is remembered is to take a step, or to cancel those that are
+// left.
 func (c *change) continues(order *shardpb.OrderRecord, m *shardpb.Move) bool {
 	ends := m.Cancel || order.Term != c.shardState.Term
 	return unfinished(order) && (ends || order.Offset <= knownDelivered(c.state))

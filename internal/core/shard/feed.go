@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -137,7 +138,7 @@ func (s *Shard) PublishDelivery() {
 // wants reports whether the consumer follows a tenant.
 func (f *feeding) wants(tenant string) bool {
 	q := f.q
-	return tenant != uncreated && (q.Tenant == "" || q.Tenant == tenant) &&
+	return tenant != keyspace.Uncreated && (q.Tenant == "" || q.Tenant == tenant) &&
 		pb.PartitionOf(tenant, q.Partitions) == q.Partition
 }
 

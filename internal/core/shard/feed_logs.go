@@ -39,7 +39,7 @@ func (f *feeding) skipQuietLogs() bool {
 		return false
 	}
 	t := f.storedRow(f.q.Tenant)
-	if !t.live() || t.lastOffset > f.place.At.Of(t.lastOrigin) {
+	if !t.Live() || t.LastOffset > f.place.At.Of(t.LastOrigin) {
 		return false
 	}
 	for _, origin := range bothLogs {
@@ -83,7 +83,7 @@ func (f *feeding) outrun(origin pb.Region) bool {
 
 // followLog goes as far as it can, and reports whether it then waits for the other log.
 func (f *feeding) followLog(origin pb.Region) (waits bool) {
-	for f.err == nil {
+	for f.Err == nil {
 		first, last := f.nextIn(origin)
 		last = min(last, f.view.safeThrough(origin))
 		switch {
@@ -102,7 +102,7 @@ func (f *feeding) followLog(origin pb.Region) (waits bool) {
 		}
 		for i, raw := range entries {
 			e, offset := &shardpb.Entry{}, first+uint64(i)
-			f.check(e.UnmarshalVTUnsafe(raw))
+			f.Check(e.UnmarshalVTUnsafe(raw))
 			if f.awaits(origin.Other(), e.Follows) {
 				f.stop(pb.FeedStop_FEED_STOP_CROSSING)
 				return true
@@ -173,7 +173,7 @@ func changeOf(e *shardpb.Entry) *pb.Change {
 // passDeleted leaves out a write whose tenant has since been deleted. If a takeover undid the deletion, the consumer
 // would lack that write. So it waits until none can, and gets a reset if one does all the same.
 func (f *feeding) passDeleted(tenant string) bool {
-	d := f.deletionOf(tenant)
+	d := f.DeletionOf(tenant)
 	if d == nil || d.Offset > f.view.safeThrough(d.Origin) {
 		return f.stop(pb.FeedStop_FEED_STOP_CROSSING)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/limits"
@@ -88,7 +89,7 @@ func (f *feeding) passBeforeReset(item *pb.Change) bool {
 }
 
 func (f *feeding) walk() {
-	for goesOn := f.q.MayWalk; goesOn && f.place.Walk != nil && f.err == nil; {
+	for goesOn := f.q.MayWalk; goesOn && f.place.Walk != nil && f.Err == nil; {
 		goesOn = f.walkOn()
 	}
 	if f.place.Walk != nil {
@@ -134,9 +135,9 @@ func (f *feeding) nextName() (name string, found bool) {
 		tables = []schema.Table{schema.Ledger}
 	}
 	for _, table := range tables {
-		_, end := f.table(table)
-		f.scan(f.named(table, w.Tenant), end, func(key, _ []byte) bool {
-			next, _, _ := strings.Cut(string(f.rest(key)), "\x00")
+		_, end := f.Table(table)
+		f.Scan(f.Named(table, w.Tenant), end, func(key, _ []byte) bool {
+			next, _, _ := strings.Cut(string(f.Rest(key)), "\x00")
 			if !found || next < name {
 				name, found = next, true
 			}
@@ -149,13 +150,13 @@ func (f *feeding) nextName() (name string, found bool) {
 // visit gives what it can of a name's items, and reports whether that was all.
 func (f *feeding) visit(name string) bool {
 	t := f.storedRow(name)
-	d := f.deletionOf(name)
+	d := f.DeletionOf(name)
 	w, deleted := f.place.Walk, &pb.Change{Kind: pb.ChangeDeleted, Tenant: name}
 	switch {
-	case !t.live() && d == nil:
+	case !t.Live() && d == nil:
 		return !f.place.Undone || f.give(deleted)
-	case w.OfLedger && t.live(): // The consumer has had its reset or will, unless that is undone in turn.
-		f.relyOn(t.lastOrigin, t.lastOffset)
+	case w.OfLedger && t.Live(): // The consumer has had its reset or will, unless that is undone in turn.
+		f.relyOn(t.LastOrigin, t.LastOffset)
 		return true
 	case w.OfLedger:
 		f.relyOn(d.Origin, d.Offset)
@@ -168,7 +169,7 @@ func (f *feeding) visit(name string) bool {
 			return f.stop(pb.FeedStop_FEED_STOP_CROSSING)
 		}
 	}
-	return !t.live() || f.reset(t)
+	return !t.Live() || f.reset(t)
 }
 
 // reached reports whether the place has passed an entry, and that may be shown.
@@ -177,9 +178,9 @@ func (f *feeding) reached(origin pb.Region, offset uint64) bool {
 }
 
 // reset gives the next page of the walk's tenant, and reports whether that was the last.
-func (f *feeding) reset(t *row) bool {
+func (f *feeding) reset(t *keyspace.Row) bool {
 	w := f.place.Walk
-	due := ownership.Position{Origin: t.lastOrigin, Offset: t.lastOffset}
+	due := ownership.Position{Origin: t.LastOrigin, Offset: t.LastOffset}
 	if w.Moment != "" {
 		due, _ = ownership.ParseToken(w.Tenant, pb.ParseMoment(w.Moment).Token)
 	}
@@ -190,8 +191,8 @@ func (f *feeding) reset(t *row) bool {
 		}
 		return f.stop(pb.FeedStop_FEED_STOP_CROSSING)
 	}
-	records := int(t.size.records)
-	if !f.opensPage() && !f.hasRoom(2+records/recordsAnItem, int(t.size.bytes)+(records+2)*limits.DecodedItemBytes) {
+	records := int(t.Size.Records)
+	if !f.opensPage() && !f.hasRoom(2+records/recordsAnItem, int(t.Size.Bytes)+(records+2)*limits.DecodedItemBytes) {
 		return f.stop(pb.FeedStop_FEED_STOP_FULL)
 	}
 	start := w.Key

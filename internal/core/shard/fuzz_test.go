@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -13,11 +14,12 @@ import (
 func FuzzStoredValue(f *testing.F) {
 	f.Add([]byte("\x01\x02\x01\x01\x03\x04\x05\x06\x07\x08\x09\x0a"))
 	f.Fuzz(func(_ *testing.T, b []byte) {
-		parseRecord(b)
-		parseRow(b)
-		parseRun(1, b)
-		parseIdempotencyRecord(b)
-		(&bloomFilter{}).addKey(b)
+		keyspace.ParseRecord(b)
+		keyspace.ParseRow(b)
+		keyspace.ParseRun(1, b)
+		keyspace.ParseIdempotencyRecord(b)
+		(&bloomFilter{}).addKey(b, nil)
+		siftNamesakes(&bloomFilter{}, b, b)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -18,9 +19,10 @@ const epochsShown = 32
 // the history in one region alone. A region hands a tenant to itself only by an epoch bump or a takeover.
 const epochsKept = epochsShown + 16
 
-// handoverWriter judges the commands that create a tenant, move it or raise its epoch, and appends their handovers to the outbox.
+// handoverWriter judges the commands that create a tenant, move it or raise its epoch, and appends their handovers to
+// the outbox.
 type handoverWriter struct {
-	ledger *ledger
+	ledger *ledgerWriter
 	outbox *outboxWriter
 }
 
@@ -32,52 +34,57 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 	if c.beingDeleted(r.Tenant) {
 		return refused(errBeingDeleted(r.Tenant))
 	}
-	created := !c.current(r.Tenant).exists()
+	created := !c.current(r.Tenant).Exists()
 	if created {
-		if c.current(uncreated).owner != c.here {
+		if c.current(keyspace.Uncreated).Owner != c.here {
 			return Result{Elsewhere: true}
 		}
 		if e := w.takeRoom(c, r); e != nil {
 			return refused(e)
 		}
-		r.Creation = c.uncondemned(r.Tenant, identity{r.Home, r.Creation}).creation
+		r.Creation = c.uncondemned(r.Tenant, keyspace.Identity{FirstHome: r.Home, Creation: r.Creation}).Creation
 		owner := r.Home
 		// Only its owner can make the settings that await it, and a takeover could come before the other region has.
-		if r.OtherDeposed || c.shardState.ForkOpen() || len(c.deferredFor(&shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Creation: r.Creation})) > 0 {
+		if r.OtherDeposed || c.shardState.ForkOpen() ||
+			len(c.deferredFor(&shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Creation: r.Creation})) > 0 {
 			owner = c.here
 		}
 		// A takeover may have undone an earlier tenant of this name. Start above the epoch it began with.
 		used := r.AfterEpoch + c.epochsOfTakeovers()
-		if r.AboveStranded { // An import may have begun that tenant at any epoch.
-			undone, _ := c.undone(r.Tenant)
-			stranded := max(c.strandedEpoch(r.Tenant), undone)
-			if r.OnOneScale {
-				stranded = c.aboveStranded(stranded, c.lastStrandedCreation(r.Tenant))
-			}
-			used = max(used, stranded)
-		}
+		// An import may have begun that tenant at any epoch.
+		undone, _ := c.undone(r.Tenant)
+		stranded := max(c.strandedEpoch(r.Tenant), undone)
+		used = max(used, c.aboveStranded(stranded, c.lastStrandedCreation(r.Tenant)))
 		epoch := ownership.NextEpoch(max(used, c.aboveDeleted(r.Tenant)), owner)
-		w.appendCreation(c, &shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch, Creation: r.Creation})
+		w.appendCreation(c, &shardpb.Handover{
+			Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch, Creation: r.Creation,
+		})
 	}
 	t := c.current(r.Tenant)
-	if r.Home != t.home && r.Home != t.firstHome {
-		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "tenant %q exists, with its home in %s; move it to change that", r.Tenant, t.home.Name()))
+	if r.Home != t.Home && r.Home != t.FirstHome {
+		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "tenant %q exists, with its home in %s; move it to change that",
+			r.Tenant, t.Home.Name()))
 	}
-	response := &pb.CreateTenantResponse{Tenant: c.shard.describeTenant(r.Tenant, t), Created: created, Made: c.describeCreation(r.Tenant)}
+	response := &pb.CreateTenantResponse{
+		Tenant: c.shard.describeTenant(r.Tenant, t), Created: created, Made: c.describeCreation(r.Tenant),
+	}
 	answer := Result{Response: &pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: response}}}
-	if t.owner != c.here && t.lastOrigin == c.here {
-		answer.Offset = t.lastOffset // its owner cannot write it before it has heard of it
+	if t.Owner != c.here && t.LastOrigin == c.here {
+		answer.Offset = t.LastOffset // its owner cannot write it before it has heard of it
 	}
 	return answer
 }
 
-// describeCreation returns the token of a tenant's creation. It is nil after the first write, which the tenant's row then names.
+// describeCreation returns the token of a tenant's creation. It is nil after the first write, which the tenant's row
+// then names.
 func (c *change) describeCreation(tenant string) *pb.CommitResponse {
 	t := c.current(tenant)
-	if !t.exists() || t.seq != 0 {
+	if !t.Exists() || t.Seq != 0 {
 		return nil
 	}
-	made := c.describeCommit(tenant, &idempotencyRecord{origin: t.lastOrigin, offset: t.lastOffset, epoch: t.firstEpoch})
+	made := c.describeCommit(tenant, &keyspace.IdempotencyRecord{
+		Origin: t.LastOrigin, Offset: t.LastOffset, Epoch: t.FirstEpoch,
+	})
 	made.Etag = ""
 	return made
 }
@@ -96,14 +103,15 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	switch {
 	case earlier == nil && m.Term != 0 && forgotOrdersSince(c.state.Orders, m.LastOrder):
 		return refused(pb.Errorf(pb.Code_CODE_NOT_FOUND, "it has had too many orders since to remember this one"))
-	case outdated && (!m.Logged || m.To == c.here && len(c.state.Losses) > 0):
+	case outdated && m.To == c.here && len(c.state.Losses) > 0:
 		// A change of homes alone does not wait for the other region, and a returning disk would make it again.
 		return refused(pb.Errorf(pb.Code_CODE_NOT_FOUND, "it may have lost the order with its disks"))
 	case outdated || m.Cancel:
 		return w.cancel(c, m, earlier.GetTenants())
 	}
 	if c.shardState.ForkOpen() && m.To != c.here {
-		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and has not finished rejoining; wait until its status is serving", m.To.Name()))
+		return refused(pb.Errorf(pb.Code_CODE_CONFLICT,
+			"%s was taken over and has not finished rejoining; wait until its status is serving", m.To.Name()))
 	}
 	order := &shardpb.OrderRecord{Order: m.Order, OnlyHomes: m.To == c.here, EarlierTenants: earlier.GetTenants()}
 	handovers, e := w.plan(c, m)
@@ -132,22 +140,25 @@ func (w *handoverWriter) carryOut(
 	if !m.DryRun && m.To != c.here {
 		done.Offset = c.shardState.Outbox.End // an earlier move may have given the tenants up, and still be on its way
 	}
-	// An order that finds its tenants gone is remembered too, or a repeat of it would give up those that have come back since.
+	// An order that finds its tenants gone is remembered too, or a repeat of it would give up those that have come back
+	// since.
 	homes := c.homesDecidedBy(m)
 	changes := len(handovers)+len(homes) > 0 || done.Unfinished || findOrder(c.state.Orders, m) != nil
 	if m.DryRun || !changes && (m.Term == 0 || m.To == c.here) {
 		return done
 	}
-	if e := c.awaitsBump(); e != nil && m.To == c.here && len(homes) > 0 { // Any other move is done only once the other region has it, and the bump.
+	if e := c.awaitsBump(); e != nil && m.To == c.here && len(homes) > 0 {
+		// Any other move is done only once the other region has it, and the bump.
 		return refused(e)
 	}
-	if changes || m.Logged {
-		e := &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers, Settings: homes, Order: toLog(m, order)}
-		if offset := w.outbox.append(c, e); m.To != c.here {
-			done.Offset = offset
-		}
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers, Settings: homes, Order: bareOrder(order)}
+	offset := w.outbox.append(c, e)
+	if m.To != c.here {
+		done.Offset = offset
 	}
-	order.Offset, order.Term, order.InboxKey = done.Offset, c.shardState.Term, m.InboxKey
+	order.Offset = done.Offset
+	order.Term = c.shardState.Term
+	order.InboxKey = m.InboxKey
 	w.rememberOrder(c, order, handovers)
 	return done
 }
@@ -156,23 +167,20 @@ func (w *handoverWriter) carryOut(
 func (w *handoverWriter) plan(c *change, m *shardpb.Move) (handovers []*shardpb.Handover, _ *pb.Error) {
 	tenants := c.rowsOf(slices.Compact(slices.Sorted(slices.Values(m.Tenants)))...)
 	for _, t := range tenants {
-		switch name := t.name; {
-		case !t.live():
+		switch name := t.Name; {
+		case !t.Live():
 			return nil, noSuchTenant(name)
-		case t.owner == m.To && t.home == m.To:
-		case t.owner != c.here:
-			return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "tenant %q is owned by %s; ask that region to move it", name, t.owner.Name())
-		case t.owner == m.To:
-			handovers = append(handovers, t.handOver(name, m.To, m.To, t.epoch))
+		case t.Owner == m.To && t.Home == m.To:
+		case t.Owner != c.here:
+			return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "tenant %q is owned by %s; ask that region to move it", name,
+				t.Owner.Name())
+		case t.Owner == m.To:
+			handovers = append(handovers, t.HandOver(name, m.To, m.To, t.Epoch))
 		default:
-			handovers = append(handovers, t.handOver(name, m.To, m.To, ownership.NextEpoch(t.epoch, m.To)))
+			handovers = append(handovers, t.HandOver(name, m.To, m.To, ownership.NextEpoch(t.Epoch, m.To)))
 		}
 	}
 	return handovers, nil
-}
-
-func (r *row) handOver(name string, home, owner pb.Region, epoch uint64) *shardpb.Handover {
-	return &shardpb.Handover{Tenant: name, Home: home, Owner: owner, Epoch: epoch, WasHome: r.home, WasOwner: r.owner, WasEpoch: r.epoch}
 }
 
 func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *shardpb.Entry, h *shardpb.Handover) {
@@ -180,18 +188,24 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 	if origin == c.here {
 		c.mustRaiseEpoch(t, h)
 	}
-	t.importedEpochs += h.ImportedEpochs
+	t.ImportedEpochs += h.ImportedEpochs
 	if h.WasEpoch == 0 {
-		t.firstHome, t.lastOrigin, t.lastOffset = h.Home, origin, offset
-		t.creation, t.firstEpoch, t.firstEpochBumps = h.Creation, h.Epoch, e.EpochBumps
+		t.FirstHome = h.Home
+		t.LastOrigin = origin
+		t.LastOffset = offset
+		t.Creation = h.Creation
+		t.FirstEpoch = h.Epoch
+		t.FirstEpochBumps = e.EpochBumps
 		c.handoverBytes += HandoverBytes(h.Tenant)
 		ef.ledger.watchCreated(c, h.Tenant, c.shardState.Position(origin, offset).Term)
 		c.succeedDeleted(t, h)
 	}
-	t.home, t.owner, t.epoch = h.Home, h.Owner, h.Epoch
+	t.Home = h.Home
+	t.Owner = h.Owner
+	t.Epoch = h.Epoch
 	if h.Epoch != h.WasEpoch {
 		c.checkRise(t)
-		change := &pb.EpochChange{Epoch: h.Epoch, Owner: h.Owner, AfterSeq: t.seq, Cause: kindName(e.Kind), UnixMs: e.UnixMs}
+		change := &pb.EpochChange{Epoch: h.Epoch, Owner: h.Owner, AfterSeq: t.Seq, Cause: kindName(e.Kind), UnixMs: e.UnixMs}
 		kept := epochsShown
 		if c.afterFirstRelease {
 			kept = epochsKept
@@ -202,15 +216,17 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 
 func (ef *effects) retractHandover(c *change, h *shardpb.Handover) {
 	t := c.edit(h.Tenant)
-	t.home, t.owner, t.epoch = h.WasHome, h.WasOwner, h.WasEpoch
-	t.importedEpochs -= h.ImportedEpochs
+	t.Home = h.WasHome
+	t.Owner = h.WasOwner
+	t.Epoch = h.WasEpoch
+	t.ImportedEpochs -= h.ImportedEpochs
 	var base uint64
 	if h.WasEpoch == 0 {
-		base = baseEpoch(t.firstEpoch, t.firstEpochBumps)
+		base = keyspace.BaseEpoch(t.FirstEpoch, t.FirstEpochBumps)
 		c.handoverBytes -= HandoverBytes(h.Tenant)
 		ef.ledger.unwatchCreated(c, h.Tenant)
 		c.undoCondemned(h.Tenant)
-		t.dictionary, t.predecessor = tenantDictionary{}, logEnds{} // as on a replica that has not cached the row
+		t.Dictionary, t.Predecessor = keyspace.TenantDictionary{}, keyspace.LogEnds{} // as on a replica that has not cached the row
 	}
 	undone := func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }
 	ef.setHistory(c, h.Tenant, slices.DeleteFunc(c.keptHistory(h.Tenant), undone))
@@ -220,13 +236,14 @@ func (ef *effects) retractHandover(c *change, h *shardpb.Handover) {
 // noteUndone is also for a creation that was lost, and has been rescued.
 func (c *change) noteUndone(tenant string, epoch, base uint64) {
 	hadEpoch, hadBase := c.undone(tenant)
-	c.set(c.named(schema.UndoneEpochs, tenant), binary.AppendUvarint(binary.AppendUvarint(nil, max(epoch, hadEpoch)), max(base, hadBase)))
+	c.set(c.Named(schema.UndoneEpochs, tenant),
+		binary.AppendUvarint(binary.AppendUvarint(nil, max(epoch, hadEpoch)), max(base, hadBase)))
 }
 
-// undone returns the highest epoch that a tenant had here before it was undone, and the highest baseEpoch of its undone creations.
-// The survivor raises the tenant past it on filing the entry, but this region may take over before that.
+// undone returns the highest epoch that a tenant had here before it was undone, and the highest baseEpoch of its undone
+// creations. The survivor raises the tenant past it on filing the entry, but this region may take over before that.
 func (s *source) undone(tenant string) (epoch, base uint64) {
-	uvarints(s.get(s.named(schema.UndoneEpochs, tenant)), &epoch, &base)
+	keyspace.Uvarints(s.Get(s.Named(schema.UndoneEpochs, tenant)), &epoch, &base)
 	return epoch, base
 }
 
@@ -236,17 +253,17 @@ func (s *source) history(tenant string) []*pb.EpochChange {
 
 func (s *source) keptHistory(tenant string) []*pb.EpochChange {
 	var t pb.Tenant
-	s.load(s.named(schema.History, tenant), &t)
+	s.Load(s.Named(schema.History, tenant), &t)
 	return t.History
 }
 
 func (ef *effects) setHistory(c *change, tenant string, history []*pb.EpochChange) {
-	c.set(c.named(schema.History, tenant), codec.Encode(&pb.Tenant{History: history}))
+	c.set(c.Named(schema.History, tenant), codec.Encode(&pb.Tenant{History: history}))
 }
 
 func countTenants(handovers []*shardpb.Handover) (n uint64) {
 	for _, h := range handovers {
-		if h.Tenant != uncreated {
+		if h.Tenant != keyspace.Uncreated {
 			n++
 		}
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
@@ -69,7 +70,7 @@ func (w *handoverWriter) prepareFor(c *change, command *shardpb.Command) {
 		}
 	case *shardpb.Command_Batch:
 		// Stranded writes are judged by the watches. This also keeps the fork open until the last claim.
-		for claiming(c.shardState) && c.err == nil {
+		for claiming(c.shardState) && c.Err == nil {
 			w.step(c, StepTenants)
 		}
 	case *shardpb.Command_HandoverStep, *shardpb.Command_Tick, *shardpb.Command_NoteDelivery,
@@ -77,7 +78,7 @@ func (w *handoverWriter) prepareFor(c *change, command *shardpb.Command) {
 		*shardpb.Command_Takeover, *shardpb.Command_Reconcile, *shardpb.Command_PeerRestart,
 		*shardpb.Command_EpochBumps, *shardpb.Command_BumpedIncarnation, *shardpb.Command_DisksCurrentAt:
 	default:
-		for handoversPending(c.state) && c.err == nil {
+		for handoversPending(c.state) && c.Err == nil {
 			w.step(c, StepTenants)
 		}
 	}
@@ -85,8 +86,8 @@ func (w *handoverWriter) prepareFor(c *change, command *shardpb.Command) {
 
 // prepare makes the pending handovers of a tenant, or of the uncreated tenants if it is one of those.
 func (w *handoverWriter) prepare(c *change, tenant string) {
-	if !c.current(tenant).exists() {
-		tenant = uncreated
+	if !c.current(tenant).Exists() {
+		tenant = keyspace.Uncreated
 	}
 	if claiming(c.shardState) && tenant >= *c.lastTakeover().ClaimFrom {
 		w.claim(c, c.rowsOf(tenant), &shardpb.Claims{})

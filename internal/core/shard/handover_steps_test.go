@@ -45,7 +45,7 @@ func (l *lone) epochs() map[string]uint64 {
 	epochs := map[string]uint64{}
 	l.inOneBatch(func(c *change) {
 		for _, t := range c.allTenants() {
-			epochs[t.name] = t.epoch
+			epochs[t.Name] = t.Epoch
 		}
 	})
 	return epochs
@@ -220,7 +220,7 @@ func readyToFailBack(t *testing.T) (east, west *lone, order *shardpb.Move) {
 	west.takeOver()
 	east.rejoin(west)
 	west.StepTenants = 2
-	return east, west, &shardpb.Move{Order: 1, To: pb.East, Failback: true, Logged: true, Term: west.ShardState().Term}
+	return east, west, &shardpb.Move{Order: 1, To: pb.East, Failback: true, Term: west.ShardState().Term}
 }
 
 func TestAFailbackHasOneStepInTransit(t *testing.T) {
@@ -276,7 +276,7 @@ func BenchmarkHandovers(b *testing.B) {
 		west.takeOverIn(term)
 		west.finishHandovers()
 		east.rejoin(west)
-		order := &shardpb.Move{Order: term, To: pb.East, Failback: true, Logged: true}
+		order := &shardpb.Move{Order: term, To: pb.East, Failback: true}
 		for unfinished := true; unfinished; {
 			unfinished = failBack(east, west, order, true).Unfinished
 		}

@@ -1,13 +1,11 @@
 package shard
 
 import (
-	"encoding/binary"
-	"fmt"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // Idempotency records are stored by generation, so that the oldest go in one range deletion, and compaction only
@@ -24,49 +22,17 @@ const (
 	liveGenerations = 5
 )
 
-// idempotencyRecord remembers the answer to an idempotency key.
-type idempotencyRecord struct {
-	fingerprint        uint64
-	origin             pb.Region
-	offset, epoch, seq uint64
-	replaced           uint64 // as in the write's entry
-	unixSeconds        uint64 // the date of that entry, or zero if it is unknown
-	results            string // see encodeResults
-	generation         uint32 // in which a commit found it; not stored
-}
-
-func (r idempotencyRecord) appendTo(b []byte) []byte {
-	b = append(binary.LittleEndian.AppendUint64(b, r.fingerprint), byte(r.origin))
-	b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, r.offset), r.epoch), r.seq)
-	b = binary.AppendUvarint(binary.AppendUvarint(b, r.replaced), r.unixSeconds)
-	return append(b, r.results...)
-}
-
-func parseIdempotencyRecord(b []byte) *idempotencyRecord {
-	if len(b) < 9 {
-		return nil
-	}
-	r := &idempotencyRecord{fingerprint: binary.LittleEndian.Uint64(b), origin: pb.Region(b[8])}
-	r.results = string(uvarints(b[9:], &r.offset, &r.epoch, &r.seq, &r.replaced, &r.unixSeconds))
-	return r
-}
-
 // idempotencyRecordKey returns what a write's idempotency record is kept under: its idempotency key, unless another write has that.
 func idempotencyRecordKey(w *shardpb.Entry) string {
 	if w.KeyTaken {
-		return spareKey(w.IdempotencyKey, w.Fingerprint)
+		return keyspace.SpareKey(w.IdempotencyKey, w.Fingerprint)
 	}
 	return w.IdempotencyKey
 }
 
-// spareKey is the same for every forced replay of one write, whichever item of the ledger it was made from.
-func spareKey(key string, fingerprint uint64) string {
-	return fmt.Sprintf("%s\x00%x", key, fingerprint)
-}
-
 // MayRemember reports false if no write with this idempotency key has been applied here. It reads only memory.
 func (s *Shard) MayRemember(tenant, key string) bool {
-	for range s.idempotencyRecords.generationsWith(hashKey(tenant, key), s.state) {
+	for range s.idempotencyRecords.generationsWith(keyspace.HashKey(tenant, key), s.state) {
 		return key != ""
 	}
 	return false
@@ -77,41 +43,41 @@ func (s *Shard) MayRemember(tenant, key string) bool {
 func (s *Shard) Remembers(tenant, key string) (found bool) {
 	s.look(func(r *reading) {
 		first, v := r.findIdempotencyRecord(tenant, key), s.ahead.Load()
-		found = first != nil && !first.within(v.oldKeys) && !first.inDoubt(v.doubts, s.region)
+		found = first != nil && !first.Within(v.oldKeys) && !first.InDoubt(v.doubts, s.region)
 	})
 	return found
 }
 
-func (r *reading) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
-	found := r.idempotencyRecordUnder(hashKey(tenant, key))
-	if found != nil && r.view.hasDeletions && found.outlives(r.storedRow(tenant)) {
+func (r *reading) findIdempotencyRecord(tenant, key string) *keyspace.IdempotencyRecord {
+	found := r.idempotencyRecordUnder(keyspace.HashKey(tenant, key))
+	if found != nil && r.view.hasDeletions && found.Outlives(r.storedRow(tenant)) {
 		return nil
 	}
 	return found
 }
 
 // idempotencyRecordUnder asks the store for every generation, since a reader has no Bloom filter.
-func (r *reading) idempotencyRecordUnder(h keyHash) *idempotencyRecord {
+func (r *reading) idempotencyRecordUnder(h keyspace.KeyHash) *keyspace.IdempotencyRecord {
 	v := r.shard.ahead.Load()
 	for generation := range keptGenerations(v.idempotencyGeneration, v.heldGenerations) {
-		if found := parseIdempotencyRecord(r.get(r.idempotencyRecord(generation, h))); found != nil {
+		if found := keyspace.ParseIdempotencyRecord(r.Get(r.IdempotencyRecord(generation, h))); found != nil {
 			return found
 		}
 	}
 	return nil
 }
 
-func (c *change) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
+func (c *change) findIdempotencyRecord(tenant, key string) *keyspace.IdempotencyRecord {
 	if key == "" {
 		return nil
 	}
-	return c.unlessOfDeleted(tenant, c.idempotencyRecordUnder(hashKey(tenant, key)))
+	return c.unlessOfDeleted(tenant, c.idempotencyRecordUnder(keyspace.HashKey(tenant, key)))
 }
 
-func (c *change) idempotencyRecordUnder(h keyHash) *idempotencyRecord {
+func (c *change) idempotencyRecordUnder(h keyspace.KeyHash) *keyspace.IdempotencyRecord {
 	for generation := range c.bloomFilter.generationsWith(h, c.state) {
-		if r := parseIdempotencyRecord(c.get(c.idempotencyRecord(generation, h))); r != nil {
-			r.generation = generation
+		if r := keyspace.ParseIdempotencyRecord(c.Get(c.IdempotencyRecord(generation, h))); r != nil {
+			r.Generation = generation
 			return r
 		}
 	}
@@ -120,7 +86,7 @@ func (c *change) idempotencyRecordUnder(h keyHash) *idempotencyRecord {
 
 // generationsWith yields the generations that are worth looking in, newest first. Nearly every key is
 // new, and then there are none.
-func (s *bloomFilter) generationsWith(h keyHash, state *shardpb.State) func(yield func(uint32) bool) {
+func (s *bloomFilter) generationsWith(h keyspace.KeyHash, state *shardpb.State) func(yield func(uint32) bool) {
 	return func(yield func(uint32) bool) {
 		for generation := range keptGenerations(state.IdempotencyGeneration, state.HeldGenerations) {
 			if s.mayHold(generation, h) && !yield(generation) {
@@ -149,13 +115,13 @@ func keptGenerations(newest uint32, held *shardpb.HeldGenerations) func(yield fu
 
 func oldestLive(newest uint32) uint32 { return max(newest+1, liveGenerations) - liveGenerations }
 
-func (c *change) keepIdempotencyRecord(tenant, key string, r idempotencyRecord) {
+func (c *change) keepIdempotencyRecord(tenant, key string, r keyspace.IdempotencyRecord) {
 	if c.state.GenerationClosed {
 		c.beginPostponedGeneration()
 	}
-	h := hashKey(tenant, key)
-	under := appendKeyHash(c.scratchKey(schema.IdempotencyRecords), c.state.IdempotencyGeneration, h)
-	c.set(under, r.appendTo(c.scratch()))
+	h := keyspace.HashKey(tenant, key)
+	under := keyspace.AppendKeyHash(c.scratchKey(schema.IdempotencyRecords), c.state.IdempotencyGeneration, h)
+	c.set(under, r.AppendTo(c.scratch()))
 	c.bloomFilter.add(c.state.IdempotencyGeneration, h)
 	if !c.state.GenerationUsed {
 		c.state.GenerationUsed, c.restated = true, true
@@ -163,9 +129,9 @@ func (c *change) keepIdempotencyRecord(tenant, key string, r idempotencyRecord) 
 }
 
 func (c *change) dropIdempotencyRecord(tenant, key string) {
-	h := hashKey(tenant, key)
+	h := keyspace.HashKey(tenant, key)
 	for generation := range c.bloomFilter.generationsWith(h, c.state) {
-		c.delete(c.idempotencyRecord(generation, h))
+		c.delete(c.IdempotencyRecord(generation, h))
 	}
 }
 
@@ -230,13 +196,13 @@ func (c *change) lastKeysUndelivered() bool {
 	if n := len(c.state.GenerationEnds); n > 0 {
 		last = c.state.GenerationEnds[n-1].Logs
 	}
-	return endOf(last, c.here) > c.shardState.UndoFloor
+	return keyspace.EndOf(last, c.here) > c.shardState.UndoFloor
 }
 
 // dropGenerations drops those that are neither live nor held.
 func (c *change) dropGenerations() {
 	if first, end := c.state.HeldGenerations.GetEnd(), oldestLive(c.state.IdempotencyGeneration); first < end {
-		c.deleteRange(c.idempotencyRecord(first, keyHash{}), c.idempotencyRecord(end, keyHash{}))
+		c.deleteRange(c.IdempotencyRecord(first, keyspace.KeyHash{}), c.IdempotencyRecord(end, keyspace.KeyHash{}))
 		c.bloomFilter.drop(first, end)
 	}
 }

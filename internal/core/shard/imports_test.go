@@ -3,6 +3,7 @@ package shard
 import (
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -27,7 +28,7 @@ func (l *lone) bumpEpochs(count uint64) {
 }
 
 func (l *lone) epochOfNewco() uint64 {
-	return parseRow(l.source(l.group.Store()).get(l.keys.named(schema.Tenants, "newco"))).epoch
+	return keyspace.ParseRow(l.source(l.group.Store()).Get(l.keys.Named(schema.Tenants, "newco"))).Epoch
 }
 
 // West may have raised the tenant past the import, and forgotten that. It then does so again, after the epoch bump.
@@ -50,7 +51,7 @@ func TestATakeoverPassesAnImportAndAnEpochBumpTogether(t *testing.T) {
 	east.rejoin(west)
 	west.bumpEpochs(1)
 	east.bumpEpochs(1)
-	east.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(ownership.TermOf(3, east.region)), OnOneScale: true}}})
+	east.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(ownership.TermOf(3, east.region))}}})
 	if earlier, later := west.epochOfNewco(), east.epochOfNewco(); later <= earlier {
 		t.Fatalf("the tenant had epoch %d, and after the takeover it has %d", earlier, later)
 	}

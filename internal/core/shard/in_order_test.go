@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -87,12 +88,12 @@ func TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten(t *testing.T) {
 			east.put("a", "1")
 			salvage, _ := east.ReadSalvage(pb.East, east.ShardState().Outbox.End, nil, nil)
 			w := salvage.Entries[0]
-			earlier := placedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 54}, &shardpb.Entry{Tenant: w.Tenant, Epoch: 1, Ops: w.Ops, Fingerprint: 7})
+			earlier := ledger.PlacedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 54}, &shardpb.Entry{Tenant: w.Tenant, Epoch: 1, Ops: w.Ops, Fingerprint: 7})
 			op := w.Ops[0].CloneVT()
 			if deletes {
 				op.Value = nil
 			}
-			later := placedItem(ownership.Position{Origin: pb.West, Incarnation: 8, Offset: 2}, &shardpb.Entry{Tenant: w.Tenant, Epoch: 2, Ops: []*pb.Op{op}, Fingerprint: 8})
+			later := ledger.PlacedItem(ownership.Position{Origin: pb.West, Incarnation: 8, Offset: 2}, &shardpb.Entry{Tenant: w.Tenant, Epoch: 2, Ops: []*pb.Op{op}, Fingerprint: 8})
 			earlier.FirstHome, later.FirstHome = pb.East, pb.East
 			east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{earlier, later}}}})
 			items := east.ledger()
@@ -121,13 +122,13 @@ func TestAReplayInOrderDoesNotUndoARetriedDelete(t *testing.T) {
 			retry := last()
 			lost := func(offset uint64, e *shardpb.Entry) *shardpb.Item {
 				e.Tenant, e.Epoch = w.Tenant, 1
-				item := placedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: offset}, e)
+				item := ledger.PlacedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: offset}, e)
 				item.FirstHome = pb.East
 				return item
 			}
 			items := []*shardpb.Item{lost(c.putAt, &shardpb.Entry{Ops: w.Ops, Fingerprint: 7}), lost(54, &shardpb.Entry{Ops: retry.Ops, IdempotencyKey: "k", Fingerprint: retry.Fingerprint})}
 			east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: items}}})
-			left := slices.DeleteFunc(east.ledger(), func(item *pb.StrandedWrite) bool { return item.State != open })
+			left := slices.DeleteFunc(east.ledger(), func(item *pb.StrandedWrite) bool { return item.State != ledger.Open })
 			if len(left) != 1 {
 				t.Fatalf("%d items are open, want only the put", len(left))
 			}
@@ -145,7 +146,7 @@ func TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling(t *testing.T) {
 		return item
 	}
 	placed := func(origin pb.Region, incarnation, offset, epoch uint64) *shardpb.Item {
-		return filed(100, placedItem(ownership.Position{Origin: origin, Incarnation: incarnation, Offset: offset}, &shardpb.Entry{Epoch: epoch}))
+		return filed(100, ledger.PlacedItem(ownership.Position{Origin: origin, Incarnation: incarnation, Offset: offset}, &shardpb.Entry{Epoch: epoch}))
 	}
 	command := func(epoch, order uint64) *shardpb.Item {
 		return filed(epoch, &shardpb.Item{Origin: pb.East, Write: &shardpb.Entry{Incarnation: order}})

@@ -18,7 +18,7 @@ import (
 type inboxWriter struct {
 	logs      *logStore
 	undos     *undoLog
-	ledger    *ledger
+	ledger    *ledgerWriter
 	effects   *effects
 	handovers *handoverWriter
 	resolver  *resolver
@@ -64,12 +64,17 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 	e := &w.entry // nothing keeps it, or its list of operations
 	letGo := func() { *e = shardpb.Entry{Ops: emptied(e.Ops)} }
 	defer letGo()
+	prefetched := false
 	for i, raw := range b.Entries {
 		c.mustExtendInbox(b.First + uint64(i))
 		letGo()
 		if fault := w.misfit(c, b, raw, e); fault != nil {
 			w.halt(c, fmt.Sprintf("entry %d of log %s: %v", a.Inbox.End+1, pb.LogName(b.Origin, c.shard.ID), fault))
 			return refusedBatch("the shard has halted")
+		}
+		if len(e.Resolutions) > 0 && !prefetched {
+			c.prefetchResolved(b.Entries[i:])
+			prefetched = true
 		}
 		offset := w.logs.extend(c, b.Origin, e, raw)
 		if b.StrandedBy != 0 {
@@ -105,15 +110,15 @@ func (w *inboxWriter) misfit(c *change, b *shardpb.Batch, raw []byte, e *shardpb
 	if !c.keepCarried(e) {
 		return fmt.Errorf("it brings a dictionary, and another here has the same name")
 	}
-	if c.canNeverRead(e.Tenant, e.Ops) && c.err == nil {
+	if c.canNeverRead(e.Tenant, e.Ops) && c.Err == nil {
 		return fmt.Errorf("it needs a dictionary of tenant %q that is not here", e.Tenant)
 	}
 	if b.StrandedBy != 0 {
 		return nil
 	}
 	for _, h := range e.Handovers {
-		if t := c.current(h.Tenant); h.WasEpoch != t.epoch {
-			return fmt.Errorf("it hands tenant %q over from epoch %d, but here it is at epoch %d", h.Tenant, h.WasEpoch, t.epoch)
+		if t := c.current(h.Tenant); h.WasEpoch != t.Epoch {
+			return fmt.Errorf("it hands tenant %q over from epoch %d, but here it is at epoch %d", h.Tenant, h.WasEpoch, t.Epoch)
 		}
 	}
 	return c.kindOf(e.Kind).misfit(c, b.Origin, e)

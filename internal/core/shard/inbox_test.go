@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/rebuild"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/machine"
@@ -38,7 +40,7 @@ func startLone(t testing.TB, region pb.Region, memoryBytes int64) *lone {
 	at := machine.Peer{Site: machine.Site(region), Address: "a"}
 	m := l.world.Start("a", at, 0)
 	host, err := replica.Open(m, replica.Config{
-		FS: l.disk, Rebuild: Rebuild, Dir: "data", Cluster: "test", MemoryBytes: memoryBytes,
+		FS: l.disk, Rebuild: rebuild.FromProposals, Dir: "data", Cluster: "test", MemoryBytes: memoryBytes,
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			l.Shard = New(m, g, unobserved{}, &compression.Library{}, &TenantMemory{})
@@ -150,9 +152,9 @@ func TestAListOfAStateThatNoItemHasReadsNoItem(t *testing.T) {
 	l := startLone(t, pb.East, loneMemoryBytes)
 	// Any scan of the ledger meets this, and stops the node.
 	damage := l.group.Store().Batch()
-	damage.Set(l.keys.item([]byte("acme")), []byte{0xff})
+	damage.Set(l.keys.Item([]byte("acme")), []byte{0xff})
 	damage.Commit()
-	for _, state := range []pb.StrandedState{open, replayed, discarded, superseded} {
+	for _, state := range []pb.StrandedState{ledger.Open, ledger.Replayed, ledger.Discarded, ledger.Superseded} {
 		response, _ := l.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{State: state}}})
 		if response.GetListStranded() == nil {
 			t.Errorf("a list of %v was answered %v", state, response)

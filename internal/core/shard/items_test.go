@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -64,7 +65,7 @@ func TestResolvingALargeItemReadsItOnceAndWritesLittle(t *testing.T) {
 			if written := east.group.Store().Unsealed(); written > little {
 				t.Errorf("the other region wrote %d KiB", written>>10)
 			}
-			if kept := east.get("0") != ""; kept != c.discard || east.ledger()[0].State == open {
+			if kept := east.get("0") != ""; kept != c.discard || east.ledger()[0].State == ledger.Open {
 				t.Errorf("the other region's item is %v; that it has the record is %v", east.ledger()[0].State, kept)
 			}
 		})

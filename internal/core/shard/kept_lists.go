@@ -3,8 +3,7 @@ package shard
 import (
 	"slices"
 
-	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -15,23 +14,9 @@ import (
 //  2. A disk returns that has trimmed both entries. Its list lacks the record, and so does the shard.
 //  3. An older disk returns with the put alone. To replay that would bring the record back.
 //
-// So both regions keep each list, and look up every write that they file. If the shard lacks a put and the replica still had its record,
-// then the shard lacks the write that last put that record too. Only such records need be kept, and each has a far larger item in the ledger.
-
-// isRecent reports whether the group may lack the write that put a record.
-func (a *audit) isRecent(r record, shared *shardpb.LogEnds) bool {
-	return !r.origin.Valid() || r.offset > endOf(shared, r.origin) ||
-		!hasInForce(a.group.Log(r.origin), place{a.own.Log(r.origin).SpanAt(r.offset).Incarnation, r.offset})
-}
-
-// keptLists has a name that no tenant has.
-func (k keys) keptLists() (start, end []byte) { return k.ofTenant(schema.Deferred, uncreated) }
-
-func (k keys) keptList(item *shardpb.Item) []byte {
-	start, _ := k.keptLists()
-	h := hashKey("", string(codec.Encode(item)))
-	return append(start, h[:]...)
-}
+// So both regions keep each list, and look up every write that they file. If the shard lacks a put and the replica
+// still had its record, then the shard lacks the write that last put that record too. Only such records need be kept,
+// and each has a far larger item in the ledger.
 
 // listsToKeep returns what is to be kept of the lists among some items, and is not yet.
 func (r *reading) listsToKeep(items []*shardpb.Item) (lists []*shardpb.Item) {
@@ -44,10 +29,10 @@ func (r *reading) listsToKeep(items []*shardpb.Item) (lists []*shardpb.Item) {
 			list.Hashes, list.Recent, list.Kept = slices.Sorted(slices.Values(list.Recent)), nil, true
 		}
 		speaksOfPuts := func(origin pb.Region) bool {
-			next := endOf(kept.Keys.Shared, origin) + 1
+			next := keyspace.EndOf(kept.Keys.Shared, origin) + 1
 			return next <= kept.Known.Log(origin).End && reaches(kept.Keys, origin, next)
 		}
-		if (speaksOfPuts(pb.East) || speaksOfPuts(pb.West)) && r.get(r.keptList(kept)) == nil {
+		if (speaksOfPuts(pb.East) || speaksOfPuts(pb.West)) && r.Get(r.KeptList(kept)) == nil {
 			lists = append(lists, kept)
 		}
 	}
@@ -60,13 +45,14 @@ func (rs *resolver) fileDeletesAfter(c *change, writes []*shardpb.Item) {
 		return
 	}
 	var lists, deletes []*shardpb.Item
-	start, end := c.keptLists()
-	c.scan(start, end, func(_, value []byte) bool {
+	start, end := c.KeptLists()
+	c.Scan(start, end, func(_, value []byte) bool {
 		list := &shardpb.Item{}
-		if c.check(list.UnmarshalVT(value)); c.err == nil {
+		c.Check(list.UnmarshalVT(value))
+		if c.Err == nil {
 			lists = append(lists, list)
 		}
-		return c.err == nil
+		return c.Err == nil
 	})
 	if len(lists) == 0 {
 		return

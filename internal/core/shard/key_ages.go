@@ -7,16 +7,17 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// The key of a write whose delivery is not acknowledged cannot wait for an expiry to be (expiry.go), or a cut would hold keys without
-// bound. But the other region may have that write. If it took over, it would answer a retry of the key's next use from the last.
-// So such a key expires by its age, and in the receiver first:
+// The key of a write whose delivery is not acknowledged cannot wait for an expiry to be (expiry.go), or a cut would
+// hold keys without bound. But the other region may have that write. If it took over, it would answer a retry of the
+// key's next use from the last. So such a key expires by its age, and in the receiver first:
 //
-//   - A write carries its shard's age, and so does a batch. So the receiver knows how old a key already is when it arrives.
+//   - A write carries its shard's age, and so does a batch. So the receiver knows how old a key already is when it
+//     arrives.
 //   - A batch also says which keys are shared: their writer knows that they have arrived, and will wait for an expiry.
 //   - A receiver answers from no other key that is over an hour old. If it takes over, its entry is an expiry of those.
 //
-// A shard's age counts only the time in which it has had a leader, so it never makes a key older than it is. For the keys that
-// may be older than that, see key_doubts.go.
+// A shard's age counts only the time in which it has had a leader, so it never makes a key older than it is. For the
+// keys that may be older than that, see key_doubts.go.
 const (
 	// receiverKeepsKey is an hour, and a margin for the ticks that date a key and for a clock that runs fast.
 	receiverKeepsKey = 61 * time.Minute
@@ -32,7 +33,8 @@ func ageSeconds(state *shardpb.State) uint64 { return state.AgeMs/1000 + 1 }
 func (c *change) dateKey(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	ages, waited := &c.state.OutboxKeys, int64(0)
 	if origin != c.here {
-		if ages = &c.state.InboxKeys; e.AgeSeconds != 0 && e.AgeSeconds < c.sendersAge {
+		ages = &c.state.InboxKeys
+		if e.AgeSeconds != 0 && e.AgeSeconds < c.sendersAge {
 			waited = int64(c.sendersAge - e.AgeSeconds)
 		}
 	}
@@ -47,10 +49,14 @@ func (c *change) dateKey(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	if *ages == nil {
 		*ages = &shardpb.KeyAges{}
 	}
-	(*ages).Brackets, c.restated = append(brackets, &shardpb.KeyBracket{First: offset, BeforeSeconds: made + bracketSeconds, SinceSeconds: since}), true
+	(*ages).Brackets = append(brackets, &shardpb.KeyBracket{
+		First: offset, BeforeSeconds: made + bracketSeconds, SinceSeconds: since,
+	})
+	c.restated = true
 }
 
-// bracketsThrough returns where the brackets of a log end that are old, by some measure. The newest reaches to the end of the log.
+// bracketsThrough returns where the brackets of a log end that are old, by some measure. The newest reaches to the end
+// of the log.
 func bracketsThrough(ages *shardpb.KeyAges, end uint64, old func(*shardpb.KeyBracket) bool) (through uint64, count int) {
 	brackets := ages.GetBrackets()
 	for count < len(brackets) && old(brackets[count]) {
@@ -76,7 +82,10 @@ func surelyOlder(state *shardpb.State, than time.Duration) func(*shardpb.KeyBrac
 func (c *change) ageKeys() {
 	age := func(ages *shardpb.KeyAges, end, shared uint64, kept time.Duration) {
 		if through, count := bracketsThrough(ages, end, surelyOlder(c.state, kept)); count > 0 {
-			if ages.EndedThrough, ages.Brackets, c.restated = through, ages.Brackets[count:], true; through > shared {
+			ages.EndedThrough = through
+			ages.Brackets = ages.Brackets[count:]
+			c.restated = true
+			if through > shared {
 				ages.OldThrough = through
 			}
 		}
@@ -85,12 +94,14 @@ func (c *change) ageKeys() {
 	age(c.state.InboxKeys, c.shardState.Inbox.End, c.state.KeysShared, receiverKeepsKey)
 }
 
-// oldInboxKeys ends the writes whose keys the other region may have let expire without this one's word. It is nil if there are none.
+// oldInboxKeys ends the writes whose keys the other region may have let expire without this one's word. It is nil if
+// there are none.
 func oldInboxKeys(state *shardpb.State) *shardpb.LogEnds {
 	return endsOf(state.ShardState.Region, 0, state.InboxKeys.GetOldThrough())
 }
 
-// keysEndedByTakeover is what a takeover lets expire. It includes the keys that are due here, since a peer shard that was re-seeded did not take those.
+// keysEndedByTakeover is what a takeover lets expire. It includes the keys that are due here, since a peer shard that
+// was re-seeded did not take those.
 func keysEndedByTakeover(state *shardpb.State) *shardpb.LogEnds {
 	return furthest(oldInboxKeys(state), state.KeysDue)
 }
@@ -98,7 +109,8 @@ func keysEndedByTakeover(state *shardpb.State) *shardpb.LogEnds {
 // sendersKeys is what a batch says of its sender's keys.
 type sendersKeys struct{ ageSeconds, shared uint64 }
 
-// sendersKeysOf shares no more keys while an expiry is under way, since some of those that are delivered now may have expired before.
+// sendersKeysOf shares no more keys while an expiry is under way, since some of those that are delivered now may have
+// expired before.
 func sendersKeysOf(state *shardpb.State) sendersKeys {
 	keys := sendersKeys{ageSeconds: ageSeconds(state)}
 	if state.KeysDue == nil && state.KeysExpiring == nil {

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -10,18 +11,22 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A survivor may have a key that the other region has let expire, and has used again in a write that is now stranded. A commit under that key
-// is then either a repeat of the first write, which must write nothing, or the retry of the second, which must be written. Nothing here tells
-// which, so it is refused. A key is in doubt only if both of these hold as the shard takes over:
+// A survivor may have a key that the other region has let expire, and has used again in a write that is now stranded. A
+// commit under that key is then either a repeat of the first write, which must write nothing, or the retry of the
+// second, which must be written. Nothing here tells which, so it is refused. A key is in doubt only if both of these
+// hold as the shard takes over:
 //
 //   - It may be over an hour old. No region lets a younger one be used again.
-//   - It is unguarded: the other region need not have waited for this one's word. That is so of a key that is not shared (key_ages.go), of
-//     one that an earlier takeover had in doubt, and of all keys if the other region may have taken over unheard, or these disks may be old.
+//   - It is unguarded: the other region need not have waited for this one's word. That is so of a key that is not
+//     shared (key_ages.go), of one that an earlier takeover had in doubt, and of all keys if the other region may have
+//     taken over unheard, or these disks may be old.
 //
-// The doubt ends when the ledger has all that was stranded, or when the key is surely over an hour old, and so may expire.
+// The doubt ends when the ledger has all that was stranded, or when the key is surely over an hour old, and so may
+// expire.
 //
-// A shard's age errs toward too little, so the first condition needs a second clock, State.ClockMs, which errs toward too much. Its
-// leaders say how much time has passed. A new one says it also for the time between leaders, or says that it may have been hours.
+// A shard's age errs toward too little, so the first condition needs a second clock, State.ClockMs, which errs toward
+// too much. Its leaders say how much time has passed. A new one says it also for the time between leaders, or says that
+// it may have been hours.
 const (
 	// survivorTrustsKey is receiverKeepsKey, less the ticks by which the two regions may date a key wrongly.
 	survivorTrustsKey = receiverKeepsKey - 2*clockPeriod
@@ -50,7 +55,8 @@ func (k *clockKeeper) attach(c *shardpb.Command, now machine.Instant, raftTerm u
 	passed := unknownTime
 	switch {
 	case k.raftTerm == raftTerm:
-		if passed = now.Sub(k.told); passed < clockPeriod && c.GetTick() == nil && c.GetTakeover() == nil {
+		passed = now.Sub(k.told)
+		if passed < clockPeriod && c.GetTick() == nil && c.GetTakeover() == nil {
 			c.TimePassed = nil
 			return
 		}
@@ -66,8 +72,9 @@ func (k *clockKeeper) proposed(c *shardpb.Command, now machine.Instant) {
 	}
 }
 
-// followClock notes that the state has counted up to now, give or take a tick. That is so while the replica is current under a leader who has
-// counted the time before its own, since a readable shard ticks for as long as it has a key whose age matters.
+// followClock notes that the state has counted up to now, give or take a tick. That is so while the replica is current
+// under a leader who has counted the time before its own, since a readable shard ticks for as long as it has a key
+// whose age matters.
 func (s *Shard) followClock() {
 	if now := s.m.Now(); s.state.ClockRaftTerm == s.status.RaftTerm && s.ShardState().Readable() && s.Current(now) {
 		s.clock.applied = now
@@ -93,13 +100,6 @@ func endsOf(here pb.Region, outbox, inbox uint64) *shardpb.LogEnds {
 	}
 }
 
-func endOf(ends *shardpb.LogEnds, origin pb.Region) uint64 {
-	if origin == pb.East {
-		return ends.GetEast()
-	}
-	return ends.GetWest()
-}
-
 func surelyOldKeys(state *shardpb.State) *shardpb.LogEnds {
 	outbox, inbox := keysThrough(state, surelyOlder(state, receiverKeepsKey))
 	return furthest(endsOf(state.ShardState.Region, outbox, inbox), state.KeysDue)
@@ -111,7 +111,10 @@ func findDoubts(state *shardpb.State, trusted time.Duration, unguarded *shardpb.
 	outbox, inbox := keysThrough(state, func(b *shardpb.KeyBracket) bool {
 		return b.SinceSeconds+int64(trusted.Seconds()) <= clockSeconds(state) || older(b)
 	})
-	doubts := &shardpb.KeyDoubts{Through: endsOf(here, min(outbox, endOf(unguarded, here)), min(inbox, endOf(unguarded, here.Other())))}
+	doubts := &shardpb.KeyDoubts{
+		Through: endsOf(here, min(outbox, keyspace.EndOf(unguarded, here)),
+			min(inbox, keyspace.EndOf(unguarded, here.Other()))),
+	}
 	if inbox > max(state.KeysShared, state.InboxKeys.GetOldThrough()) {
 		doubts.InboxAfter, doubts.InboxThrough = state.KeysShared, inbox
 	} else if doubts.Through == nil {
@@ -125,11 +128,8 @@ func doubtsOfNonOwner(state *shardpb.State) *shardpb.KeyDoubts {
 	return findDoubts(state, nonOwnerTrustsKey, state.KeysUnguarded)
 }
 
-func (r *idempotencyRecord) inDoubt(d *shardpb.KeyDoubts, here pb.Region) bool {
-	return d != nil && (r.within(d.Through) || r.origin != here && r.offset > d.InboxAfter && r.offset <= d.InboxThrough)
-}
-
-// doubtKeys is for a takeover, whose entry must tell the other region what it returns: these keys may now expire here unannounced.
+// doubtKeys is for a takeover, whose entry must tell the other region what it returns: these keys may now expire here
+// unannounced.
 func (c *change) doubtKeys(allUnguarded bool) *shardpb.LogEnds {
 	unguarded := c.state.KeysUnguarded
 	if allUnguarded {
@@ -140,7 +140,8 @@ func (c *change) doubtKeys(allUnguarded bool) *shardpb.LogEnds {
 	return furthest(doubts.GetThrough(), endsOf(c.here, 0, doubts.GetInboxThrough()))
 }
 
-// adoptKeyAges is for the end of a re-seed. The survivor's brackets are those of the other log here, and are set to this shard's clocks.
+// adoptKeyAges is for the end of a re-seed. The survivor's brackets are those of the other log here, and are set to
+// this shard's clocks.
 func (c *change) adoptKeyAges(survivor *shardpb.State) {
 	state := c.state
 	adopt := func(ages *shardpb.KeyAges) *shardpb.KeyAges {
@@ -166,7 +167,8 @@ func (s *Shard) RefusesKeys() bool {
 	if d == nil {
 		return false
 	}
-	doubted, ended := furthest(d.Through, endsOf(s.region, 0, d.InboxThrough)), furthest(s.state.KeysExpired, surelyOldKeys(s.state))
+	doubted := furthest(d.Through, endsOf(s.region, 0, d.InboxThrough))
+	ended := furthest(s.state.KeysExpired, surelyOldKeys(s.state))
 	return doubted.GetEast() > ended.GetEast() || doubted.GetWest() > ended.GetWest()
 }
 
@@ -176,12 +178,14 @@ func (s *Shard) RefusesKeys() bool {
 //  2. It comes back on disks from between the two. To East that is like any power loss, and the key is young.
 //
 // But West knows when it last had all of East's log. If that was LongBehind ago, or its processes have restarted and
-// cannot say, the keys on those disks are refused until they expire. To clear the loss does not say that nothing was lost.
+// cannot say, the keys on those disks are refused until they expire. To clear the loss does not say that nothing was
+// lost.
 
 // LongBehind is less than any key is kept, with a margin for clocks that drift.
 const LongBehind = 58 * time.Minute
 
-// doubtKeysBeforeLoss is for a shard that is being confirmed. The mark is in the list of losses, so the peer shard gets it too.
+// doubtKeysBeforeLoss is for a shard that is being confirmed. The mark is in the list of losses, so the peer shard gets
+// it too.
 func (c *change) doubtKeysBeforeLoss() {
 	if a := c.shardState; a.Recovery.MayHaveLostWritesAfter(a.Position(c.here, a.Outbox.End)) {
 		return // They are refused already.
@@ -193,14 +197,15 @@ func (c *change) doubtKeysBeforeLoss() {
 	}
 }
 
-// lossThatMayHaveUsed returns a loss in which a key may have been used again, or nil. After a re-seed, offsets are used again in a later term.
-func (c *change) lossThatMayHaveUsed(r *idempotencyRecord) *pb.Loss {
+// lossThatMayHaveUsed returns a loss in which a key may have been used again, or nil. After a re-seed, offsets are used
+// again in a later term.
+func (c *change) lossThatMayHaveUsed(r *keyspace.IdempotencyRecord) *pb.Loss {
 	for _, record := range c.state.Losses {
 		if record.Loss.Cleared && !record.KeysStayDoubted {
 			continue
 		}
-		if loss := record.Loss; record.KeysDoubtedIn != 0 && r.origin == loss.Region && r.offset <= loss.Window.AfterOffset &&
-			uint64(c.shardState.Position(r.origin, r.offset).Term) <= record.KeysDoubtedIn {
+		if loss := record.Loss; record.KeysDoubtedIn != 0 && r.Origin == loss.Region && r.Offset <= loss.Window.AfterOffset &&
+			uint64(c.shardState.Position(r.Origin, r.Offset).Term) <= record.KeysDoubtedIn {
 			return loss
 		}
 	}
@@ -210,27 +215,28 @@ func (c *change) lossThatMayHaveUsed(r *idempotencyRecord) *pb.Loss {
 func errKeyBeforeLoss(loss *pb.Loss) *pb.Error {
 	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key is in force, but may be over an hour old, and %s may have made another with it and lost that. "+
 		"Read the records, and use a new key if you still want the write. "+
-		"The key expires within about an hour, and a repeat is then a new write. See the possible loss %s", loss.Region.Name(), loss.Id)
+		"The key expires within about an hour, and a repeat is then a new write. See the possible loss %s",
+		loss.Region.Name(), loss.Id)
 }
 
 // West's word is not always to be had. It may have been down too, or East may go on by a vouch, or have lost a whole
-// takeover. But a key is used again only once it is over an hour old, and no answer is promised to so late a repeat. So a shard that may
-// lack writes answers from no such key.
+// takeover. But a key is used again only once it is over an hour old, and no answer is promised to so late a repeat. So
+// a shard that may lack writes answers from no such key.
 //
-// The shard's age does not count the time that was lost with the disks. Only a calendar can show that, so one is believed here
-// if two machines have it. It can only cause a refusal.
+// The shard's age does not count the time that was lost with the disks. Only a calendar can show that, so one is
+// believed here if two machines have it. It can only cause a refusal.
 
-// mayLackWrites reports whether a possible loss is open, or may yet be listed. The peer shard tells of its losses before it
-// sends the entry that ends a re-seed, or the one that raises its epochs.
+// mayLackWrites reports whether a possible loss is open, or may yet be listed. The peer shard tells of its losses
+// before it sends the entry that ends a re-seed, or the one that raises its epochs.
 func (c *change) mayLackWrites() bool {
 	a := c.shardState
 	reseeding := a.ForkOpen() && ownership.Term(a.Term).Round() > 0
 	return openLosses(c.state.Losses) > 0 || reseeding || a.Inbox.EpochBumps < a.Outbox.EpochBumps
 }
 
-func (c *change) overAnHourOld(r *idempotencyRecord) bool {
-	byCalendar := c.calendarAgreed && r.unixSeconds != 0 && c.unixMs/1000-int64(r.unixSeconds) >= int64(survivorTrustsKey.Seconds())
-	return byCalendar || r.within(surelyOldKeys(c.state))
+func (c *change) overAnHourOld(r *keyspace.IdempotencyRecord) bool {
+	byCalendar := c.calendarAgreed && r.UnixSeconds != 0 && c.unixMs/1000-int64(r.UnixSeconds) >= int64(survivorTrustsKey.Seconds())
+	return byCalendar || r.Within(surelyOldKeys(c.state))
 }
 
 func errOldKeyAfterLoss() *pb.Error {
@@ -242,8 +248,8 @@ func errOldKeyAfterLoss() *pb.Error {
 // may be wrong too. Every key from before then is refused until it expires, or until an operator has said of both
 // regions that their disks were current.
 
-func (c *change) isFromBeforeRecovery(r *idempotencyRecord) bool {
-	return c.shardState.Recovery.MayHaveLostWritesAfter(c.shardState.Position(r.origin, r.offset))
+func (c *change) isFromBeforeRecovery(r *keyspace.IdempotencyRecord) bool {
+	return c.shardState.Recovery.MayHaveLostWritesAfter(c.shardState.Position(r.Origin, r.Offset))
 }
 
 func errKeyBeforeRecovery() *pb.Error {

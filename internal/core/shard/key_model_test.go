@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -234,7 +235,7 @@ func TestARivalClosesTheRetryOfAWriteThatItMadeHoursBefore(t *testing.T) {
 	east.takeOverIn(3)
 	west.rejoin(east)
 	state := east.ledger()[0].State
-	s.require(state == superseded, "the write is in force, and its item is %s", state.Name())
+	s.require(state == ledger.Superseded, "the write is in force, and its item is %s", state.Name())
 }
 
 // East's writes fill five generations. It is taken over, and wins hours later, either as it first takes over or as a survivor.

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -20,13 +22,12 @@ func piecesFromADisk(t *testing.T) (request *pb.CommitRequest, pieces []*shardpb
 	lost.do(commitOf(request))
 	lost.age(lost.ShardState().Outbox.End)
 	old := replica.OldKeys{Unindexed: func() bool { return false }}
-	a := newAudit(*lost.source(lost.group.Store()), old, group, func(_ uint64, write []byte) {
+	a := salvage.NewAudit(lost.source(lost.group.Store()).Source, everyKind{}, old, group, func(_ uint64, write []byte) {
 		if item := (&shardpb.Item{}); item.UnmarshalVT(write) == nil && item.Known == nil {
 			pieces = append(pieces, item)
 		}
 	})
-	a.own = lost.ShardState().CloneVT()
-	a.auditAll()
+	a.OfLive(lost.ShardState().CloneVT())
 	if len(pieces) != 2 || !pieces[0].Write.Incomplete {
 		t.Fatalf("the replica set aside %v", pieces)
 	}
@@ -102,8 +103,8 @@ func TestAWriteThatASalvageMakesUpIsGivenItsKey(t *testing.T) {
 	offset := east.ShardState().Outbox.End
 	east.age(offset)
 	east.look(func(r *reading) {
-		madeUp := looseEntry(r.lostEntries(pb.East, offset, offset, func(func([]byte) bool) {})[0])
-		if h, _ := keyOfPiece(madeUp); !madeUp.Incomplete || h != hashKey("acme", "key") {
+		madeUp := keyspace.LooseEntry(r.lostEntries(pb.East, offset, offset, func(func([]byte) bool) {})[0])
+		if h, _ := keyOfPiece(madeUp); !madeUp.Incomplete || h != keyspace.HashKey("acme", "key") {
 			t.Fatalf("the salvage made up %v", madeUp)
 		}
 	})

@@ -1,11 +1,11 @@
 package shard
 
 import (
-	"errors"
-	"fmt"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -25,22 +25,22 @@ type kind interface {
 	misfit(c *change, origin pb.Region, e *shardpb.Entry) error
 
 	// enact gives an entry its effect, in the region that wrote it and in the other.
-	enact(c *change, l *ledger, origin pb.Region, offset uint64, e *shardpb.Entry)
+	enact(c *change, l *ledgerWriter, origin pb.Region, offset uint64, e *shardpb.Entry)
 	// retract is its inverse, for the newest entry of the outbox that is in force. It restores every shared table,
 	// unless strand has the same effect as enact.
-	retract(c *change, l *ledger, e *shardpb.Entry)
+	retract(c *change, l *ledgerWriter, e *shardpb.Entry)
 	// strand keeps what must outlive a takeover. The deposed region meets the entries newest first, each once it is
 	// retracted, and the survivor oldest first. They must end with the same.
-	strand(c *change, l *ledger, in *ownership.Stranding, origin pb.Region, e *shardpb.Entry)
+	strand(c *change, l *ledgerWriter, in *ownership.Stranding, origin pb.Region, e *shardpb.Entry)
 
 	// answer notes what this region must do about an entry of the other's that has taken effect here.
-	answer(c *change, l *ledger, f *filing, e *shardpb.Entry)
+	answer(c *change, l *ledgerWriter, f *filing, e *shardpb.Entry)
 	// answerStranded does the same for one that was stranded.
-	answerStranded(c *change, l *ledger, f *filing, p ownership.Position, e *shardpb.Entry)
+	answerStranded(c *change, l *ledgerWriter, f *filing, p ownership.Position, e *shardpb.Entry)
 
-	// recover sets aside what would be lost with an entry that only a stale or damaged replica has (owed.go).
-	// One that was found without the index may be of a branch that the replica had left (unindexed.go).
-	recover(a *audit, p ownership.Position, e *shardpb.Entry, found bool)
+	// recover sets aside what would be lost with an entry that only a stale or damaged replica has (package salvage).
+	// One that was found without the index may be of a branch that the replica had left (salvage/unindexed.go).
+	recover(a *salvage.Audit, p ownership.Position, e *shardpb.Entry, found bool)
 
 	// item returns nil unless a stranded or lost entry goes to the ledger, for an operator to decide on.
 	item() itemKind
@@ -50,12 +50,10 @@ type kind interface {
 
 // itemKind is what the ledger needs of a kind whose entries it keeps.
 type itemKind interface {
-	// hasSeq reports whether an entry has a place in its tenant's order, and with that operations and an undo.
-	hasSeq() bool
 	// name gives an entry the tenant and the epoch that its item is named for.
 	name(e *shardpb.Entry)
 	// index has a new item's tenant watched, and lets the item be found by whatever repeats it.
-	index(c *change, l *ledger, name []byte, item *shardpb.Item)
+	index(c *change, l *ledgerWriter, name []byte, item *shardpb.Item)
 	// judgeRetry says whether an item has since been made again, or something else has taken its key or its name.
 	judgeRetry(s *source, item *shardpb.Item, now present) verdict
 	// judge says what else a replay would meet.
@@ -73,7 +71,7 @@ type settingKind interface {
 	// spellOut puts what a decision chose into an entry that has its tenant, to be set aside.
 	spellOut(e *shardpb.Entry, d *shardpb.Decision)
 	// again returns an entry that chooses the same for the tenant as it is now.
-	again(spelledOut *shardpb.Entry, t *row) *shardpb.Entry
+	again(spelledOut *shardpb.Entry, t *keyspace.Row) *shardpb.Entry
 }
 
 var kinds = [...]kind{
@@ -95,13 +93,9 @@ var kinds = [...]kind{
 	shardpb.Kind_KIND_PURGE:      purgeKind{},
 }
 
-var errUnknownKind = errors.New("newer than this binary")
-
-func unknownKind(k shardpb.Kind) error { return fmt.Errorf("its kind, %d, is %w", k, errUnknownKind) }
-
 func findKind(k shardpb.Kind) (kind, error) {
 	if k < 0 || int(k) >= len(kinds) || kinds[k] == nil {
-		return nil, unknownKind(k)
+		return nil, keyspace.UnknownKind(k)
 	}
 	return kinds[k], nil
 }
@@ -111,7 +105,7 @@ func findKind(k shardpb.Kind) (kind, error) {
 func (s *source) kindOf(k shardpb.Kind) kind {
 	found, err := findKind(k)
 	if err != nil {
-		s.check(err)
+		s.Check(err)
 		return restartKind{}
 	}
 	return found
@@ -121,7 +115,7 @@ func (s *source) kindOf(k shardpb.Kind) kind {
 func (s *source) kindOfItem(item *shardpb.Item) itemKind {
 	found := s.kindOf(item.Write.GetKind()).item()
 	if found == nil {
-		s.check(unknownKind(item.Write.GetKind()))
+		s.Check(keyspace.UnknownKind(item.Write.GetKind()))
 		return writeKind{}
 	}
 	return found
@@ -131,15 +125,10 @@ func (s *source) kindOfItem(item *shardpb.Item) itemKind {
 func (s *source) kindOfSetting(k shardpb.Kind) settingKind {
 	found := s.kindOf(k).setting()
 	if found == nil {
-		s.check(unknownKind(k))
+		s.Check(keyspace.UnknownKind(k))
 		return quotaKind{}
 	}
 	return found
-}
-
-func (s *source) hasSeq(e *shardpb.Entry) bool {
-	k := s.kindOf(e.Kind).item()
-	return k != nil && k.hasSeq()
 }
 
 // checkEntry is for every entry that comes from the other region, before any of it is stored.
@@ -149,8 +138,8 @@ func checkEntry(e *shardpb.Entry) error {
 	for _, s := range e.Settings {
 		known.kindOfSetting(s.Kind)
 	}
-	if known.err != nil {
-		return known.err
+	if known.Err != nil {
+		return known.Err
 	}
 	return k.check(e)
 }
@@ -161,4 +150,30 @@ func kindName(k shardpb.Kind) string {
 		k = shardpb.Kind_KIND_TAKEOVER
 	}
 	return strings.ToLower(strings.TrimPrefix(k.String(), "KIND_"))
+}
+
+// everyKind implements salvage.Kinds.
+type everyKind struct{}
+
+func (everyKind) Recover(a *salvage.Audit, p ownership.Position, e *shardpb.Entry, found bool) error {
+	k, err := findKind(e.Kind)
+	if err == nil {
+		k.recover(a, p, e, found)
+	}
+	return err
+}
+
+func (everyKind) NameItem(e *shardpb.Entry) (isItem bool, _ error) {
+	k, err := findKind(e.Kind)
+	if err != nil || k.item() == nil {
+		return false, err
+	}
+	k.item().name(e)
+	return true, nil
+}
+
+func (everyKind) SpellOut(item *shardpb.Item, setting *shardpb.Setting) error {
+	var known source
+	known.settingItem(item, setting)
+	return known.Err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -26,7 +27,7 @@ func (claimKind) misfit(c *change, origin pb.Region, _ *shardpb.Entry) error {
 	return nil
 }
 
-func (claimKind) enact(c *change, l *ledger, _ pb.Region, _ uint64, e *shardpb.Entry) {
+func (claimKind) enact(c *change, l *ledgerWriter, _ pb.Region, _ uint64, e *shardpb.Entry) {
 	takeover := c.lastTakeover()
 	takeover.Tenants += countTaken(e.Handovers)
 	if e.Claims.From != nil {
@@ -36,7 +37,7 @@ func (claimKind) enact(c *change, l *ledger, _ pb.Region, _ uint64, e *shardpb.E
 	c.noteClaimant()
 }
 
-func (claimKind) retract(c *change, l *ledger, e *shardpb.Entry) {
+func (claimKind) retract(c *change, l *ledgerWriter, e *shardpb.Entry) {
 	takeover := c.lastTakeover()
 	takeover.Tenants -= countTaken(e.Handovers)
 	if e.Claims.From != nil {
@@ -46,9 +47,10 @@ func (claimKind) retract(c *change, l *ledger, e *shardpb.Entry) {
 	c.noteClaimant()
 }
 
-func (claimKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
-func (claimKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
-func (claimKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
-func (claimKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
-func (claimKind) item() itemKind                                                               { return nil }
-func (claimKind) setting() settingKind                                                         { return nil }
+func (claimKind) strand(*change, *ledgerWriter, *ownership.Stranding, pb.Region, *shardpb.Entry) {}
+func (claimKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry)                         {}
+func (claimKind) answerStranded(*change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (claimKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
+func (claimKind) item() itemKind                                                   { return nil }
+func (claimKind) setting() settingKind                                             { return nil }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -20,36 +22,34 @@ func (creationKind) check(e *shardpb.Entry) error {
 	return nil
 }
 
-func (creationKind) strand(_ *change, _ *ledger, in *ownership.Stranding, _ pb.Region, _ *shardpb.Entry) {
+func (creationKind) strand(_ *change, _ *ledgerWriter, in *ownership.Stranding, _ pb.Region, _ *shardpb.Entry) {
 	in.Creations++
 }
 
 // answer makes the settings that awaited the tenant, since the creation may have crossed those on the link.
-func (creationKind) answer(c *change, _ *ledger, f *filing, e *shardpb.Entry) {
+func (creationKind) answer(c *change, _ *ledgerWriter, f *filing, e *shardpb.Entry) {
 	f.lost = append(f.lost, c.deferredFor(e.Handovers[0])...)
 }
 
-func (k creationKind) answerStranded(c *change, l *ledger, f *filing, _ ownership.Position, e *shardpb.Entry) {
+func (k creationKind) answerStranded(c *change, l *ledgerWriter, f *filing, _ ownership.Position, e *shardpb.Entry) {
 	h := e.Handovers[0]
-	f.noteBase(h.Tenant, baseEpoch(h.Epoch, e.EpochBumps))
+	f.noteBase(h.Tenant, keyspace.BaseEpoch(h.Epoch, e.EpochBumps))
 	k.answer(c, l, f, e)
 }
 
-func (k creationKind) recover(a *audit, p ownership.Position, e *shardpb.Entry, found bool) {
+func (k creationKind) recover(a *salvage.Audit, p ownership.Position, e *shardpb.Entry, found bool) {
 	k.name(e)
-	a.created[creationOf(e.Handovers[0])] = true
-	a.setAsideEntry(p, e, found)
+	a.NoteCreation(e.Handovers[0])
+	a.SetAsideEntry(p, e, found)
 }
 
 func (k creationKind) item() itemKind { return k }
-
-func (creationKind) hasSeq() bool { return false }
 
 func (creationKind) name(e *shardpb.Entry) {
 	e.Tenant, e.Epoch = e.Handovers[0].Tenant, e.Handovers[0].Epoch
 }
 
-func (creationKind) index(c *change, l *ledger, name []byte, item *shardpb.Item) {
+func (creationKind) index(c *change, l *ledgerWriter, name []byte, item *shardpb.Item) {
 	l.watchItem(c, item, func(w *shardpb.Watch) {
 		i, _ := slices.BinarySearchFunc(w.Creations, name, bytes.Compare)
 		w.Creations = slices.Insert(w.Creations, i, name)
@@ -83,7 +83,7 @@ func errCreatedAgain(tenant, advice string) *pb.Error {
 		"tenant %q was created again, and may be somebody else's; %s", tenant, advice)
 }
 
-func (creationKind) misfit(*change, pb.Region, *shardpb.Entry) error           { return nil }
-func (creationKind) enact(*change, *ledger, pb.Region, uint64, *shardpb.Entry) {}
-func (creationKind) retract(*change, *ledger, *shardpb.Entry)                  {}
-func (creationKind) setting() settingKind                                      { return nil }
+func (creationKind) misfit(*change, pb.Region, *shardpb.Entry) error                 { return nil }
+func (creationKind) enact(*change, *ledgerWriter, pb.Region, uint64, *shardpb.Entry) {}
+func (creationKind) retract(*change, *ledgerWriter, *shardpb.Entry)                  {}
+func (creationKind) setting() settingKind                                            { return nil }

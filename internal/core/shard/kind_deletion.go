@@ -5,7 +5,9 @@ import (
 	"fmt"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -16,7 +18,7 @@ import (
 type deletionKind struct{}
 
 func (deletionKind) check(e *shardpb.Entry) error {
-	if e.Removal.GetNow() == nil || e.Tenant == uncreated {
+	if e.Removal.GetNow() == nil || e.Tenant == keyspace.Uncreated {
 		return errors.New("it deletes no tenant")
 	}
 	return nil
@@ -27,38 +29,39 @@ func (deletionKind) misfit(c *change, origin pb.Region, e *shardpb.Entry) error 
 }
 
 // misfitOfRemoval is told whether the entry needs the row to be a tombstone.
-func misfitOfRemoval(t *row, origin pb.Region, e *shardpb.Entry, deleted bool) error {
-	if t.owner != origin || t.epoch != e.Epoch || t.deleted != deleted {
+func misfitOfRemoval(t *keyspace.Row, origin pb.Region, e *shardpb.Entry, deleted bool) error {
+	if t.Owner != origin || t.Epoch != e.Epoch || t.Deleted != deleted {
 		return fmt.Errorf("it is the %s of tenant %q at epoch %d, but here %s owns it at epoch %d, and deleted is %t",
-			kindName(e.Kind), e.Tenant, e.Epoch, t.owner.Name(), t.epoch, t.deleted)
+			kindName(e.Kind), e.Tenant, e.Epoch, t.Owner.Name(), t.Epoch, t.Deleted)
 	}
 	return nil
 }
 
-func (deletionKind) enact(c *change, _ *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
-	c.edit(e.Tenant).deleted = true
+func (deletionKind) enact(c *change, _ *ledgerWriter, origin pb.Region, offset uint64, e *shardpb.Entry) {
+	c.edit(e.Tenant).Deleted = true
 	c.setDeletion(e.Tenant, e.Removal.Now)
 	c.advancePurge(e.Tenant, stageDeleted, origin, offset)
 	c.sweepAgain(e.Tenant)
 }
 
-func (deletionKind) retract(c *change, _ *ledger, e *shardpb.Entry) {
-	c.edit(e.Tenant).deleted = false
+func (deletionKind) retract(c *change, _ *ledgerWriter, e *shardpb.Entry) {
+	c.edit(e.Tenant).Deleted = false
 	c.setDeletion(e.Tenant, e.Removal.Was)
 	c.purgeOf(e.Tenant).Stage = stageCondemned
 }
 
 func (c *change) setDeletion(name string, d *shardpb.Deletion) {
-	if key := c.named(schema.Deletions, name); d == nil {
+	if key := c.Named(schema.Deletions, name); d == nil {
 		c.delete(key)
 	} else {
 		c.set(key, codec.Encode(d))
 	}
 }
 
-func (deletionKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
-func (deletionKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
-func (deletionKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
-func (deletionKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
-func (deletionKind) item() itemKind                                                               { return nil }
-func (deletionKind) setting() settingKind                                                         { return nil }
+func (deletionKind) strand(*change, *ledgerWriter, *ownership.Stranding, pb.Region, *shardpb.Entry) {}
+func (deletionKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry)                         {}
+func (deletionKind) answerStranded(*change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (deletionKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
+func (deletionKind) item() itemKind                                                   { return nil }
+func (deletionKind) setting() settingKind                                             { return nil }

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -14,79 +17,81 @@ import (
 // is never retracted, and has the same effect if it is stranded.
 type erasureKind struct{}
 
-func erasure(name string, r *shardpb.Removal) *shardpb.Entry {
-	return &shardpb.Entry{Kind: shardpb.Kind_KIND_ERASURE, Tenant: name, Removal: r}
-}
-
 func (erasureKind) check(e *shardpb.Entry) error {
-	if e.Removal == nil || e.Tenant == uncreated {
+	if e.Removal == nil || e.Tenant == keyspace.Uncreated {
 		return errors.New("it erases nothing")
 	}
 	return nil
 }
 
-func (erasureKind) enact(c *change, l *ledger, _ pb.Region, _ uint64, e *shardpb.Entry) {
+func (erasureKind) enact(c *change, l *ledgerWriter, _ pb.Region, _ uint64, e *shardpb.Entry) {
 	for _, condemned := range e.Removal.Condemned {
-		c.noteCondemned(e.Tenant, identity{condemned.FirstHome, condemned.Creation})
+		tenant := keyspace.Identity{FirstHome: condemned.FirstHome, Creation: condemned.Creation}
+		c.noteCondemned(e.Tenant, tenant)
+		c.set(c.Condemned(e.Tenant, keyspace.Condemnation{Tenant: tenant, Request: e.Removal.Request}), condemnedMark)
 	}
 	for _, name := range e.Removal.Items {
 		l.erase(c, name)
 	}
 }
 
-func (k erasureKind) strand(c *change, l *ledger, _ *ownership.Stranding, origin pb.Region, e *shardpb.Entry) {
+func (k erasureKind) strand(c *change, l *ledgerWriter, _ *ownership.Stranding, origin pb.Region, e *shardpb.Entry) {
 	k.enact(c, l, origin, 0, e)
 }
 
-func (erasureKind) recover(a *audit, _ ownership.Position, e *shardpb.Entry, _ bool) {
+func (erasureKind) recover(a *salvage.Audit, _ ownership.Position, e *shardpb.Entry, _ bool) {
 	for _, condemned := range e.Removal.GetCondemned() {
-		a.setAsideCondemned(e.Tenant, identity{condemned.FirstHome, condemned.Creation})
+		a.SetAsideCondemned(e.Tenant, keyspace.Condemnation{
+			Tenant:  keyspace.Identity{FirstHome: condemned.FirstHome, Creation: condemned.Creation},
+			Request: e.Removal.Request,
+		})
 	}
 }
 
-func (c *change) noteCondemned(name string, tenant identity) {
+func (c *change) noteCondemned(name string, tenant keyspace.Identity) {
 	if c.isCondemned(name, tenant) {
 		return
 	}
-	c.set(c.named(schema.Condemned, name), condemnedMark)
-	c.set(c.condemned(name, tenant), condemnedMark)
+	c.set(c.Named(schema.Condemned, name), condemnedMark)
+	c.set(c.Condemned(name, keyspace.Condemnation{Tenant: tenant}), condemnedMark)
 	c.state.HasDeletions = true
 	c.sweepAgain(name)
 	p := c.purgeOf(name)
 	p.Removes = true
-	if t := c.current(name); t.live() && t.identity() == tenant {
+	if t := c.current(name); t.Live() && t.Identity() == tenant {
 		p.Stage = stageCondemned
 	}
 }
 
 // erase takes an item out of the ledger. The indexes keep its name and some hashes, as they do of one that is lost.
-func (l *ledger) erase(c *change, name []byte) {
+func (l *ledgerWriter) erase(c *change, name []byte) {
 	item := &shardpb.Item{}
-	found := c.load(c.item(name), item)
-	if !found || c.err != nil {
+	found := c.Load(c.Item(name), item)
+	if !found || c.Err != nil {
 		return
 	}
 	p := c.purgeOf(item.Write.Tenant)
 	p.Removes = true
-	if item.State == open && !isCreation(item) {
+	if item.State == ledger.Open && !ledger.IsCreation(item) {
 		p.UnauditedWrites++
 	}
 	l.editWatch(c, p.Tenant, func(w *shardpb.Watch) {
 		w.Creations = slices.DeleteFunc(w.Creations, func(other []byte) bool { return slices.Equal(other, name) })
-		if item.State == open {
+		if item.State == ledger.Open {
 			l.countOpen(c, item, -1)
 			w.Open--
 		}
 	})
-	if !hasOps(item.Write) {
+	if !ledger.HasOps(item.Write) {
 		c.deleteParts(name)
 	}
-	c.delete(c.item(name))
+	c.delete(c.Item(name))
 }
 
-func (erasureKind) misfit(*change, pb.Region, *shardpb.Entry) error                              { return nil }
-func (erasureKind) retract(*change, *ledger, *shardpb.Entry)                                     {}
-func (erasureKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
-func (erasureKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
-func (erasureKind) item() itemKind                                                               { return nil }
-func (erasureKind) setting() settingKind                                                         { return nil }
+func (erasureKind) misfit(*change, pb.Region, *shardpb.Entry) error        { return nil }
+func (erasureKind) retract(*change, *ledgerWriter, *shardpb.Entry)         {}
+func (erasureKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry) {}
+func (erasureKind) answerStranded(*change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (erasureKind) item() itemKind       { return nil }
+func (erasureKind) setting() settingKind { return nil }

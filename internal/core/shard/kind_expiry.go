@@ -2,6 +2,7 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -9,17 +10,18 @@ import (
 // expiryKind ends idempotency keys in both regions (expiry.go).
 type expiryKind struct{}
 
-func (expiryKind) enact(c *change, _ *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
+func (expiryKind) enact(c *change, _ *ledgerWriter, origin pb.Region, offset uint64, e *shardpb.Entry) {
 	c.enactExpiry(origin, offset, e)
 }
 
-func (expiryKind) retract(c *change, _ *ledger, e *shardpb.Entry) { c.retractExpiry(e) }
+func (expiryKind) retract(c *change, _ *ledgerWriter, e *shardpb.Entry) { c.retractExpiry(e) }
 
-func (expiryKind) check(*shardpb.Entry) error                                                   { return nil }
-func (expiryKind) misfit(*change, pb.Region, *shardpb.Entry) error                              { return nil }
-func (expiryKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
-func (expiryKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
-func (expiryKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
-func (expiryKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
-func (expiryKind) item() itemKind                                                               { return nil }
-func (expiryKind) setting() settingKind                                                         { return nil }
+func (expiryKind) check(*shardpb.Entry) error                                                     { return nil }
+func (expiryKind) misfit(*change, pb.Region, *shardpb.Entry) error                                { return nil }
+func (expiryKind) strand(*change, *ledgerWriter, *ownership.Stranding, pb.Region, *shardpb.Entry) {}
+func (expiryKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry)                         {}
+func (expiryKind) answerStranded(*change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (expiryKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
+func (expiryKind) item() itemKind                                                   { return nil }
+func (expiryKind) setting() settingKind                                             { return nil }

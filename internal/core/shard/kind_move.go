@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -9,16 +11,16 @@ import (
 // moveKind carries out or cancels an operator's order (orders.go). Its handovers change tenants' owners or homes.
 type moveKind struct{}
 
-func (moveKind) enact(c *change, _ *ledger, origin pb.Region, _ uint64, e *shardpb.Entry) {
+func (moveKind) enact(c *change, _ *ledgerWriter, origin pb.Region, _ uint64, e *shardpb.Entry) {
 	if origin != c.here {
 		c.noteOrder(origin, e, false)
 	}
 	c.countMoves(e, 1)
 }
 
-func (moveKind) retract(c *change, _ *ledger, e *shardpb.Entry) { c.countMoves(e, -1) }
+func (moveKind) retract(c *change, _ *ledgerWriter, e *shardpb.Entry) { c.countMoves(e, -1) }
 
-func (k moveKind) strand(c *change, _ *ledger, in *ownership.Stranding, origin pb.Region, e *shardpb.Entry) {
+func (k moveKind) strand(c *change, _ *ledgerWriter, in *ownership.Stranding, origin pb.Region, e *shardpb.Entry) {
 	c.noteOrder(origin, e, true)
 	in.Moves += countTenants(e.Handovers)
 	in.SettingsOf = firstNames(in.SettingsOf, k.tenantsOf(e))
@@ -26,26 +28,26 @@ func (k moveKind) strand(c *change, _ *ledger, in *ownership.Stranding, origin p
 
 // answer begins to match the open items of the tenants that were moved here. If an item crossed the move on the link,
 // then neither region was the owner when it filed the item.
-func (moveKind) answer(c *change, _ *ledger, _ *filing, e *shardpb.Entry) {
+func (moveKind) answer(c *change, _ *ledgerWriter, _ *filing, e *shardpb.Entry) {
 	if c.state.StrandedOpen == 0 {
 		return
 	}
 	for _, h := range e.Handovers {
 		passed := c.state.MatchFrom == nil || h.Tenant < string(c.state.MatchFrom)
-		if h.Owner == c.here && passed && c.watchOf(h.Tenant).Open > 0 {
+		if h.Owner == c.here && passed && c.WatchOf(h.Tenant).Open > 0 {
 			c.state.MatchFrom, c.restated = append([]byte{}, h.Tenant...), true
 		}
 	}
 }
 
-func (k moveKind) answerStranded(_ *change, _ *ledger, f *filing, p ownership.Position, e *shardpb.Entry) {
+func (k moveKind) answerStranded(_ *change, _ *ledgerWriter, f *filing, p ownership.Position, e *shardpb.Entry) {
 	if len(k.tenantsOf(e)) > 0 {
 		f.restoreLater(p, e)
 	}
 }
 
-func (moveKind) recover(a *audit, _ ownership.Position, e *shardpb.Entry, _ bool) {
-	a.setAsideSettings(e)
+func (moveKind) recover(a *salvage.Audit, _ ownership.Position, e *shardpb.Entry, _ bool) {
+	a.SetAsideSettings(e)
 }
 
 func (k moveKind) setting() settingKind { return k }
@@ -66,8 +68,8 @@ func (moveKind) spellOut(e *shardpb.Entry, d *shardpb.Decision) {
 	e.Handovers = []*shardpb.Handover{{Tenant: e.Tenant, Home: d.Home}}
 }
 
-func (moveKind) again(spelledOut *shardpb.Entry, t *row) *shardpb.Entry {
-	h := t.handOver(spelledOut.Tenant, spelledOut.Handovers[0].Home, t.owner, t.epoch)
+func (moveKind) again(spelledOut *shardpb.Entry, t *keyspace.Row) *shardpb.Entry {
+	h := t.HandOver(spelledOut.Tenant, spelledOut.Handovers[0].Home, t.Owner, t.Epoch)
 	return &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: []*shardpb.Handover{h}}
 }
 
@@ -75,11 +77,6 @@ func (c *change) countMoves(e *shardpb.Entry, sign int64) {
 	count := func(p *shardpb.WatchPeriod) { p.Moves += sign }
 	for _, s := range e.Settings {
 		c.countSetting(e, s.Tenant, count)
-	}
-	for _, h := range e.Handovers {
-		if h.Home != h.WasHome && len(e.Settings) == 0 { // The entry is from before settings were listed.
-			c.countSetting(e, h.Tenant, count)
-		}
 	}
 }
 

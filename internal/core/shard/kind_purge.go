@@ -3,7 +3,9 @@ package shard
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -28,14 +30,14 @@ var sparedByPurge = []schema.Table{
 // appendPurge is for a tombstone that this region owns.
 func (o *outboxWriter) appendPurge(c *change, p *shardpb.Purge) {
 	a, t := c.shardState, *c.current(p.Tenant)
-	t.dictionary = tenantDictionary{}
-	was := c.deletionOf(p.Tenant)
+	t.Dictionary = keyspace.TenantDictionary{}
+	was := c.DeletionOf(p.Tenant)
 	now := &shardpb.Deletion{
-		Origin: was.GetOrigin(), Offset: was.GetOffset(), Epoch: t.epoch,
+		Origin: was.GetOrigin(), Offset: was.GetOffset(), Epoch: t.Epoch,
 		EpochBumps: max(a.Outbox.EpochBumps, a.Inbox.EpochBumps), Through: c.logEnds(),
 	}
-	removal := &shardpb.Removal{Was: was, Now: now, Row: t.appendTo(nil), KeptDictionaries: p.KeptDictionaries}
-	o.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_PURGE, Tenant: p.Tenant, Epoch: t.epoch, Removal: removal})
+	removal := &shardpb.Removal{Was: was, Now: now, Row: t.AppendTo(nil), KeptDictionaries: p.KeptDictionaries}
+	o.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_PURGE, Tenant: p.Tenant, Epoch: t.Epoch, Removal: removal})
 }
 
 func (purgeKind) check(e *shardpb.Entry) error { return deletionKind{}.check(e) }
@@ -44,15 +46,15 @@ func (purgeKind) misfit(c *change, origin pb.Region, e *shardpb.Entry) error {
 	return misfitOfRemoval(c.current(e.Tenant), origin, e, true)
 }
 
-func (purgeKind) enact(c *change, l *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
+func (purgeKind) enact(c *change, l *ledgerWriter, origin pb.Region, offset uint64, e *shardpb.Entry) {
 	name := e.Tenant
-	*c.edit(name) = row{}
+	*c.edit(name) = keyspace.Row{}
 	c.handoverBytes -= HandoverBytes(name)
 	c.purged = true
 	for t := range schema.OfTenants {
 		if !slices.Contains(sparedByPurge, t) {
-			_, end := c.ofTenant(t, name)
-			c.dropWithNotes(c.named(t, name), end)
+			_, end := c.OfTenant(t, name)
+			c.dropWithNotes(c.Named(t, name), end)
 		}
 	}
 	c.dropDictionaries(name, e.Removal.KeptDictionaries)
@@ -66,8 +68,8 @@ func (purgeKind) enact(c *change, l *ledger, origin pb.Region, offset uint64, e 
 	c.advancePurge(name, stageSweep, origin, offset)
 }
 
-func (purgeKind) retract(c *change, _ *ledger, e *shardpb.Entry) {
-	*c.edit(e.Tenant) = *parseRow(e.Removal.Row)
+func (purgeKind) retract(c *change, _ *ledgerWriter, e *shardpb.Entry) {
+	*c.edit(e.Tenant) = *keyspace.ParseRow(e.Removal.Row)
 	c.handoverBytes += HandoverBytes(e.Tenant)
 	c.setDeletion(e.Tenant, e.Removal.Was)
 	c.purgeOf(e.Tenant).Stage = stageDeleted
@@ -76,9 +78,9 @@ func (purgeKind) retract(c *change, _ *ledger, e *shardpb.Entry) {
 // dropDictionaries drops those under a name, but for some.
 func (c *change) dropDictionaries(name string, kept []uint64) {
 	for i, t := range []schema.Table{schema.TenantDictionaries, schema.SpareDictionaries} {
-		start, end := c.ofTenant(t, name)
+		start, end := c.OfTenant(t, name)
 		for _, id := range slices.Sorted(slices.Values(kept)) {
-			key := c.dictionaryKeys(name, compression.ID(id))[i]
+			key := c.DictionaryKeys(name, compression.ID(id))[i]
 			c.dropWithNotes(start, key)
 			start = slices.Concat(key, []byte{0})
 		}
@@ -90,13 +92,14 @@ func (c *change) dropDictionaries(name string, kept []uint64) {
 func (c *change) dropWithNotes(start, end []byte) {
 	c.deleteRange(start, end)
 	if c.state.MayHaveStandIns {
-		c.deleteRange(c.noteOf(start), c.noteOf(end))
+		c.deleteRange(c.NoteOf(start), c.NoteOf(end))
 	}
 }
 
-func (purgeKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
-func (purgeKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
-func (purgeKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
-func (purgeKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
-func (purgeKind) item() itemKind                                                               { return nil }
-func (purgeKind) setting() settingKind                                                         { return nil }
+func (purgeKind) strand(*change, *ledgerWriter, *ownership.Stranding, pb.Region, *shardpb.Entry) {}
+func (purgeKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry)                         {}
+func (purgeKind) answerStranded(*change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (purgeKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
+func (purgeKind) item() itemKind                                                   { return nil }
+func (purgeKind) setting() settingKind                                             { return nil }

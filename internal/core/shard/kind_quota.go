@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -9,28 +11,28 @@ import (
 // quotaKind sets or removes a tenant's quota (quota.go).
 type quotaKind struct{}
 
-func (quotaKind) enact(c *change, _ *ledger, _ pb.Region, _ uint64, e *shardpb.Entry) {
-	c.edit(e.Tenant).quota = quotaOf(e.MaxBytes)
+func (quotaKind) enact(c *change, _ *ledgerWriter, _ pb.Region, _ uint64, e *shardpb.Entry) {
+	c.edit(e.Tenant).Quota = keyspace.QuotaOf(e.MaxBytes)
 	c.countSetting(e, e.Tenant, func(p *shardpb.WatchPeriod) { p.Quotas++ })
 }
 
-func (quotaKind) retract(c *change, _ *ledger, e *shardpb.Entry) {
-	c.edit(e.Tenant).quota = quotaOf(e.WasMaxBytes)
+func (quotaKind) retract(c *change, _ *ledgerWriter, e *shardpb.Entry) {
+	c.edit(e.Tenant).Quota = keyspace.QuotaOf(e.WasMaxBytes)
 	c.countSetting(e, e.Tenant, func(p *shardpb.WatchPeriod) { p.Quotas-- })
 }
 
-func (k quotaKind) strand(c *change, _ *ledger, in *ownership.Stranding, _ pb.Region, e *shardpb.Entry) {
+func (k quotaKind) strand(c *change, _ *ledgerWriter, in *ownership.Stranding, _ pb.Region, e *shardpb.Entry) {
 	in.Quotas++
 	in.SettingsOf = firstNames(in.SettingsOf, k.tenantsOf(e))
 	c.noteStrandedQuotaKey(e)
 }
 
-func (quotaKind) answerStranded(_ *change, _ *ledger, f *filing, p ownership.Position, e *shardpb.Entry) {
+func (quotaKind) answerStranded(_ *change, _ *ledgerWriter, f *filing, p ownership.Position, e *shardpb.Entry) {
 	f.restoreLater(p, e)
 }
 
-func (quotaKind) recover(a *audit, _ ownership.Position, e *shardpb.Entry, _ bool) {
-	a.setAsideSettings(e)
+func (quotaKind) recover(a *salvage.Audit, _ ownership.Position, e *shardpb.Entry, _ bool) {
+	a.SetAsideSettings(e)
 }
 
 func (k quotaKind) setting() settingKind { return k }
@@ -43,16 +45,16 @@ func (quotaKind) restore(c *change, rs *resolver, stranded *shardpb.Entry) {
 
 func (quotaKind) spellOut(e *shardpb.Entry, d *shardpb.Decision) { e.MaxBytes = d.MaxBytes }
 
-func (quotaKind) again(spelledOut *shardpb.Entry, t *row) *shardpb.Entry {
+func (quotaKind) again(spelledOut *shardpb.Entry, t *keyspace.Row) *shardpb.Entry {
 	return &shardpb.Entry{
 		Kind:        shardpb.Kind_KIND_QUOTA,
 		Tenant:      spelledOut.Tenant,
 		MaxBytes:    spelledOut.MaxBytes,
-		WasMaxBytes: t.quota.maxBytes(),
+		WasMaxBytes: t.Quota.MaxBytes(),
 	}
 }
 
-func (quotaKind) check(*shardpb.Entry) error                       { return nil }
-func (quotaKind) misfit(*change, pb.Region, *shardpb.Entry) error  { return nil }
-func (quotaKind) answer(*change, *ledger, *filing, *shardpb.Entry) {}
-func (quotaKind) item() itemKind                                   { return nil }
+func (quotaKind) check(*shardpb.Entry) error                             { return nil }
+func (quotaKind) misfit(*change, pb.Region, *shardpb.Entry) error        { return nil }
+func (quotaKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry) {}
+func (quotaKind) item() itemKind                                         { return nil }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -10,7 +11,7 @@ import (
 // epoch bumps, and the survivor passes its handovers as it does any rival's.
 type raiseKind struct{}
 
-func (raiseKind) enact(c *change, _ *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
+func (raiseKind) enact(c *change, _ *ledgerWriter, origin pb.Region, offset uint64, e *shardpb.Entry) {
 	log := c.shardState.Log(origin)
 	if e.EpochBumps > log.EpochBumps {
 		log.BumpedOffset = offset
@@ -22,12 +23,13 @@ func (raiseKind) enact(c *change, _ *ledger, origin pb.Region, offset uint64, e 
 	log.EpochBumps, c.restated = max(log.EpochBumps, e.EpochBumps), true
 }
 
-func (raiseKind) check(*shardpb.Entry) error                                                   { return nil }
-func (raiseKind) misfit(*change, pb.Region, *shardpb.Entry) error                              { return nil }
-func (raiseKind) retract(*change, *ledger, *shardpb.Entry)                                     {}
-func (raiseKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
-func (raiseKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
-func (raiseKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
-func (raiseKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
-func (raiseKind) item() itemKind                                                               { return nil }
-func (raiseKind) setting() settingKind                                                         { return nil }
+func (raiseKind) check(*shardpb.Entry) error                                                     { return nil }
+func (raiseKind) misfit(*change, pb.Region, *shardpb.Entry) error                                { return nil }
+func (raiseKind) retract(*change, *ledgerWriter, *shardpb.Entry)                                 {}
+func (raiseKind) strand(*change, *ledgerWriter, *ownership.Stranding, pb.Region, *shardpb.Entry) {}
+func (raiseKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry)                         {}
+func (raiseKind) answerStranded(*change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (raiseKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
+func (raiseKind) item() itemKind                                                   { return nil }
+func (raiseKind) setting() settingKind                                             { return nil }

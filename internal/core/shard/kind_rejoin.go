@@ -2,6 +2,7 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -9,22 +10,23 @@ import (
 // rejoinKind follows all that a takeover has stranded, once that is undone (rejoin.go) or replaced (staging.go).
 type rejoinKind struct{}
 
-func (rejoinKind) enact(c *change, l *ledger, _ pb.Region, _ uint64, e *shardpb.Entry) {
+func (rejoinKind) enact(c *change, l *ledgerWriter, _ pb.Region, _ uint64, e *shardpb.Entry) {
 	l.recordLoss(c, e)
 	c.noteFork()
 	c.state.KeyDoubts, c.restated = nil, true // the ledger now tells the retry of a stranded write from a repeat
 }
 
 // strand keeps the loss, since what was lost stays lost, whatever became of the entry that says so.
-func (rejoinKind) strand(c *change, l *ledger, _ *ownership.Stranding, _ pb.Region, e *shardpb.Entry) {
+func (rejoinKind) strand(c *change, l *ledgerWriter, _ *ownership.Stranding, _ pb.Region, e *shardpb.Entry) {
 	l.recordLoss(c, e)
 }
 
-func (rejoinKind) check(*shardpb.Entry) error                                                   { return nil }
-func (rejoinKind) misfit(*change, pb.Region, *shardpb.Entry) error                              { return nil }
-func (rejoinKind) retract(*change, *ledger, *shardpb.Entry)                                     {}
-func (rejoinKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
-func (rejoinKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
-func (rejoinKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
-func (rejoinKind) item() itemKind                                                               { return nil }
-func (rejoinKind) setting() settingKind                                                         { return nil }
+func (rejoinKind) check(*shardpb.Entry) error                             { return nil }
+func (rejoinKind) misfit(*change, pb.Region, *shardpb.Entry) error        { return nil }
+func (rejoinKind) retract(*change, *ledgerWriter, *shardpb.Entry)         {}
+func (rejoinKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry) {}
+func (rejoinKind) answerStranded(*change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (rejoinKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
+func (rejoinKind) item() itemKind                                                   { return nil }
+func (rejoinKind) setting() settingKind                                             { return nil }

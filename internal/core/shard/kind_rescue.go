@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -22,38 +23,38 @@ func (rescueKind) check(e *shardpb.Entry) error {
 		if item.Write == nil {
 			return errors.New("it files an item that has no entry")
 		}
-		known.check(checkEntry(item.Write))
+		known.Check(checkEntry(item.Write))
 	}
-	return known.err
+	return known.Err
 }
 
-func (rescueKind) enact(c *change, l *ledger, _ pb.Region, _ uint64, e *shardpb.Entry) {
+func (rescueKind) enact(c *change, l *ledgerWriter, _ pb.Region, _ uint64, e *shardpb.Entry) {
 	l.enactRescue(c, e)
 }
 
-func (rescueKind) strand(c *change, l *ledger, _ *ownership.Stranding, _ pb.Region, e *shardpb.Entry) {
+func (rescueKind) strand(c *change, l *ledgerWriter, _ *ownership.Stranding, _ pb.Region, e *shardpb.Entry) {
 	l.enactRescue(c, e)
 }
 
-func (rescueKind) answer(c *change, l *ledger, f *filing, e *shardpb.Entry) {
+func (rescueKind) answer(c *change, l *ledgerWriter, f *filing, e *shardpb.Entry) {
 	l.noteRescued(c, f, e)
 }
 
-func (rescueKind) answerStranded(c *change, l *ledger, f *filing, _ ownership.Position, e *shardpb.Entry) {
+func (rescueKind) answerStranded(c *change, l *ledgerWriter, f *filing, _ ownership.Position, e *shardpb.Entry) {
 	l.noteRescued(c, f, e)
 }
 
 // recover leaves the items to the audit of the ledger, unless its pages may be destroyed too.
-func (rescueKind) recover(a *audit, _ ownership.Position, e *shardpb.Entry, found bool) {
+func (rescueKind) recover(a *salvage.Audit, _ ownership.Position, e *shardpb.Entry, found bool) {
 	if !found {
 		return
 	}
 	for _, item := range slices.Concat(e.Rescued, e.Deferred) {
-		a.setAside(item)
+		a.SetAside(item)
 	}
 }
 
 func (rescueKind) misfit(*change, pb.Region, *shardpb.Entry) error { return nil }
-func (rescueKind) retract(*change, *ledger, *shardpb.Entry)        {}
+func (rescueKind) retract(*change, *ledgerWriter, *shardpb.Entry)  {}
 func (rescueKind) item() itemKind                                  { return nil }
 func (rescueKind) setting() settingKind                            { return nil }

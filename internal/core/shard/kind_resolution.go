@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -10,18 +12,19 @@ import (
 // idempotency key of a quota (quota_history.go).
 type resolutionKind struct{}
 
-func (resolutionKind) enact(c *change, l *ledger, _ pb.Region, _ uint64, e *shardpb.Entry) {
+func (resolutionKind) enact(c *change, l *ledgerWriter, _ pb.Region, _ uint64, e *shardpb.Entry) {
 	l.empty(c, e, false)
 }
 
-func (resolutionKind) strand(c *change, l *ledger, _ *ownership.Stranding, _ pb.Region, e *shardpb.Entry) {
+func (resolutionKind) strand(c *change, l *ledgerWriter, _ *ownership.Stranding, _ pb.Region, e *shardpb.Entry) {
 	l.noteStrandedDiscards(c, e)
 	l.empty(c, e, true)
 }
 
-func (resolutionKind) answerStranded(c *change, l *ledger, f *filing, p ownership.Position, e *shardpb.Entry) {
+func (resolutionKind) answerStranded(c *change, l *ledgerWriter, f *filing, p ownership.Position, e *shardpb.Entry) {
 	for _, r := range e.Resolutions {
-		if item := (&shardpb.Item{}); r.State == discarded && c.load(c.item(r.Item), item) && item.State == open {
+		if item := (&shardpb.Item{}); r.State == ledger.Discarded && c.Load(c.Item(r.Item), item) &&
+			item.State == ledger.Open {
 			l.noteIfDecided(c, f, item)
 		}
 	}
@@ -31,18 +34,15 @@ func (resolutionKind) answerStranded(c *change, l *ledger, f *filing, p ownershi
 }
 
 // recover only notes which entry closed each item. A discard is set aside from the ledger, which outlasts the entry.
-func (resolutionKind) recover(a *audit, p ownership.Position, e *shardpb.Entry, found bool) {
-	if found || p.Origin != a.own.Region {
-		return
-	}
-	for _, r := range e.Resolutions {
-		a.resolvedAt[string(r.Item)] = place{p.Incarnation, p.Offset}
+func (resolutionKind) recover(a *salvage.Audit, p ownership.Position, e *shardpb.Entry, found bool) {
+	if !found {
+		a.NoteResolutions(p, e)
 	}
 }
 
-func (resolutionKind) check(*shardpb.Entry) error                       { return nil }
-func (resolutionKind) misfit(*change, pb.Region, *shardpb.Entry) error  { return nil }
-func (resolutionKind) retract(*change, *ledger, *shardpb.Entry)         {}
-func (resolutionKind) answer(*change, *ledger, *filing, *shardpb.Entry) {}
-func (resolutionKind) item() itemKind                                   { return nil }
-func (resolutionKind) setting() settingKind                             { return nil }
+func (resolutionKind) check(*shardpb.Entry) error                             { return nil }
+func (resolutionKind) misfit(*change, pb.Region, *shardpb.Entry) error        { return nil }
+func (resolutionKind) retract(*change, *ledgerWriter, *shardpb.Entry)         {}
+func (resolutionKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry) {}
+func (resolutionKind) item() itemKind                                         { return nil }
+func (resolutionKind) setting() settingKind                                   { return nil }

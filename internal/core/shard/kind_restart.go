@@ -2,6 +2,7 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -9,13 +10,14 @@ import (
 // restartKind has no effect. It begins a span of its log, or stands in a salvage for an entry that was destroyed.
 type restartKind struct{}
 
-func (restartKind) check(*shardpb.Entry) error                                                   { return nil }
-func (restartKind) misfit(*change, pb.Region, *shardpb.Entry) error                              { return nil }
-func (restartKind) enact(*change, *ledger, pb.Region, uint64, *shardpb.Entry)                    {}
-func (restartKind) retract(*change, *ledger, *shardpb.Entry)                                     {}
-func (restartKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
-func (restartKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
-func (restartKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
-func (restartKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
-func (restartKind) item() itemKind                                                               { return nil }
-func (restartKind) setting() settingKind                                                         { return nil }
+func (restartKind) check(*shardpb.Entry) error                                                     { return nil }
+func (restartKind) misfit(*change, pb.Region, *shardpb.Entry) error                                { return nil }
+func (restartKind) enact(*change, *ledgerWriter, pb.Region, uint64, *shardpb.Entry)                {}
+func (restartKind) retract(*change, *ledgerWriter, *shardpb.Entry)                                 {}
+func (restartKind) strand(*change, *ledgerWriter, *ownership.Stranding, pb.Region, *shardpb.Entry) {}
+func (restartKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry)                         {}
+func (restartKind) answerStranded(*change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (restartKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
+func (restartKind) item() itemKind                                                   { return nil }
+func (restartKind) setting() settingKind                                             { return nil }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -9,13 +10,14 @@ import (
 // salvageKind has no effect. It marks where a survivor filed what its peer shard handed over (reseed.go).
 type salvageKind struct{}
 
-func (salvageKind) check(*shardpb.Entry) error                                                   { return nil }
-func (salvageKind) misfit(*change, pb.Region, *shardpb.Entry) error                              { return nil }
-func (salvageKind) enact(*change, *ledger, pb.Region, uint64, *shardpb.Entry)                    {}
-func (salvageKind) retract(*change, *ledger, *shardpb.Entry)                                     {}
-func (salvageKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
-func (salvageKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
-func (salvageKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
-func (salvageKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
-func (salvageKind) item() itemKind                                                               { return nil }
-func (salvageKind) setting() settingKind                                                         { return nil }
+func (salvageKind) check(*shardpb.Entry) error                                                     { return nil }
+func (salvageKind) misfit(*change, pb.Region, *shardpb.Entry) error                                { return nil }
+func (salvageKind) enact(*change, *ledgerWriter, pb.Region, uint64, *shardpb.Entry)                {}
+func (salvageKind) retract(*change, *ledgerWriter, *shardpb.Entry)                                 {}
+func (salvageKind) strand(*change, *ledgerWriter, *ownership.Stranding, pb.Region, *shardpb.Entry) {}
+func (salvageKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry)                         {}
+func (salvageKind) answerStranded(*change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (salvageKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
+func (salvageKind) item() itemKind                                                   { return nil }
+func (salvageKind) setting() settingKind                                             { return nil }

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -12,14 +14,14 @@ import (
 // takeoverKind opens a term, and takes the other region's tenants (takeover.go, claims.go).
 type takeoverKind struct{}
 
-func (takeoverKind) enact(c *change, l *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
+func (takeoverKind) enact(c *change, l *ledgerWriter, origin pb.Region, offset uint64, e *shardpb.Entry) {
 	c.state.Takeovers = append(c.state.Takeovers, &takeoverRecord{
 		Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers),
 		UnixMs: e.UnixMs, ForgottenEpochs: e.ForgottenEpochs,
 	})
 	if e.ClaimRule != nil {
 		c.lastTakeover().ClaimRule = e.ClaimRule.CloneVT()
-		c.lastTakeover().ClaimFrom = new(uncreated)
+		c.lastTakeover().ClaimFrom = new(keyspace.Uncreated)
 	}
 	c.noteClaimant()
 	l.recordLoss(c, e)
@@ -37,18 +39,19 @@ func (takeoverKind) enact(c *change, l *ledger, origin pb.Region, offset uint64,
 	c.shardState.Outbox.EpochBumps, c.shardState.Inbox.EpochBumps = e.EpochBumps, e.EpochBumps
 }
 
-func (takeoverKind) retract(c *change, l *ledger, e *shardpb.Entry) {
+func (takeoverKind) retract(c *change, l *ledgerWriter, e *shardpb.Entry) {
 	c.state.Takeovers = slices.DeleteFunc(c.state.Takeovers, func(t *takeoverRecord) bool { return t.Term == e.Term })
 	c.noteClaimant()
 	l.unwatchTenants(c, c.claimedBy(e), e.Term)
 	c.retractExpiry(e)
 }
 
-func (takeoverKind) check(*shardpb.Entry) error                                                   { return nil }
-func (takeoverKind) misfit(*change, pb.Region, *shardpb.Entry) error                              { return nil }
-func (takeoverKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
-func (takeoverKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
-func (takeoverKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
-func (takeoverKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
-func (takeoverKind) item() itemKind                                                               { return nil }
-func (takeoverKind) setting() settingKind                                                         { return nil }
+func (takeoverKind) check(*shardpb.Entry) error                                                     { return nil }
+func (takeoverKind) misfit(*change, pb.Region, *shardpb.Entry) error                                { return nil }
+func (takeoverKind) strand(*change, *ledgerWriter, *ownership.Stranding, pb.Region, *shardpb.Entry) {}
+func (takeoverKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry)                         {}
+func (takeoverKind) answerStranded(*change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (takeoverKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
+func (takeoverKind) item() itemKind                                                   { return nil }
+func (takeoverKind) setting() settingKind                                             { return nil }

@@ -11,7 +11,9 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -56,12 +58,11 @@ func TestAReplicaThatAloneHasAnUnknownKindIsNotGivenUp(t *testing.T) {
 	group, own := east.ShardState().CloneVT(), east.ShardState().CloneVT()
 	own.Outbox.End++
 	batch := east.group.Store().Batch()
-	batch.Set(east.keys.log(pb.East).key(own.Outbox.End), runOf(&shardpb.Entry{Kind: shardpb.Kind(len(kinds))}))
-	a := newAudit(*east.source(batch), replica.OldKeys{}, group, func(uint64, []byte) {})
-	a.own = own
-	a.auditLog(pb.East)
-	if !errors.Is(a.failure, errUnknownKind) {
-		t.Fatalf("the audit ended with %v", a.failure)
+	batch.Set(east.keys.Log(pb.East).Key(own.Outbox.End), runOf(&shardpb.Entry{Kind: shardpb.Kind(len(kinds))}))
+	old := replica.OldKeys{Unindexed: func() bool { return false }}
+	a := salvage.NewAudit(east.source(batch).Source, everyKind{}, old, group, func(uint64, []byte) {})
+	if err := a.OfLive(own); !errors.Is(err, keyspace.ErrUnknownKind) {
+		t.Fatalf("the audit ended with %v", err)
 	}
 }
 
@@ -83,7 +84,7 @@ func TestEveryCommandIsRescuedOrKnownNotToBe(t *testing.T) {
 	}
 	east, _ := peerShards(t)
 	unknown := []replica.Proposal{{Data: codec.Encode(&shardpb.Command{Id: 1})}}
-	if err := east.Extract(unknown, nil); !errors.Is(err, errUnknownKind) {
+	if err := east.Extract(unknown, nil); !errors.Is(err, keyspace.ErrUnknownKind) {
 		t.Errorf("the rescue of an unknown command ended with %v", err)
 	}
 }
@@ -156,7 +157,7 @@ var kindStories = []kindStory{
 	{name: "a quota whose key is used again", kind: shardpb.Kind_KIND_QUOTA, append: func(east *lone) {
 		east.setQuota("key", 1000)
 		east.inOneBatch(func(c *change) {
-			c.deleteRange(c.table(schema.IdempotencyRecords)) // as after some hours
+			c.deleteRange(c.Table(schema.IdempotencyRecords)) // as after some hours
 			c.batch.Commit()
 		})
 		east.setQuota("key", 1000)
@@ -175,7 +176,7 @@ var kindStories = []kindStory{
 		},
 	},
 	{name: "an erasure", kind: shardpb.Kind_KIND_ERASURE, lasts: true, append: func(east *lone) {
-		east.condemn("newco", identity{pb.East, 7})
+		east.condemn("newco", keyspace.Identity{FirstHome: pb.East, Creation: 7})
 	}},
 	{
 		name: "a deletion", kind: shardpb.Kind_KIND_DELETION,
@@ -209,7 +210,7 @@ var kindStories = []kindStory{
 
 func (l *lone) moveAcme(to pb.Region) {
 	order := l.ShardState().Outbox.End<<2 | uint64(l.region)
-	move := &shardpb.Move{Order: order, To: to, Tenants: []string{"acme"}, DecidesHomes: true, Logged: true}
+	move := &shardpb.Move{Order: order, To: to, Tenants: []string{"acme"}, DecidesHomes: true}
 	if e := l.do(&shardpb.Command{Body: &shardpb.Command_Move{Move: move}}).GetError(); e != nil {
 		l.t.Fatal(e)
 	}
@@ -219,8 +220,8 @@ func (l *lone) moveAcme(to pb.Region) {
 func (l *lone) inOneBatch(do func(c *change)) {
 	c := l.change(l.group.Store().Batch())
 	do(c)
-	if c.err != nil {
-		l.t.Fatal(c.err)
+	if c.Err != nil {
+		l.t.Fatal(c.Err)
 	}
 }
 
@@ -378,7 +379,7 @@ func TestEveryKindLeavesTheRegionsWithTheSameTables(t *testing.T) {
 				finishPurges(east, west)
 				west.sharedTables().require(t, "in East", east.sharedTables())
 				for table := schema.First; table <= schema.Last; table++ {
-					if !table.Declared() && east.source(east.group.Store()).hasKeys(east.keys.table(table)) {
+					if !table.Declared() && east.source(east.group.Store()).hasKeys(east.keys.Table(table)) {
 						t.Errorf("table %q has keys, and is not declared", byte(table))
 					}
 				}

@@ -3,7 +3,9 @@ package shard
 import (
 	"fmt"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -14,40 +16,42 @@ type writeKind struct{}
 
 func (writeKind) misfit(c *change, origin pb.Region, e *shardpb.Entry) error {
 	t := c.current(e.Tenant)
-	if t.owner != origin || e.Epoch != t.epoch || e.Seq != t.seq+1 {
+	if t.Owner != origin || e.Epoch != t.Epoch || e.Seq != t.Seq+1 {
 		return fmt.Errorf("it writes tenant %q at epoch %d, seq %d, but here %s owns it at epoch %d, seq %d",
-			e.Tenant, e.Epoch, e.Seq, t.owner.Name(), t.epoch, t.seq)
+			e.Tenant, e.Epoch, e.Seq, t.Owner.Name(), t.Epoch, t.Seq)
 	}
 	return nil
 }
 
-func (writeKind) enact(c *change, l *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
+func (writeKind) enact(c *change, l *ledgerWriter, origin pb.Region, offset uint64, e *shardpb.Entry) {
 	t := c.edit(e.Tenant)
 	c.mustFollow(t, e)
 	for _, op := range e.Ops {
 		var stored []byte
 		if len(op.Value) > 0 {
-			t.largest = max(t.largest, uint64(compression.Size(op.Value)))
-			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(c.scratch())
+			t.Largest = max(t.Largest, uint64(compression.Size(op.Value)))
+			stored = keyspace.Record{Origin: origin, Offset: offset, Epoch: e.Epoch, Seq: e.Seq, Compressed: op.Value}.AppendTo(c.scratch())
 		}
 		c.setRecord(e.Tenant, op.Key, stored)
 	}
 	l.keepTombstones(c, e)
 	c.keepMarks(e, 1)
-	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
-	t.dictionary.enact(origin, offset, e)
-	t.size.add(size{e.RecordsAdded, e.BytesAdded})
+	t.Seq = e.Seq
+	t.LastOrigin = origin
+	t.LastOffset = offset
+	t.Dictionary.Enact(origin, offset, e)
+	t.Size.Add(keyspace.Size{Records: e.RecordsAdded, Bytes: e.BytesAdded})
 	if e.IdempotencyKey != "" {
-		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{
-			fingerprint: e.Fingerprint, origin: origin, offset: offset, epoch: e.Epoch, seq: e.Seq, replaced: e.Replaced,
-			unixSeconds: uint64(max(e.UnixMs, 0) / 1000), results: string(e.Asked.GetResults()),
+		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), keyspace.IdempotencyRecord{
+			Fingerprint: e.Fingerprint, Origin: origin, Offset: offset, Epoch: e.Epoch, Seq: e.Seq, Replaced: e.Replaced,
+			UnixSeconds: uint64(max(e.UnixMs, 0) / 1000), Results: string(e.Asked.GetResults()),
 		})
 		c.dateKey(origin, offset, e)
 		l.keepRetry(c, e)
 	}
 }
 
-func (writeKind) retract(c *change, l *ledger, e *shardpb.Entry) {
+func (writeKind) retract(c *change, l *ledgerWriter, e *shardpb.Entry) {
 	for i, op := range e.Ops {
 		// The write that is referred to is undone later, and sets the record then. Nobody reads meanwhile.
 		if _, refers := reference(e.Undo.Before[i]); !refers {
@@ -57,32 +61,32 @@ func (writeKind) retract(c *change, l *ledger, e *shardpb.Entry) {
 	l.dropTombstones(c, e)
 	c.keepMarks(e, -1)
 	t := c.edit(e.Tenant)
-	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
-	t.dictionary.retract(e)
-	t.size.subtract(size{e.RecordsAdded, e.BytesAdded})
+	t.Seq = e.Seq - 1
+	t.LastOrigin = e.Undo.LastOrigin
+	t.LastOffset = e.Undo.LastOffset
+	t.Dictionary.Retract(e)
+	t.Size.Subtract(keyspace.Size{Records: e.RecordsAdded, Bytes: e.BytesAdded})
 	if e.IdempotencyKey != "" {
 		c.dropIdempotencyRecord(e.Tenant, idempotencyRecordKey(e))
 		l.dropRetry(c, e)
 	}
 }
 
-func (writeKind) strand(_ *change, _ *ledger, in *ownership.Stranding, _ pb.Region, _ *shardpb.Entry) {
+func (writeKind) strand(_ *change, _ *ledgerWriter, in *ownership.Stranding, _ pb.Region, _ *shardpb.Entry) {
 	in.Writes++
 }
 
-func (writeKind) recover(a *audit, p ownership.Position, e *shardpb.Entry, found bool) {
-	a.setAsideEntry(p, e, found)
+func (writeKind) recover(a *salvage.Audit, p ownership.Position, e *shardpb.Entry, found bool) {
+	a.SetAsideEntry(p, e, found)
 }
 
 func (k writeKind) item() itemKind { return k }
 
-func (writeKind) hasSeq() bool { return true }
-
 func (writeKind) name(*shardpb.Entry) {}
 
-func (writeKind) index(c *change, l *ledger, name []byte, item *shardpb.Item) {
+func (writeKind) index(c *change, l *ledgerWriter, name []byte, item *shardpb.Item) {
 	l.watchItem(c, item, func(w *shardpb.Watch) { addToFork(w, item) })
-	l.addNamesake(c, hashKey(item.Write.Tenant, replayKey(item)), name)
+	l.addNamesake(c, keyspace.HashKey(item.Write.Tenant, replayKey(item)), name)
 	l.listPiece(c, item)
 	l.keepEarlierRetry(c, item)
 	c.noteFiledDeletes(name, item.Write)
@@ -112,15 +116,15 @@ func (writeKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdict, 
 	name := item.Write.Tenant
 	tenant := c.current(name)
 	anothers := c.mayBeAnothersTenant(item, tenant)
-	stray := c.isStray(c.original(item), c.watchOf(name), tenant)
+	stray := c.isStray(c.original(item), c.WatchOf(name), tenant)
 	conflict := v.refusal(r.Request)
 	if (r.Request.Force || v.conflict == conflictGuard) && c.excludedByResolves(item, c) {
 		conflict = pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", conflictGuard.Explain(""))
 	}
 	switch {
-	case c.metHidden:
+	case c.MetHidden:
 		return errRestsOnHidden()
-	case !tenant.exists():
+	case !tenant.Exists():
 		return c.errTenantUndone(item)
 	case conflict != nil:
 		return conflict
@@ -138,7 +142,7 @@ func (writeKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdict, 
 
 // setRecord stores a record, or deletes it if stored is empty.
 func (c *change) setRecord(tenant, name string, stored []byte) {
-	if key := c.appendRecord(c.keyRoom[:0], tenant, name); len(stored) == 0 {
+	if key := c.AppendRecord(c.keyRoom[:0], tenant, name); len(stored) == 0 {
 		c.delete(key)
 	} else {
 		c.set(key, stored)
@@ -146,7 +150,8 @@ func (c *change) setRecord(tenant, name string, stored []byte) {
 	}
 }
 
-func (writeKind) check(*shardpb.Entry) error                                                   { return nil }
-func (writeKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
-func (writeKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
-func (writeKind) setting() settingKind                                                         { return nil }
+func (writeKind) check(*shardpb.Entry) error                             { return nil }
+func (writeKind) answer(*change, *ledgerWriter, *filing, *shardpb.Entry) {}
+func (writeKind) answerStranded(*change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (writeKind) setting() settingKind { return nil }

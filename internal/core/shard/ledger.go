@@ -3,12 +3,10 @@ package shard
 import (
 	"bytes"
 	"cmp"
-	"encoding/base64"
-	"encoding/binary"
 	"slices"
 	"strings"
 
-	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -18,94 +16,27 @@ import (
 // The ledger is the same in both regions because each files an entry from the entry alone, and
 // because an item changes state only by an entry in the log of the tenant's owner.
 
-const (
-	open       = pb.StrandedState_STRANDED_STATE_OPEN
-	replayed   = pb.StrandedState_STRANDED_STATE_REPLAYED
-	discarded  = pb.StrandedState_STRANDED_STATE_DISCARDED
-	superseded = pb.StrandedState_STRANDED_STATE_SUPERSEDED
-)
-
-// itemName sorts a tenant's items in the order they were written. In base64 it is the item's id.
-func itemName(p ownership.Position, e *shardpb.Entry) []byte {
-	return binary.AppendUvarint(binary.BigEndian.AppendUint64(itemPrefix(e.Tenant, e.Epoch, e.Seq), p.Incarnation), p.Offset)
-}
-
-func itemPrefix(tenant string, epoch, seq uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append([]byte(tenant), 0), epoch), seq)
-}
-
-// awaitsReplay reports whether a tenant's write is in the ledger, and has not been made again.
-func (s *source) awaitsReplay(tenant string, p itemPlace) (awaits bool) {
-	s.scan(s.item(itemPrefix(tenant, p.epoch, p.seq)), s.item(itemPrefix(tenant, p.epoch, p.seq+1)), func(_, value []byte) bool {
-		var item shardpb.Item
-		s.check(item.UnmarshalVTUnsafe(value))
-		awaits = item.Offset == p.offset && (item.State == open || item.State == discarded)
-		return !awaits
-	})
-	return awaits
-}
-
-// itemPlace is where a write stood in its tenant's order and in its log. Both a stored record and an
-// item have it, so it links a stranded write to the one that it overwrote.
-type itemPlace struct{ epoch, seq, offset uint64 }
-
-// epochOf reads the epoch that itemName wrote.
-func epochOf(name []byte) uint64 {
-	_, numbers, _ := bytes.Cut(name, []byte{0})
-	return binary.BigEndian.Uint64(numbers)
-}
-
-func placeOf(item *shardpb.Item) itemPlace {
-	return itemPlace{item.Write.Epoch, item.Write.Seq, item.Offset}
-}
-
-// branchOf is the same for the items that one takeover cut off one region's log. They may be of several
-// epochs and terms, if that region had taken over in turn and then lost to its rival.
-func branchOf(item *shardpb.Item) []byte {
-	return binary.AppendUvarint([]byte{byte(item.Origin)}, item.StrandedBy)
-}
-
-func sameBranch(a, b *shardpb.Item) bool { return a.Origin == b.Origin && a.StrandedBy == b.StrandedBy }
-
-// strandedBy returns the term of the takeover that cut a branch off.
-func strandedBy(branch []byte) (term uint64) {
-	uvarints(branch[1:], &term)
-	return term
-}
-
-var idSpelling = base64.RawURLEncoding.Strict()
-
-func parseItemID(id string) (name []byte, tenant string, ok bool) {
-	name, err := idSpelling.DecodeString(id)
-	tenant, _, ok = strings.Cut(string(name), "\x00")
-	return name, tenant, ok && err == nil && tenant != uncreated
-}
-
 // TenantOfStranded returns the tenant of the ledger's item with this id.
 func TenantOfStranded(id string) (string, bool) {
-	_, tenant, ok := parseItemID(id)
+	_, tenant, ok := ledger.ParseID(id)
 	return tenant, ok
 }
 
 // CompareStranded orders the ids of a tenant's items as the ledger lists them: in the order they were written.
 func CompareStranded(a, b string) int {
-	first, _, _ := parseItemID(a)
-	second, _, _ := parseItemID(b)
+	first, _, _ := ledger.ParseID(a)
+	second, _, _ := ledger.ParseID(b)
 	return slices.Compare(first, second)
 }
 
-func itemPosition(item *shardpb.Item) ownership.Position {
-	return stamped(item.Origin, item.Offset, item.Write)
-}
-
-// ledger keeps the stranded writes, with their index by idempotency key, and watches what happens to their tenants
+// ledgerWriter keeps the stranded writes, with their index by idempotency key, and watches what happens to their tenants
 // so that conflicts can be judged. It decides nothing: the resolver does that.
-type ledger struct {
+type ledgerWriter struct {
 	filed *bloomFilter // of namesakes
 }
 
 // file counts a stranded entry and, if the ledger keeps its kind, puts it there and returns its item.
-func (l *ledger) file(c *change, in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
+func (l *ledgerWriter) file(c *change, in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	c.restated = true
 	k := c.kindOf(e.Kind)
 	k.strand(c, l, in, p.Origin, e)
@@ -122,10 +53,10 @@ func strandedItem(in *ownership.Stranding, p ownership.Position, e *shardpb.Entr
 	return &shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term}
 }
 
-func (l *ledger) addItem(c *change, item *shardpb.Item) *shardpb.Item {
-	name, e := nameOf(item), item.Write
-	item.State = open
-	if i := slices.IndexFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return r.State == replayed }); i >= 0 {
+func (l *ledgerWriter) addItem(c *change, item *shardpb.Item) *shardpb.Item {
+	name, e := ledger.NameOf(item), item.Write
+	item.State = ledger.Open
+	if i := slices.IndexFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return r.State == ledger.Replayed }); i >= 0 {
 		item.ReplayOf = e.Resolutions[i].Item
 	}
 	e.Resolutions = nil
@@ -140,9 +71,9 @@ func (l *ledger) addItem(c *change, item *shardpb.Item) *shardpb.Item {
 }
 
 // countOpen counts an item as open, or with a sign of -1 as closed.
-func (l *ledger) countOpen(c *change, item *shardpb.Item, sign int) {
+func (l *ledgerWriter) countOpen(c *change, item *shardpb.Item, sign int) {
 	c.state.StrandedOpen += uint64(sign)
-	if isCreation(item) {
+	if ledger.IsCreation(item) {
 		c.state.CreationsOpen += uint64(sign)
 	}
 }
@@ -166,7 +97,7 @@ func (f *filing) noteBase(tenant string, base uint64) {
 }
 
 // fileReceived files an entry that came from the other region and that a takeover stranded.
-func (l *ledger) fileReceived(c *change, f *filing, p ownership.Position, by ownership.Term, e *shardpb.Entry) {
+func (l *ledgerWriter) fileReceived(c *change, f *filing, p ownership.Position, by ownership.Term, e *shardpb.Entry) {
 	item := l.file(c, c.shardState.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
 	f.rivals = append(f.rivals, e.Handovers...)
 	if item != nil {
@@ -178,25 +109,25 @@ func (l *ledger) fileReceived(c *change, f *filing, p ownership.Position, by own
 }
 
 // noteIfDecided closes an item whose write was made again, or discarded, before the item reached the tenant's owner.
-func (l *ledger) noteIfDecided(c *change, f *filing, item *shardpb.Item) {
-	if c.authority(item.Write.Tenant).owner != c.here {
+func (l *ledgerWriter) noteIfDecided(c *change, f *filing, item *shardpb.Item) {
+	if c.authority(item.Write.Tenant).Owner != c.here {
 		return
 	}
-	c.metHidden = false
-	if v := c.judgeRetry(item, c); v.made && c.metHidden {
+	c.MetHidden = false
+	if v := c.judgeRetry(item, c); v.made && c.MetHidden {
 		return // The item that is missing may show that this was another write.
 	} else if v.made {
-		f.decided = append(f.decided, v.superseding(nameOf(item), ""))
+		f.decided = append(f.decided, v.superseding(ledger.NameOf(item), ""))
 	} else if original := c.discardedOriginal(item); original != nil {
-		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: discarded, Actor: original.ResolvedBy})
+		f.decided = append(f.decided, &shardpb.Resolution{Item: ledger.NameOf(item), State: ledger.Discarded, Actor: original.ResolvedBy})
 	} else if by := cmp.Or(item.StrandedDiscardBy, c.original(item).StrandedDiscardBy); by != nil {
-		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: discarded, Actor: strings.Clone(*by)}) // a scan may have lent the item
+		f.decided = append(f.decided, &shardpb.Resolution{Item: ledger.NameOf(item), State: ledger.Discarded, Actor: strings.Clone(*by)}) // a scan may have lent the item
 	}
 }
 
 // matchEarlierTerms begins to match older items with their retries, once the deposed region has rejoined.
 // It was the owner's task, and this takeover may have cut it short.
-func (l *ledger) matchEarlierTerms(c *change) {
+func (l *ledgerWriter) matchEarlierTerms(c *change) {
 	a := c.shardState
 	earlier := func(s *ownership.Stranding) bool { return s.Term < a.Term }
 	hasOlder := c.state.OpenAtTakeover || slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), earlier) // a rescued item is in no stranding
@@ -212,19 +143,19 @@ func (rs *resolver) matchStep(c *change, step *shardpb.Step) {
 		return
 	}
 	var f filing
-	start, room := c.item(c.state.MatchFrom), roomOf(step)
-	_, end := c.table(schema.Ledger)
+	start, room := c.Item(c.state.MatchFrom), roomOf(step)
+	_, end := c.Table(schema.Ledger)
 	c.state.MatchFrom, c.restated = nil, true
-	c.scan(start, end, func(key, value []byte) bool {
+	c.Scan(start, end, func(key, value []byte) bool {
 		if !room.take(len(value)) {
-			c.state.MatchFrom = bytes.Clone(c.rest(key))
+			c.state.MatchFrom = bytes.Clone(c.Rest(key))
 			return false
 		}
 		var item shardpb.Item
-		if c.check(item.UnmarshalVTUnsafe(value)); c.err == nil && item.State == open {
+		if c.Check(item.UnmarshalVTUnsafe(value)); c.Err == nil && item.State == ledger.Open {
 			rs.ledger.noteIfDecided(c, &f, &item)
 		}
-		return c.err == nil
+		return c.Err == nil
 	})
 	rs.actOn(c, &f)
 }
@@ -249,10 +180,10 @@ func (rs *resolver) actOn(c *change, f *filing) {
 	raised := map[string]bool{}
 	for _, rival := range slices.Backward(f.rivals) { // the highest epoch first
 		t := c.current(rival.Tenant)
-		imported := t.shortOf(f.bases[rival.Tenant])
-		if t.owner == c.here && t.exists() && (t.epoch < rival.Epoch || imported > 0) && !raised[rival.Tenant] {
+		imported := t.ShortOf(f.bases[rival.Tenant])
+		if t.Owner == c.here && t.Exists() && (t.Epoch < rival.Epoch || imported > 0) && !raised[rival.Tenant] {
 			// It goes no higher than it must, since the other region's takeover may have to pass it unseen.
-			h := t.handOver(rival.Tenant, t.home, c.here, ownership.NextEpoch(max(rival.Epoch, t.epoch+imported-1), c.here))
+			h := t.HandOver(rival.Tenant, t.Home, c.here, ownership.NextEpoch(max(rival.Epoch, t.Epoch+imported-1), c.here))
 			h.ImportedEpochs = imported
 			raises = append(raises, h)
 			raised[rival.Tenant] = true
@@ -263,36 +194,36 @@ func (rs *resolver) actOn(c *change, f *filing) {
 	}
 }
 
-func (l *ledger) enactResolution(c *change, r *shardpb.Resolution, unixMs int64) {
+func (l *ledgerWriter) enactResolution(c *change, r *shardpb.Resolution, unixMs int64) {
 	// The remake of a missing item is listed too, or its write would pass for the retry of a namesake.
 	deferred := l.deferResolution(c, r.Item, r, unixMs)
 	if item := l.restate(c, r, unixMs); (item != nil || deferred) && r.RemadeBy != 0 {
-		c.set(c.remake(tenantOfItem(r.Item), r.RemadeBy, r.Item), nil)
+		c.set(c.Remake(tenantOfItem(r.Item), r.RemadeBy, r.Item), nil)
 		c.memo.noteRemake(r.RemadeBy)
 	}
 }
 
-func (l *ledger) retractResolution(c *change, r *shardpb.Resolution) {
-	reopening := &shardpb.Resolution{Item: r.Item, State: open}
+func (l *ledgerWriter) retractResolution(c *change, r *shardpb.Resolution) {
+	reopening := &shardpb.Resolution{Item: r.Item, State: ledger.Open}
 	l.deferResolution(c, r.Item, reopening, 0) // The item may have been closed before it was lost.
 	if l.restate(c, reopening, 0); r.RemadeBy != 0 {
-		c.delete(c.remake(tenantOfItem(r.Item), r.RemadeBy, r.Item))
+		c.delete(c.Remake(tenantOfItem(r.Item), r.RemadeBy, r.Item))
 	}
 }
 
 // restate sets an item's state, and returns the item if the ledger has it.
-func (l *ledger) restate(c *change, r *shardpb.Resolution, unixMs int64) *shardpb.Item {
+func (l *ledgerWriter) restate(c *change, r *shardpb.Resolution, unixMs int64) *shardpb.Item {
 	name, state := r.Item, r.State
 	item := &shardpb.Item{}
-	if !c.load(c.item(name), item) {
+	if !c.Load(c.Item(name), item) {
 		return nil
 	}
 	l.editWatch(c, item.Write.Tenant, func(w *shardpb.Watch) {
-		if item.State == open {
+		if item.State == ledger.Open {
 			l.countOpen(c, item, -1)
 			w.Open--
 		}
-		if state == open {
+		if state == ledger.Open {
 			l.countOpen(c, item, 1)
 			w.Open++
 		}
@@ -304,10 +235,10 @@ func (l *ledger) restate(c *change, r *shardpb.Resolution, unixMs int64) *shardp
 	c.emptyLater()
 	item.State, item.ResolvedBy, item.ResolvedUnixMs, item.Beneath = state, r.Actor, unixMs, r.Beneath
 	item.Order, item.Displaced = r.Order, r.Displaced
-	if item.RemadeBy, item.Replaced = r.RemadeBy, r.Replaced; state == superseded {
+	if item.RemadeBy, item.Replaced = r.RemadeBy, r.Replaced; state == ledger.Superseded {
 		item.Replaced = c.replacedByRetry(item, r.Replaced)
 	}
-	c.set(c.item(name), codec.Encode(item))
+	c.store(c.Item(name), item)
 	c.restated = true
 	return item
 }
@@ -315,9 +246,9 @@ func (l *ledger) restate(c *change, r *shardpb.Resolution, unixMs int64) *shardp
 // mayList reports whether the ledger may have an item in a state, so that it is worth a scan.
 func (v *view) mayList(state pb.StrandedState) bool {
 	switch state {
-	case replayed, discarded, superseded:
+	case ledger.Replayed, ledger.Discarded, ledger.Superseded:
 		return v.strandedStates&(1<<state) != 0
-	case open:
+	case ledger.Open:
 		return v.strandedOpen > 0
 	}
 	return true

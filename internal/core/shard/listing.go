@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -27,11 +29,11 @@ func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 		return r.listDeleted(q)
 	}
 	list, p := &pb.ListTenantsResponse{}, newPage(q.Limit)
-	_, end := r.table(schema.Tenants)
-	r.scan(r.named(schema.Tenants, q.Cursor), end, func(key, value []byte) bool {
-		name, t := string(r.rest(key)), parseRow(value)
+	_, end := r.Table(schema.Tenants)
+	r.Scan(r.Named(schema.Tenants, q.Cursor), end, func(key, value []byte) bool {
+		name, t := string(r.Rest(key)), keyspace.ParseRow(value)
 		switch {
-		case name == uncreated || t.deleted || q.Owner.Valid() && t.owner != q.Owner:
+		case name == keyspace.Uncreated || t.Deleted || q.Owner.Valid() && t.Owner != q.Owner:
 		case p.take(0):
 			list.Items = append(list.Items, r.shard.describeTenant(name, t))
 		default:
@@ -42,23 +44,15 @@ func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 	return &pb.Response{Body: &pb.Response_ListTenants{ListTenants: list}}
 }
 
-// ledgerOf returns the span of a tenant's items, or of all if the name is empty.
-func (k keys) ledgerOf(tenant string) (start, end []byte) {
-	if tenant == "" {
-		return k.table(schema.Ledger)
-	}
-	return k.ofTenant(schema.Ledger, tenant)
-}
-
 func (r *reading) listStranded(q *pb.ListStrandedRequest, scope *pb.TenantScope) *pb.Response {
 	r.preferLeader()
-	start, end := r.ledgerOf(q.Tenant)
+	start, end := r.LedgerOf(q.Tenant)
 	if q.Cursor != "" {
-		name, _, ok := parseItemID(q.Cursor)
-		if !ok || bytes.Compare(r.item(name), start) < 0 {
+		name, _, ok := ledger.ParseID(q.Cursor)
+		if !ok || bytes.Compare(r.Item(name), start) < 0 {
 			return BadCursor().Response()
 		}
-		start = r.item(name)
+		start = r.Item(name)
 	}
 	if !r.view.mayList(q.State) {
 		end = start
@@ -75,30 +69,32 @@ func (r *reading) listStranded(q *pb.ListStrandedRequest, scope *pb.TenantScope)
 	return response
 }
 
-// pageOfLedger ends a page when it is full or has been enough work, even if it is still empty. It takes
-// an item larger than a page only as its first.
-// describeListed shows an item even if a record that it writes is lost, since the item may be all that can bring that back.
+// pageOfLedger ends a page when it is full or has been enough work, even if it is still empty. It takes an item larger
+// than a page only as its first. describeListed shows an item even if a record that it writes is lost, since the item
+// may be all that can bring that back.
 func (r *reading) describeListed(name []byte, item *shardpb.Item, lacksItems bool) *pb.StrandedWrite {
 	var metLost bool
-	store := r.from
-	r.from = storage.Omitting{Reader: store, Omits: func(d *engine.Damage) bool {
-		_, _, isRecord := r.recordOf(d)
+	store := r.From
+	r.From = storage.Omitting{Reader: store, Omits: func(d *engine.Damage) bool {
+		_, _, isRecord := r.RecordOf(d)
 		omits := isRecord && r.shard.group.IsLost(d)
 		metLost = metLost || omits
 		return omits
 	}}
-	r.judgingListed, r.metHidden = lacksItems, false
+	r.JudgingListed, r.MetHidden = lacksItems, false
 	described := r.describeItem(name, item, r)
-	if r.judgingListed = false; r.metHidden { // so its replay would be refused
+	r.JudgingListed = false
+	if r.MetHidden { // so its replay would be refused
 		described.Conflict, described.ConflictKey = conflictUnknown, ""
 	}
 	r.describeOps(described, item)
-	if r.from = store; metLost {
+	r.From = store
+	if metLost {
 		described.CurrentOmitted = true
 		for _, op := range described.Ops {
 			op.Current = nil
 		}
-		if item.State == open {
+		if item.State == ledger.Open {
 			described.Conflict, described.ConflictKey = conflictUnknown, ""
 		}
 	}
@@ -111,17 +107,17 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 	list, room, work := &pb.ListStrandedResponse{Complete: complete}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
 	foreign := r.foreignItems(scope, q.Tenant, r.storedRow(q.Tenant))
 	doomed := r.doomedItems()
-	r.scan(start, end, func(key, value []byte) bool {
+	r.Scan(start, end, func(key, value []byte) bool {
 		if room.full() || !work.take(len(value)) {
-			list.Next = idSpelling.EncodeToString(r.rest(key))
+			list.Next = ledger.IDSpelling.EncodeToString(r.Rest(key))
 		} else if item := r.itemAskedFor(q, value); item != nil && !foreign(item) && !doomed(item) {
-			fetched := r.fetched
-			described := r.describeListed(r.rest(key), item, lacksItems)
+			fetched := r.Fetched
+			described := r.describeListed(r.Rest(key), item, lacksItems)
 			unreadable := r.passOverLostDictionary()
 			if unreadable {
 				r.describeReadableOps(described, item)
 			}
-			work.bytes -= r.fetched - fetched
+			work.bytes -= r.Fetched - fetched
 			if size := described.SizeVT() + limits.DecodedItemBytes*(len(described.Ops)+len(described.Asked)); len(list.Items) > 0 && size > room.bytes {
 				list.Next = described.Id
 			} else {
@@ -138,15 +134,16 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 // must be asked for, since programs that know nothing of them take every item for a write.
 func (r *reading) itemAskedFor(q *pb.ListStrandedRequest, stored []byte) *shardpb.Item {
 	item := &shardpb.Item{}
-	if r.check(item.UnmarshalVTUnsafe(stored)); r.err != nil || q.State != 0 && item.State != q.State {
+	r.Check(item.UnmarshalVTUnsafe(stored))
+	if r.Err != nil || q.State != 0 && item.State != q.State {
 		return nil
 	}
-	if q.Kind != pb.KindAny && isCreation(item) != (q.Kind == pb.KindCreation) {
+	if q.Kind != pb.KindAny && ledger.IsCreation(item) != (q.Kind == pb.KindCreation) {
 		return nil
 	}
 	// The answer keeps the item's strings, and a scan reuses the bytes that they are in.
 	item.Reset()
-	r.check(item.UnmarshalVT(stored))
+	r.Check(item.UnmarshalVT(stored))
 	return item
 }
 
@@ -160,7 +157,9 @@ func (r *reading) listTakeovers() *pb.Response {
 	list := &pb.ListTakeoversResponse{}
 	for _, t := range r.view.takeovers {
 		term := ownership.Term(t.Term)
-		described := &pb.Takeover{Term: term.Number(), From: term.Survivor().Other(), Reason: t.Reason, Tenants: t.Tenants, UnixMs: t.UnixMs}
+		described := &pb.Takeover{
+			Term: term.Number(), From: term.Survivor().Other(), Reason: t.Reason, Tenants: t.Tenants, UnixMs: t.UnixMs,
+		}
 		// The deposed region's log reaches the term only with its rejoin, which follows all that was stranded.
 		described.Complete = r.view.Inbox.Head().Term >= t.Term
 		if t.Loss != nil {

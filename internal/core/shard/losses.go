@@ -9,6 +9,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -84,6 +86,16 @@ func (s *Shard) LossyRestarts(region pb.Region) (ids []string) {
 func (l *lossLog) noteReseedLoss(c *change, window *pb.LossWindow) {
 	EndWindow(window, cmp.Or(window.ToUnixMs, c.unixMs))
 	l.noteLoss(c, xxh3.Hash(codec.Encode(window)), reasonReseed, window.CloneVT())
+}
+
+// noteSurvivorsLoss is for the end of a re-seed, while the old inbox can still show that the survivor has forgotten
+// entries. The re-seed's own window may be of the other log, or from before the survivor lost its disks.
+func (l *lossLog) noteSurvivorsLoss(c *change, outbox *ownership.Log) {
+	inbox := c.shardState.Inbox
+	window := &pb.LossWindow{Log: pb.LogName(c.here.Other(), c.shard.ID), AfterOffset: inbox.Common(outbox)}
+	if window.AfterOffset < inbox.End && c.state.Loss.GetLog() != window.Log && c.afterFirstRelease {
+		l.noteReseedLoss(c, window)
+	}
 }
 
 func (l *lossLog) noteLoss(c *change, nonce uint64, cause string, window *pb.LossWindow) {
@@ -193,6 +205,7 @@ func CompareLossVersions(a, b *shardpb.LossRecord) int {
 	}
 	return cmp.Or(
 		cmp.Compare(a.GetKeysDoubtedIn(), b.GetKeysDoubtedIn()),
+		cmp.Compare(a.GetCoversLapse(), b.GetCoversLapse()),
 		cmp.Compare(x.GetWindow().GetToUnixMs(), y.GetWindow().GetToUnixMs()),
 		cmp.Compare(x.GetWindow().GetFromUnixMs(), y.GetWindow().GetFromUnixMs()),
 		cmp.Compare(x.GetWindow().GetAfterOffset(), y.GetWindow().GetAfterOffset()),
@@ -239,9 +252,9 @@ func (r *reading) listLosses() *pb.Response {
 		list.Items = append(list.Items, record.Loss.CloneVT())
 	}
 	if len(list.Items) > 0 {
-		start, end := r.table(schema.Tenants)
-		r.scan(start, end, func(key, _ []byte) bool {
-			if name := string(r.rest(key)); name != uncreated {
+		start, end := r.Table(schema.Tenants)
+		r.Scan(start, end, func(key, _ []byte) bool {
+			if name := string(r.Rest(key)); name != keyspace.Uncreated {
 				list.Items[0].Tenants = append(list.Items[0].Tenants, name)
 			}
 			return true

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -20,7 +22,8 @@ import (
 // Every replica then treats it as a stand-in, whether or not it can read the record.
 // So a put or a delete is the way forward, and all replicas apply it alike.
 
-// lostRecords returns those of a commit's records that are lost, or why the commit cannot be judged. It runs on the loop.
+// lostRecords returns those of a commit's records that are lost, or why the commit cannot be judged. It runs on the
+// loop.
 func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecord, _ *pb.Error) {
 	if !s.group.HasLostValues() {
 		return nil, nil
@@ -30,13 +33,15 @@ func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecor
 			"within reach has supplied it; try again, or use only puts and deletes", commit.Tenant)
 	}
 	for i, op := range commit.Ops {
-		switch d, writtenOff := s.group.LostValue(s.keys.record(commit.Tenant, op.Key)); {
+		switch d, writtenOff := s.group.LostValue(s.keys.Record(commit.Tenant, op.Key)); {
 		case d == nil:
 		case !writtenOff || needsRecord(op):
 			return nil, damagedRecord(op.Key)
 		default:
 			length := documentBytes(s.group.LostStart(d.Key), d.Checksum.Size)
-			lost = append(lost, &shardpb.LostRecord{Op: uint32(i), Size: d.Checksum.Size, Crc: d.Checksum.CRC, DocumentBytes: length})
+			lost = append(lost, &shardpb.LostRecord{
+				Op: uint32(i), Size: d.Checksum.Size, Crc: d.Checksum.CRC, DocumentBytes: length,
+			})
 		}
 	}
 	return lost, nil
@@ -45,12 +50,12 @@ func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecor
 // lostDictionary reports whether both copies of one of a tenant's are lost. A commit that reads documents could then
 // hold the whole shard.
 func (s *Shard) lostDictionary(tenant string) bool {
-	first, _ := s.keys.ofTenant(schema.TenantDictionaries, tenant)
+	first, _ := s.keys.OfTenant(schema.TenantDictionaries, tenant)
 	return slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool {
 		if !bytes.HasPrefix(d.Key, first) {
 			return false
 		}
-		spare, _ := s.group.LostValue(s.keys.named(schema.SpareDictionaries, string(s.keys.rest(d.Key))))
+		spare, _ := s.group.LostValue(s.keys.Named(schema.SpareDictionaries, string(s.keys.Rest(d.Key))))
 		return spare != nil
 	})
 }
@@ -59,17 +64,19 @@ func (s *Shard) lostDictionary(tenant string) bool {
 // read after a restart. Safe from any goroutine.
 func (s *Shard) onlyInMemory(tenant string, id compression.ID) bool {
 	mayBeSound := func(key []byte) bool { return !s.group.IsLost(&engine.Damage{Key: key}) }
-	return s.group.MayHaveLostValues() && !slices.ContainsFunc(s.shownBank().dictionaryKeys(tenant, id), mayBeSound)
+	return s.group.MayHaveLostValues() && !slices.ContainsFunc(s.shownBank().DictionaryKeys(tenant, id), mayBeSound)
 }
 
-// documentBytes returns the length of a record's document, given its start and its stored size, or zero if too little is left.
+// documentBytes returns the length of a record's document, given its start and its stored size, or zero if too little
+// is left.
 func documentBytes(start []byte, storedBytes uint32) uint32 {
-	if len(parseRecord(start).compressed) < 1+binary.MaxVarintLen32 { // a compressed document begins with a tag and its length
+	if len(keyspace.ParseRecord(start).Compressed) < 1+binary.MaxVarintLen32 {
+		// a compressed document begins with a tag and its length
 		return 0
 	}
 	stored := make([]byte, storedBytes)
 	copy(stored, start)
-	return uint32(compression.Size(parseRecord(stored).compressed))
+	return uint32(compression.Size(keyspace.ParseRecord(stored).Compressed))
 }
 
 func damagedRecord(key string) *pb.Error {
@@ -79,21 +86,11 @@ func damagedRecord(key string) *pb.Error {
 
 // errDamaged explains a read that has met damage.
 func (r *reading) errDamaged() *pb.Error {
-	if _, key, isRecord := r.recordOf(engine.DamagedValue(r.err)); isRecord {
+	if _, key, isRecord := r.RecordOf(engine.DamagedValue(r.Err)); isRecord {
 		return damagedRecord(key)
 	}
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this needs data of shard %d that is damaged on disk, and no replica has supplied it yet; "+
 		"try again, and if it lasts see `homeport status`", r.shard.ID)
-}
-
-// recordOf names the record that damage is to, if it is to one. The damage may be nil.
-func (k keys) recordOf(d *engine.Damage) (tenant, key string, isRecord bool) {
-	if d == nil {
-		return "", "", false
-	}
-	rest, isRecord := bytes.CutPrefix(d.Key, k.start(schema.Records, 0))
-	before, after, _ := bytes.Cut(rest, []byte{0})
-	return string(before), string(after), isRecord
 }
 
 // Describe says in an operator's words what damage is to. It runs on the loop.
@@ -101,52 +98,39 @@ func (s *Shard) Describe(d *engine.Damage) string {
 	if d.Key == nil {
 		return fmt.Sprintf("the index of shard %d", s.ID)
 	}
-	if tenant, key, isRecord := s.keys.recordOf(d); isRecord {
+	if tenant, key, isRecord := s.keys.RecordOf(d); isRecord {
 		return fmt.Sprintf("record %q of tenant %s", key, tenant)
 	}
-	if start, end := s.keys.otherBank().span(); s.state.OldBankKept && (engine.Range{Start: start, End: end}).Contains(d.Key) {
+	if start, end := s.keys.OtherBank().Span(); s.state.OldBankKept &&
+		(engine.Range{Start: start, End: end}).Contains(d.Key) {
 		return fmt.Sprintf("the keys that shard %d had before its re-seed", s.ID)
 	}
-	if s.keys.holds(d.Key) && hasTenantDictionaries(s.keys.tableOf(d.Key)) {
-		return "a dictionary of tenant " + dictionaryAt(s.keys.portable(d.Key)).tenant
+	if s.keys.Holds(d.Key) && keyspace.HasTenantDictionaries(s.keys.TableOf(d.Key)) {
+		return "a dictionary of tenant " + keyspace.DictionaryAt(s.keys.Portable(d.Key)).Tenant
 	}
-	if bytes.HasPrefix(d.Key, s.keys.item(nil)) {
-		return "the stranded write " + idSpelling.EncodeToString(s.keys.rest(d.Key))
+	if bytes.HasPrefix(d.Key, s.keys.Item(nil)) {
+		return "the stranded write " + ledger.IDSpelling.EncodeToString(s.keys.Rest(d.Key))
 	}
 	for _, origin := range []pb.Region{pb.East, pb.West} {
-		if bytes.HasPrefix(d.Key, s.keys.log(origin)) {
-			return fmt.Sprintf("log %s, in the entries up to %d", pb.LogName(origin, s.ID), offsetOf(d.Key))
+		if bytes.HasPrefix(d.Key, s.keys.Log(origin)) {
+			return fmt.Sprintf("log %s, in the entries up to %d", pb.LogName(origin, s.ID), keyspace.OffsetOf(d.Key))
 		}
 	}
 	return fmt.Sprintf("the key %q of shard %d", d.Key, s.ID)
 }
 
-// standIn is what a lost record counts as, in its tenant's size. Only the leader judges that, so that all replicas count alike.
-// A re-seed stores it in the lost record's place, so that the other region does not say that the record is missing.
-//
-// It has the lost record's checksum where a record has its offset. The region that lost the record may find it
-// again, and must not then give it up when it is re-seeded in turn, and is sent its own stand-in back.
-func standIn(documentBytes uint32, of engine.Checksum) []byte {
-	return record{offset: uint64(of.Size)<<32 | uint64(of.CRC), compressed: bytes.Repeat([]byte("0"), int(max(documentBytes, 1)))}.appendTo(nil)
-}
-
 // standsInFor returns the checksum that a stand-in has.
 func standsInFor(stored []byte) engine.Checksum {
-	sum := parseRecord(stored).offset
+	sum := keyspace.ParseRecord(stored).Offset
 	return engine.Checksum{Size: uint32(sum >> 32), CRC: uint32(sum)}
 }
 
-// isStandIn goes by the origin, which every real record has.
-func isStandIn(stored []byte) bool { return len(stored) > 0 && stored[0] == 0 }
-
-var errStandIn = errors.New("it was lost before the other region sent the shard")
-
 // shown parses a record for a client, and fails the read if that is a stand-in.
-func (r *reading) shown(key, stored []byte) record {
-	if isStandIn(stored) {
-		r.check(&engine.Damage{Key: bytes.Clone(key), Cause: errStandIn})
+func (r *reading) shown(key, stored []byte) keyspace.Record {
+	if keyspace.IsStandIn(stored) {
+		r.Check(&engine.Damage{Key: bytes.Clone(key), Cause: keyspace.ErrStandIn})
 	}
-	return parseRecord(stored)
+	return keyspace.ParseRecord(stored)
 }
 
 func isDamage(err error) bool { return errors.Is(err, engine.ErrDamaged) }
@@ -157,22 +141,24 @@ func (cm *committer) replaced(c *change, key []byte, op int, lost []*shardpb.Los
 		if int(l.Op) != op {
 			continue
 		}
-		value, err := c.from.Get(key)
+		value, err := c.From.Get(key)
 		sum := engine.ChecksumOf(value)
 		if d := engine.DamagedValue(err); d != nil {
 			sum = d.Checksum
 		}
 		if sum == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
-			return standIn(l.DocumentBytes, sum)
+			return keyspace.StandIn(l.DocumentBytes, sum)
 		}
 	}
-	if stored := c.get(key); !c.inHole(key, stored) {
+	if stored := c.Get(key); !c.inHole(key, stored) {
 		return stored
 	}
-	return record{}.appendTo(nil) // It may not have existed, so it has no size. A write that fits its quota now did so before.
+	// It may not have existed, so it has no size. A write that fits its quota now did so before.
+	return keyspace.Record{}.AppendTo(nil)
 }
 
-// LostValues are some that are no longer worth waiting for, by key. Each has the length of its document, if it is a record and that is known.
+// LostValues are some that are no longer worth waiting for, by key. Each has the length of its document, if it is a
+// record and that is known.
 type LostValues map[string]uint32
 
 func (l LostValues) has(d *engine.Damage) bool {
@@ -195,7 +181,7 @@ func (s *Shard) WrittenOff() LostValues {
 func (s *Shard) Named(lost LostValues) (named []*shardpb.LostValue) {
 	for _, d := range s.group.LostValues() {
 		if lost.has(d) && len(d.Key) > len(s.prefix) {
-			named = append(named, lostValue(s.keys.portable(d.Key), d.Checksum))
+			named = append(named, lostValue(s.keys.Portable(d.Key), d.Checksum))
 		}
 	}
 	return named
@@ -206,8 +192,8 @@ func (s *Shard) Seek(lost []*shardpb.LostValue, done func(found [][]byte, conclu
 	values := make([]*engine.Damage, len(lost))
 	for i, l := range lost {
 		values[i] = &engine.Damage{Checksum: engine.Checksum{Size: l.Size, CRC: l.Crc}}
-		if isPortable(l.Key) {
-			values[i].Key = s.keys.local(l.Key)
+		if keyspace.IsPortable(l.Key) {
+			values[i].Key = s.keys.Local(l.Key)
 		}
 	}
 	s.group.Seek(values, done)
@@ -222,21 +208,23 @@ func (s *Shard) Repaired() uint64 { return s.group.Repaired() }
 
 // CannotSeed reports whether the replica has lost part of its index, or a value that a snapshot cannot do without.
 func (s *Shard) CannotSeed() bool {
-	return s.group.HasLostValues() && slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool { return !s.keys.dispensable(d.Key) })
+	return s.group.HasLostValues() &&
+		slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool { return !s.keys.Dispensable(d.Key) })
 }
 
-// OutboxLost reports whether an entry that the other region lacks has been written off. No later entry can cross the link
-// then, and the records can get there only in a snapshot. So this waits until nothing else would hold the snapshot up.
+// OutboxLost reports whether an entry that the other region lacks has been written off. No later entry can cross the
+// link then, and the records can get there only in a snapshot. So this waits until nothing else would hold the snapshot
+// up.
 func (s *Shard) OutboxLost(delivered uint64) (lost bool) {
 	if !s.group.HasLostValues() {
 		return false
 	}
 	writtenOff := s.WrittenOff()
 	for _, d := range s.group.LostValues() {
-		if !writtenOff.has(d) || !s.keys.dispensable(d.Key) {
+		if !writtenOff.has(d) || !s.keys.Dispensable(d.Key) {
 			return false
 		}
-		lost = lost || bytes.HasPrefix(d.Key, s.keys.log(s.region)) && offsetOf(d.Key) > delivered
+		lost = lost || bytes.HasPrefix(d.Key, s.keys.Log(s.region)) && keyspace.OffsetOf(d.Key) > delivered
 	}
 	return lost
 }
@@ -244,14 +232,15 @@ func (s *Shard) OutboxLost(delivered uint64) (lost bool) {
 // UndoLost reports whether a run of the outbox or of the undo has been written off, so that a rejoin may never end.
 func (s *Shard) UndoLost() bool {
 	for key := range s.WrittenOff() {
-		if bytes.HasPrefix([]byte(key), s.keys.log(s.region)) || bytes.HasPrefix([]byte(key), s.keys.undos()) {
+		if bytes.HasPrefix([]byte(key), s.keys.Log(s.region)) || bytes.HasPrefix([]byte(key), s.keys.Undos()) {
 			return true
 		}
 	}
 	return false
 }
 
-// abandonOutbox trims it all. The other region's shard then finds that it lacks entries which are gone, and asks to be re-seeded.
+// abandonOutbox trims it all. The other region's shard then finds that it lacks entries which are gone, and asks to be
+// re-seeded.
 func (l *logStore) abandonOutbox(c *change) {
 	c.preserveLog()
 	c.shardState.IrreversibleAt = c.shardState.Outbox.End

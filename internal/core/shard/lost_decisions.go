@@ -2,18 +2,19 @@ package shard
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
-	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A returning replica may have the only copy of an operator's decision: a quota, a home or a discard. As after a takeover (decisions.go),
-// the tenant's owner makes it again, unless somebody has decided otherwise since.
+// A returning replica may have the only copy of an operator's decision: a quota, a home or a discard. As after a
+// takeover (decisions.go), the tenant's owner makes it again, unless somebody has decided otherwise since.
 //
 // No watch can tell that here. The replica may return after any time, and each of three disks brings the same decision:
 //
@@ -28,39 +29,30 @@ import (
 //
 // A move is made again only as a change of home. The tenant stays with its owner until a failback.
 //
-// If the tenant's creation was lost too, both regions keep its latest settings, and whoever creates that tenant again makes them.
-
-func (k keys) setting(s *shardpb.Setting) []byte {
-	return append(k.named(schema.Settings, s.Tenant), 0, byte(s.Kind))
-}
-
-// decisionOn returns the decision that is in force for a setting, or nil.
-func (s *source) decisionOn(setting *shardpb.Setting) *shardpb.Decision {
-	if d := (&shardpb.Decision{}); s.load(s.setting(setting), d) {
-		return d
-	}
-	return nil
-}
+// If the tenant's creation was lost too, both regions keep its latest settings, and whoever creates that tenant again
+// makes them.
 
 func (c *change) setDecision(s *shardpb.Setting, d *shardpb.Decision) {
 	if d == nil {
-		c.delete(c.setting(s))
+		c.delete(c.Setting(s))
 	} else {
-		c.set(c.setting(s), codec.Encode(d))
+		c.set(c.Setting(s), codec.Encode(d))
 	}
 }
 
-// homesDecidedBy lists the settings of a move's tenants that this region owns. Where it leaves a home as it is, it still outranks a lost move.
+// homesDecidedBy lists the settings of a move's tenants that this region owns. Where it leaves a home as it is, it
+// still outranks a lost move.
 func (c *change) homesDecidedBy(m *shardpb.Move) (homes []*shardpb.Setting) {
 	for _, tenant := range slices.Compact(slices.Sorted(slices.Values(m.Tenants))) {
-		if m.DecidesHomes && c.current(tenant).owner == c.here {
+		if m.DecidesHomes && c.current(tenant).Owner == c.here {
 			homes = append(homes, &shardpb.Setting{Tenant: tenant})
 		}
 	}
 	return homes
 }
 
-// nameSettings lists what the outbox's next entry decides. If that makes a decision again, it comes with the settings of the original.
+// nameSettings lists what the outbox's next entry decides. If that makes a decision again, it comes with the settings
+// of the original.
 func (c *change) nameSettings(e *shardpb.Entry) {
 	if c.kindOf(e.Kind).setting() == nil {
 		return
@@ -68,7 +60,8 @@ func (c *change) nameSettings(e *shardpb.Entry) {
 	var tenants []string
 	original, homes := map[string]*shardpb.Decision{}, map[string]pb.Region{}
 	for _, s := range e.Settings {
-		if original[s.Tenant] = s.Decision; !e.Restored {
+		original[s.Tenant] = s.Decision
+		if !e.Restored {
 			tenants = append(tenants, s.Tenant)
 		}
 	}
@@ -78,61 +71,30 @@ func (c *change) nameSettings(e *shardpb.Entry) {
 			tenants = append(tenants, h.Tenant)
 		}
 	}
-	if e.Settings = nil; e.Kind == shardpb.Kind_KIND_QUOTA {
+	e.Settings = nil
+	if e.Kind == shardpb.Kind_KIND_QUOTA {
 		tenants = []string{e.Tenant}
 	}
 	for _, tenant := range tenants {
 		a, s := c.shardState, &shardpb.Setting{Tenant: tenant, Kind: e.Kind, Decision: original[tenant].CloneVT()}
-		this := &shardpb.Decision{Origin: c.here, Incarnation: a.Incarnation, Offset: a.Outbox.End + 1, Term: a.Term, BumpedOffset: new(a.Outbox.BumpedOffset)}
-		if s.Was = c.decisionOn(s); s.Decision != nil {
+		this := &shardpb.Decision{
+			Origin: c.here, Incarnation: a.Incarnation, Offset: a.Outbox.End + 1, Term: a.Term,
+			BumpedOffset: new(a.Outbox.BumpedOffset),
+		}
+		s.Was = c.DecisionOn(s)
+		if s.Decision != nil {
 			s.Decision.Again, e.QuotaRequest = this, c.unlessRemembered(tenant, s.Decision.QuotaRequest)
 		} else {
 			t := c.current(tenant)
 			this.QuotaRequest = e.QuotaRequest
 			s.Decision, this.Serial, this.EpochBumps = this, s.Was.GetSerial()+1, max(a.Outbox.EpochBumps, a.Inbox.EpochBumps, s.Was.GetEpochBumps())
-			this.FirstHome, this.Creation, this.MaxBytes, this.Home = t.firstHome, t.creation, e.MaxBytes, cmp.Or(homes[tenant], t.home)
+			this.FirstHome, this.Creation, this.MaxBytes, this.Home = t.FirstHome, t.Creation, e.MaxBytes, cmp.Or(homes[tenant], t.Home)
 			if e.Kind == shardpb.Kind_KIND_QUOTA {
 				c.noteHistory(tenant, this, s.Was)
 			}
 		}
 		e.Settings = append(e.Settings, s)
 	}
-}
-
-// setAsideSettings is for an entry that the group lacks.
-func (a *audit) setAsideSettings(e *shardpb.Entry) {
-	for _, s := range e.Settings {
-		a.setAsideSetting(s, e.UnixMs)
-	}
-}
-
-// auditSetting is for keys whose logs have trimmed or lost entries that the group lacks.
-func (a *audit) auditSetting(key, value []byte) {
-	name := a.rest(key)
-	s := &shardpb.Setting{Tenant: string(name[:len(name)-2]), Kind: shardpb.Kind(name[len(name)-1]), Decision: &shardpb.Decision{}}
-	a.check(s.Decision.UnmarshalVT(value))
-	if d := s.Decision; a.err == nil && a.owes(ownership.Position{Origin: d.Origin, Incarnation: d.Incarnation, Offset: d.Offset}) {
-		a.setAsideSetting(s, 0)
-	}
-}
-
-func (a *audit) auditDeferred(_, value []byte) {
-	item := &shardpb.Item{}
-	if a.check(item.UnmarshalVT(value)); !covers(a.group, a.own) {
-		a.setAside(item)
-	}
-}
-
-func (a *audit) setAsideSetting(s *shardpb.Setting, unixMs int64) {
-	d := s.Decision
-	if !d.FirstHome.Valid() && !a.completeFromRow(s) || s.Kind == shardpb.Kind_KIND_MOVE && d.Home != d.Origin && !a.arrived(d) {
-		return
-	}
-	item := a.settingItem(a.withLogs(&shardpb.Entry{UnixMs: unixMs}), s)
-	if log := item.Known.Log(d.Origin); a.endUnknown && d.Again == nil && d.Offset > log.End { // It was found without the index.
-		log.Spans, log.End = append(log.Spans, &ownership.Span{First: log.End + 1, Incarnation: d.Incarnation}), d.Offset
-	}
-	a.setAside(item)
 }
 
 // settingItem fills in an item that has an empty entry.
@@ -145,67 +107,51 @@ func (s *source) settingItem(item *shardpb.Item, setting *shardpb.Setting) *shar
 	return item
 }
 
-// completeFromRow is for a decision of an earlier release, which does not say what it chose. The row does, if the decision is in force.
-// It reads through a source of its own, so that a damaged row costs no write.
-func (a *audit) completeFromRow(setting *shardpb.Setting) bool {
-	s, d := a.source, setting.Decision
-	t, now := parseRow(s.get(s.named(schema.Tenants, setting.Tenant))), s.decisionOn(setting)
-	d.FirstHome, d.Creation, d.MaxBytes, d.Home = t.firstHome, t.creation, t.quota.maxBytes(), t.home
-	return a.survives(s.err) && t.exists() && now.GetIncarnation() == d.Incarnation && now.GetOffset() == d.Offset
+func isForTenant(decision *shardpb.Item, t *keyspace.Row) bool {
+	return t.Identity() == ledger.WrittenTo(decision)
 }
-
-// arrived reports whether the other region took a move that handed a tenant over. If not, the move was never done, and may have been said to have failed.
-func (a *audit) arrived(d *shardpb.Decision) bool {
-	log := a.own.Log(d.Origin)
-	return d.Again != nil || log.StrandingOf(d.Incarnation, d.Offset) == nil && (d.Origin != a.own.Region || d.Offset <= a.own.UndoFloor)
-}
-
-func (a *audit) setAsideDiscard(item *shardpb.Item) {
-	if !covers(a.group, a.own) {
-		discard := &shardpb.Resolution{Item: nameOf(item), State: discarded, Actor: item.ResolvedBy}
-		a.setAside(a.withLogs(&shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Tenant: item.Write.Tenant, Resolutions: []*shardpb.Resolution{discard}}))
-	}
-}
-
-func isForTenant(decision *shardpb.Item, t *row) bool { return t.identity() == writtenTo(decision) }
 
 // isStillToMake reports whether a replica's decision is not in force, and nothing has replaced it.
-func (s *source) isStillToMake(decision *shardpb.Item, t *row, group *ownership.ShardState) bool {
+func (s *source) isStillToMake(decision *shardpb.Item, t *keyspace.Row, group *ownership.ShardState) bool {
 	if w := decision.Write; w.Kind == shardpb.Kind_KIND_ERASURE {
-		return !s.isCondemned(w.Tenant, writtenTo(decision))
+		return !s.hasCondemnation(w.Tenant, condemnationIn(decision))
 	}
 	if w := decision.Write; w.Kind == shardpb.Kind_KIND_RESOLUTION {
 		item := &shardpb.Item{}
-		return s.load(s.item(w.Resolutions[0].Item), item) && item.State == open
+		return s.Load(s.Item(w.Resolutions[0].Item), item) && item.State == ledger.Open
 	}
 	setting, known := decision.Write.Settings[0], decision.Known
-	lost, now := setting.Decision, s.decisionOn(setting)
+	lost, now := setting.Decision, s.DecisionOn(setting)
 	if !isForTenant(decision, t) || onlyRetries(lost, now) {
 		return false
 	}
-	if now = beneathRetries(now, lost); now == nil {
+	now = beneathRetries(now, lost)
+	if now == nil {
 		return true
 	}
 	if order := compareGenerations(lost, now); order != 0 {
 		return order > 0
 	}
 	had := func(d *shardpb.Decision) bool { return d != nil && known.Log(d.Origin).Has(d.Incarnation, d.Offset) }
-	if now.Term != lost.Term { // Serials say nothing across a takeover or a re-seed, and of two lost decisions the later stands.
+	if now.Term != lost.Term {
+		// Serials say nothing across a takeover or a re-seed, and of two lost decisions the later stands.
 		return now.Term < lost.Term && (had(now) || now.Again != nil || wasCutOff(now, known, group))
 	}
 	return now.Serial < lost.Serial && (had(now) || had(now.Again))
 }
 
-// wasCutOff reports whether a decision in force was still unsent when a replica of a later term took over. It was not made
-// after the loss of that replica's disks, or an epoch bump would lie between it and the last entry that the replica had of its log.
+// wasCutOff reports whether a decision in force was still unsent when a replica of a later term took over. It was not
+// made after the loss of that replica's disks, or an epoch bump would lie between it and the last entry that the
+// replica had of its log.
 func wasCutOff(d *shardpb.Decision, replica, group *ownership.ShardState) bool {
 	seen := replica.Log(d.Origin)
 	return group.Log(d.Origin).Extends(seen) && d.Term == seen.Head().Term && d.BumpedOffset != nil && *d.BumpedOffset <= seen.End
 }
 
-// awaitsBump refuses a decision that could not be put in order. Say a cut catches East's epoch bump, and East then decides. West takes over, decides
-// otherwise, and loses its disks. When one returns, East's bump lies just where the loss's would, so its decision would pass for the later.
-// After a takeover of its own a region need not wait, since its term orders what it decides.
+// awaitsBump refuses a decision that could not be put in order. Say a cut catches East's epoch bump, and East then
+// decides. West takes over, decides otherwise, and loses its disks. When one returns, East's bump lies just where the
+// loss's would, so its decision would pass for the later. After a takeover of its own a region need not wait, since its
+// term orders what it decides.
 func (c *change) awaitsBump() *pb.Error {
 	if a := c.shardState; a.Outbox.BumpedOffset > a.UndoFloor && !a.ForkOpen() {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "quotas and homes cannot be changed until %s has confirmed the epochs that were raised after a restart; try again",
@@ -214,17 +160,18 @@ func (c *change) awaitsBump() *pb.Error {
 	return nil
 }
 
-// lostDecisions returns those among some items that are still to be made, those that have only their keys to give, and those that
-// are still to be kept for a tenant's creation.
+// lostDecisions returns those among some items that are still to be made, those that have only their keys to give, and
+// those that are still to be kept for a tenant's creation.
 func (r *reading) lostDecisions(items []*shardpb.Item) (due, keyed, deferred []*shardpb.Item) {
 	for _, item := range items {
-		if item.Keys != nil || isCreation(item) {
+		if item.Keys != nil || ledger.IsCreation(item) {
 			continue
 		}
 		w, t := item.Write, r.storedRow(item.Write.Tenant)
 		isSetting := len(w.Settings) > 0
 		switch {
-		case isSetting && accountsFor(r.view.Log(decisionOf(item).Origin), decisionOf(item).Incarnation, decisionOf(item).Offset):
+		case isSetting &&
+			salvage.AccountsFor(r.view.Log(decisionOf(item).Origin), decisionOf(item).Incarnation, decisionOf(item).Offset):
 		case isSetting && !isForTenant(item, t):
 			if r.outranksDeferred(item) {
 				deferred = append(deferred, item)
@@ -240,14 +187,10 @@ func (r *reading) lostDecisions(items []*shardpb.Item) (due, keyed, deferred []*
 
 func decisionOf(setting *shardpb.Item) *shardpb.Decision { return setting.Write.Settings[0].Decision }
 
-func (k keys) deferred(tenant string, of identity, kind shardpb.Kind) []byte {
-	return binary.BigEndian.AppendUint64(append(k.named(schema.Deferred, tenant), 0, byte(kind), byte(of.firstHome)), of.creation)
-}
-
 // outranksDeferred orders any two decisions, so the regions keep the same one in whichever order they come.
 func (s *source) outranksDeferred(setting *shardpb.Item) bool {
 	kept := &shardpb.Item{}
-	if !s.load(s.deferred(setting.Write.Tenant, writtenTo(setting), setting.Write.Kind), kept) || s.err != nil {
+	if !s.Load(s.Deferred(setting.Write.Tenant, ledger.WrittenTo(setting), setting.Write.Kind), kept) || s.Err != nil {
 		return true
 	}
 	a, b := decisionOf(setting), decisionOf(kept)
@@ -259,9 +202,9 @@ func (s *source) outranksDeferred(setting *shardpb.Item) bool {
 func (c *change) keepDeferred(settings []*shardpb.Item) {
 	for _, setting := range settings {
 		if setting.Keys != nil {
-			c.set(c.keptList(setting), codec.Encode(setting))
+			c.set(c.KeptList(setting), codec.Encode(setting))
 		} else if c.outranksDeferred(setting) {
-			c.set(c.deferred(setting.Write.Tenant, writtenTo(setting), setting.Write.Kind), codec.Encode(setting))
+			c.set(c.Deferred(setting.Write.Tenant, ledger.WrittenTo(setting), setting.Write.Kind), codec.Encode(setting))
 		}
 	}
 }
@@ -272,8 +215,9 @@ func (s *source) deferredFor(creation *shardpb.Handover) (settings []*shardpb.It
 		if k == nil || k.setting() == nil {
 			continue
 		}
-		key := s.deferred(creation.Tenant, identity{creation.Home, creation.Creation}, shardpb.Kind(number))
-		if setting := (&shardpb.Item{}); s.load(key, setting) && s.err == nil {
+		key := s.Deferred(creation.Tenant, keyspace.Identity{FirstHome: creation.Home, Creation: creation.Creation},
+			shardpb.Kind(number))
+		if setting := (&shardpb.Item{}); s.Load(key, setting) && s.Err == nil {
 			settings = append(settings, setting)
 		}
 	}
@@ -284,14 +228,15 @@ func (s *source) deferredFor(creation *shardpb.Handover) (settings []*shardpb.It
 func (rs *resolver) decideAgain(c *change, decision *shardpb.Item) {
 	w := decision.Write
 	if w.Kind == shardpb.Kind_KIND_ERASURE {
-		rs.condemn(c, w.Tenant, writtenTo(decision))
+		rs.condemn(c, w.Tenant, condemnationIn(decision))
 		return
 	}
 	if w.Kind != shardpb.Kind_KIND_RESOLUTION {
 		rs.handovers.setAgain(c, decision)
 		return
 	}
-	if item := (&shardpb.Item{}); c.authority(w.Tenant).owner == c.here && c.load(c.item(w.Resolutions[0].Item), item) && c.err == nil && item.State == open {
+	if item := (&shardpb.Item{}); c.authority(w.Tenant).Owner == c.here &&
+		c.Load(c.Item(w.Resolutions[0].Item), item) && c.Err == nil && item.State == ledger.Open {
 		rs.discard(c, item, w.Resolutions[0].Actor)
 	}
 }
@@ -300,7 +245,7 @@ func (rs *resolver) decideAgain(c *change, decision *shardpb.Item) {
 func (w *handoverWriter) setAgain(c *change, setting *shardpb.Item) {
 	lost := setting.Write
 	t := c.current(lost.Tenant)
-	if t.owner != c.here || !isForTenant(setting, t) {
+	if t.Owner != c.here || !isForTenant(setting, t) {
 		return
 	}
 	w.outbox.keepKeys(c, lost.Tenant, c.missingKeys(lost.Tenant, decisionOf(setting), c.findIdempotencyRecord)...)

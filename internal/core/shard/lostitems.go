@@ -6,22 +6,25 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// No replica can apply a command that reads a lost item of the ledger. A client's would be made void and cost only itself, but the
-// shard would never get past a batch that closes the item, or a step that goes through the ledger. So the leader has the item set aside.
+// No replica can apply a command that reads a lost item of the ledger. A client's would be made void and cost only
+// itself, but the shard would never get past a batch that closes the item, or a step that goes through the ledger. So
+// the leader has the item set aside.
 //
-// It is given a note, as if a re-seed had gone without it (lacking.go). Commands then take it for missing on every replica, whether or
-// not that can read it, and the note keeps what is decided about it. The item itself is not touched: a replica that was down
-// may have the last sound copy. Once the leader finds that, the note goes, and the decision takes effect.
+// It is given a note, as if a re-seed had gone without it (lacking.go). Commands then take it for missing on every
+// replica, whether or not that can read it, and the note keeps what is decided about it. The item itself is not
+// touched: a replica that was down may have the last sound copy. Once the leader finds that, the note goes, and the
+// decision takes effect.
 //
-// Missing is not always a harmless answer, whichever way the item got its note. So get and scan record that they have met one, and
-// whatever would replay or close another item on that answer refuses, or leaves the item open.
+// Missing is not always a harmless answer, whichever way the item got its note. So get and scan record that they have
+// met one, and whatever would replay or close another item on that answer refuses, or leaves the item open.
 
 // LostItems names the items of the ledger that are written off. It runs on the loop.
 func (s *Shard) LostItems() (items []*shardpb.LostValue) {
@@ -29,36 +32,41 @@ func (s *Shard) LostItems() (items []*shardpb.LostValue) {
 		return nil
 	}
 	for _, l := range s.Named(s.WrittenOff()) {
-		if d, _ := s.group.LostValue(s.keys.local(l.Key)); d != nil && IsItem(l) && d.Checksum == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
+		if d, _ := s.group.LostValue(s.keys.Local(l.Key)); d != nil && IsItem(l) &&
+			d.Checksum == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
 			items = append(items, l) // and not one of the spare bank
 		}
 	}
 	return items
 }
 
-// AwaitsItem reports whether an item of the ledger is lost and not yet written off. A step that goes through the ledger would stop every replica.
+// AwaitsItem reports whether an item of the ledger is lost and not yet written off. A step that goes through the ledger
+// would stop every replica.
 func (s *Shard) AwaitsItem() bool {
 	return s.group.HasLostValues() && slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool {
 		_, writtenOff := s.group.LostValue(d.Key)
-		return bytes.HasPrefix(d.Key, s.keys.item(nil)) && (!writtenOff || !d.Lasting())
+		return bytes.HasPrefix(d.Key, s.keys.Item(nil)) && (!writtenOff || !d.Lasting())
 	})
 }
 
-// decidesOnLostItem refuses a replay or a discard that would hold every replica, since its item is lost and may not be set aside yet. It runs on the loop.
+// decidesOnLostItem refuses a replay or a discard that would hold every replica, since its item is lost and may not be
+// set aside yet. It runs on the loop.
 func (s *Shard) decidesOnLostItem(r *shardpb.Resolve) *pb.Error {
 	if r == nil || !s.group.HasLostValues() {
 		return nil
 	}
-	name, _, _ := parseItemID(r.Request.Id)
-	if d, _ := s.group.LostValue(s.keys.item(name)); d == nil {
+	name, _, _ := ledger.ParseID(r.Request.Id)
+	if d, _ := s.group.LostValue(s.keys.Item(name)); d == nil {
 		return nil
 	}
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that write is damaged on disk, and no replica within reach has supplied it; try again once the alarm has ended")
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+		"that write is damaged on disk, and no replica within reach has supplied it; try again once the alarm has ended")
 }
 
 // MayStopOn reports whether a batch decides on items, and could not be made void if one were lost. It runs on the loop.
 func (s *Shard) MayStopOn(b *shardpb.Batch) bool {
-	return s.state.StrandedOpen+uint64(s.state.StrandedStates) > 0 && s.group.LacksAReplica() && slices.ContainsFunc(b.Entries, namesItems)
+	return s.state.StrandedOpen+uint64(s.state.StrandedStates) > 0 && s.group.LacksAReplica() &&
+		slices.ContainsFunc(b.Entries, namesItems)
 }
 
 // namesItems looks at an entry's fields, and does not decode them.
@@ -74,48 +82,45 @@ func namesItems(entry []byte) bool {
 	return false
 }
 
-// CanReadItemsOf reports whether each item that a batch names can be read, or has a note. It blocks, and is safe from any goroutine.
+// CanReadItemsOf reports whether each item that a batch names can be read, or has a note. It blocks, and is safe from
+// any goroutine.
 func (s *Shard) CanReadItemsOf(b *shardpb.Batch) bool {
 	return s.look(func(r *reading) {
-		r.judgingListed = true
+		r.JudgingListed = true
 		for _, raw := range b.Entries {
-			e := looseEntry(raw)
+			e := keyspace.LooseEntry(raw)
 			for _, resolution := range e.Resolutions {
-				r.get(r.item(resolution.Item))
+				r.Get(r.Item(resolution.Item))
 			}
 			for _, name := range slices.Concat(e.Emptied, e.Removal.GetItems()) {
-				r.get(r.item(name))
+				r.Get(r.Item(name))
 			}
 		}
 	})
 }
 
-// setAside passes over an item that has changed since the leader lost it. Every replica knows its checksum, even if not its bytes.
-func (l *ledger) setAside(c *change, items []*shardpb.LostValue) {
+// setAside passes over an item that has changed since the leader lost it. Every replica knows its checksum, even if not
+// its bytes.
+func (l *ledgerWriter) setAside(c *change, items []*shardpb.LostValue) {
 	for _, item := range items {
-		note, sum := c.local(lackingKey(item.Key)), engine.Checksum{Size: item.Size, CRC: item.Crc}
-		value, err := c.from.Get(c.local(item.Key))
+		note, sum := c.Local(keyspace.LackingKey(item.Key)), engine.Checksum{Size: item.Size, CRC: item.Crc}
+		value, err := c.From.Get(c.Local(item.Key))
 		stored := engine.ChecksumOf(value)
 		if d := engine.DamagedValue(err); d != nil {
 			stored, err = d.Checksum, nil
 		}
-		if c.check(err); stored == sum && c.get(note) == nil {
+		c.Check(err)
+		if stored == sum && c.Get(note) == nil {
 			c.set(note, lackingNote(sum))
-			c.state.ItemsSetAside, c.state.MayHaveStandIns, c.restated = true, true, true
+			c.state.ItemsSetAside = true
+			c.state.MayHaveStandIns = true
+			c.restated = true
 		}
 	}
 }
 
-func (s *source) mayHide() bool { return s.judgingListed || s.applying.GetItemsSetAside() }
-
-// hides reports whether a key is that of an item which has a note.
-func (s *source) hides(key []byte) bool {
-	hidden := s.mayHide() && bytes.HasPrefix(key, s.item(nil)) && s.get(s.noteOf(key)) != nil
-	s.metHidden = s.metHidden || hidden
-	return hidden
-}
-
-// errRestsOnHidden refuses a decision whose checks have met such an item. It may be the creation that makes the write another tenant's.
+// errRestsOnHidden refuses a decision whose checks have met such an item. It may be the creation that makes the write
+// another tenant's.
 func errRestsOnHidden() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that depends on another of the tenant's stranded writes, which was lost to damage; "+
 		"try again once the alarm has ended, or have an admin discard this one")
@@ -123,10 +128,10 @@ func errRestsOnHidden() *pb.Error {
 
 // hiddenEpoch returns the highest epoch among a tenant's items that have notes. Their names have it.
 func (s *source) hiddenEpoch(tenant string) (epoch uint64) {
-	if s.mayHide() {
-		start, end := s.ofTenant(schema.Ledger, tenant)
-		s.scanNotes(start, end, func(name []byte) bool {
-			epoch = epochOf(name)
+	if s.MayHide() {
+		start, end := s.OfTenant(schema.Ledger, tenant)
+		s.ScanNotes(start, end, func(name []byte) bool {
+			epoch = ledger.EpochOf(name)
 			return true
 		})
 	}
@@ -135,48 +140,32 @@ func (s *source) hiddenEpoch(tenant string) (epoch uint64) {
 
 // lacksCreation reports whether one of a tenant's items that have notes may be a creation, which has no seq.
 func (s *source) lacksCreation(tenant string) (lacks bool) {
-	start, end := s.ofTenant(schema.Ledger, tenant)
-	s.scanNotes(start, end, func(name []byte) bool {
-		lacks = bytes.HasPrefix(name, itemPrefix(tenant, epochOf(name), 0))
+	start, end := s.OfTenant(schema.Ledger, tenant)
+	s.ScanNotes(start, end, func(name []byte) bool {
+		lacks = bytes.HasPrefix(name, ledger.Prefix(tenant, ledger.EpochOf(name), 0))
 		return !lacks
 	})
 	return lacks
 }
 
-// scanUnhidden is scan for a source that may hide some items. One that a re-seed went without has no key to meet, so only its note shows that the scan has passed it.
-func (s *source) scanUnhidden(start, end []byte, visit func(key, value []byte) bool) {
-	from := storage.Omitting{Reader: s.from, Omits: func(d *engine.Damage) bool { return s.hides(d.Key) }}
-	reached := end
-	s.check(from.Scan(start, end, func(key, value []byte) bool {
-		more := s.hides(key) || visit(key, value)
-		if !more {
-			reached = bytes.Clone(key)
-		}
-		return more
-	}))
-	if bytes.HasPrefix(start, s.item(nil)) {
-		s.scanNotes(start, reached, func([]byte) bool { s.metHidden = true; return false })
-	}
-}
-
 // surelySame reports whether two namesakes stand for one write, whatever the items that have notes may say.
 func (s *source) surelySame(a, b *shardpb.Item) bool {
-	metBefore := s.metHidden
-	s.metHidden = false
-	same := !s.different(a, b) && (!s.metHidden || bytes.Equal(nameOf(a), nameOf(b)))
-	s.metHidden = s.metHidden || metBefore
+	metBefore := s.MetHidden
+	s.MetHidden = false
+	same := !s.different(a, b) && (!s.MetHidden || bytes.Equal(ledger.NameOf(a), ledger.NameOf(b)))
+	s.MetHidden = s.MetHidden || metBefore
 	return same
 }
 
-// mayHaveOutlived reports whether an item that has a note could change what outlived says. One that is alone under its key
-// can only if the write that has the key came before it, and so under no later epoch.
-func (l *ledger) mayHaveOutlived(c *change, r *pb.CommitRequest, first *idempotencyRecord) bool {
+// mayHaveOutlived reports whether an item that has a note could change what outlived says. One that is alone under its
+// key can only if the write that has the key came before it, and so under no later epoch.
+func (l *ledgerWriter) mayHaveOutlived(c *change, r *pb.CommitRequest, first *keyspace.IdempotencyRecord) bool {
 	if !c.state.ItemsSetAside {
 		return false
 	}
-	names := l.findNamesakes(c, hashKey(r.Tenant, r.IdempotencyKey))
+	names := l.findNamesakes(c, keyspace.HashKey(r.Tenant, r.IdempotencyKey))
 	return slices.ContainsFunc(names, func(name []byte) bool {
-		return c.hides(c.item(name)) && (len(names) > 1 || first.epoch <= epochOf(name))
+		return c.Hides(c.Item(name)) && (len(names) > 1 || first.Epoch <= ledger.EpochOf(name))
 	})
 }
 
@@ -186,10 +175,10 @@ func errRetryOfHidden() *pb.Error {
 }
 
 // mayRepeatHidden reports whether a write has the idempotency key of an item that has a note.
-func (l *ledger) mayRepeatHidden(c *change, tenant, key string) bool {
+func (l *ledgerWriter) mayRepeatHidden(c *change, tenant, key string) bool {
 	if c.state.ItemsSetAside {
-		for _, name := range l.findNamesakes(c, hashKey(tenant, key)) {
-			if c.hides(c.item(name)) {
+		for _, name := range l.findNamesakes(c, keyspace.HashKey(tenant, key)) {
+			if c.Hides(c.Item(name)) {
 				return true
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -25,8 +27,8 @@ func (l *lone) setItemAside() *shardpb.Restore { return l.setItemAsideAt(0) }
 
 func (l *lone) setItemAsideAt(i int) *shardpb.Restore {
 	listed, _ := l.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: pb.KindAny}}})
-	name, _, _ := parseItemID(listed.GetListStranded().GetItems()[i].Id)
-	key, value := l.keys.portable(l.keys.item(name)), bytes.Clone(l.source(l.group.Store()).get(l.keys.item(name)))
+	name, _, _ := ledger.ParseID(listed.GetListStranded().GetItems()[i].Id)
+	key, value := l.keys.Portable(l.keys.Item(name)), bytes.Clone(l.source(l.group.Store()).Get(l.keys.Item(name)))
 	l.do(&shardpb.Command{Body: &shardpb.Command_SetAside{SetAside: &shardpb.SetAside{Items: []*shardpb.LostValue{lostValue(key, engine.ChecksumOf(value))}}}})
 	return &shardpb.Restore{Keys: [][]byte{key}, Values: [][]byte{value}}
 }
@@ -39,8 +41,8 @@ func TestAnItemThatWasSetAsideIsGivenWhatWasDecidedMeanwhile(t *testing.T) {
 	east.restore(&shardpb.Restore{NoneLeftOf: east.State().Snapshot}) // from a pass that began before
 	east.restore(found)
 	item := &shardpb.Item{}
-	east.source(east.group.Store()).load(east.keys.local(found.Keys[0]), item)
-	if state := east.State(); item.State != discarded || state.StrandedOpen != 0 || state.ItemsSetAside || state.MayHaveStandIns {
+	east.source(east.group.Store()).Load(east.keys.Local(found.Keys[0]), item)
+	if state := east.State(); item.State != ledger.Discarded || state.StrandedOpen != 0 || state.ItemsSetAside || state.MayHaveStandIns {
 		t.Fatalf("East's item is %v, and its state is %v", item.State, state)
 	}
 }
@@ -58,7 +60,7 @@ func TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileItsItemWasSetAside(t *testin
 		west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), Delivered: west.ShardState().Outbox.End}))
 	}
 	west.restore(found)
-	if got := west.do(replay).GetResolved().GetState(); got != superseded || west.write("next") != seq+1 {
+	if got := west.do(replay).GetResolved().GetState(); got != ledger.Superseded || west.write("next") != seq+1 {
 		t.Fatalf("the item is %v, and the write was made again", got)
 	}
 }
@@ -96,8 +98,8 @@ func TestATenantIsCreatedAboveTheEpochOfACreationThatIsSetAside(t *testing.T) {
 	west.takeOver()
 	east.rejoin(west)
 	west.setItemAside()
-	west.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "newco", Home: pb.East, AboveStranded: true}}})
-	if epoch := parseRow(west.source(west.group.Store()).get(west.keys.named(schema.Tenants, "newco"))).epoch; epoch <= imported {
+	west.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "newco", Home: pb.East}}})
+	if epoch := keyspace.ParseRow(west.source(west.group.Store()).Get(west.keys.Named(schema.Tenants, "newco"))).Epoch; epoch <= imported {
 		t.Fatalf("the new tenant has epoch %d", epoch)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/edit"
@@ -50,12 +52,8 @@ var recordsOwn = fieldMark{edit.Root, markPassed}
 
 func (m fieldMark) name(tenant, key string) []byte {
 	suffix := binary.BigEndian.AppendUint64([]byte{0, byte(m.kind)}, uint64(m.field))
-	h := hashKey(tenant, key+string(suffix))
+	h := keyspace.HashKey(tenant, key+string(suffix))
 	return h[:]
-}
-
-func (k keys) mark(tenant string, name []byte) []byte {
-	return append(k.named(schema.Watched, tenant+"\x00m"), name...)
 }
 
 func adds(r *edit.Record) bool {
@@ -115,12 +113,12 @@ func (s *source) markOf(tenant, key string, m fieldMark) *shardpb.Mark {
 }
 
 func (s *source) markNamed(tenant string, name []byte) *shardpb.Mark {
-	stored := s.get(s.mark(tenant, name))
+	stored := s.Get(s.Mark(tenant, name))
 	if stored == nil {
 		return nil
 	}
 	mark := &shardpb.Mark{}
-	s.check(mark.UnmarshalVT(stored))
+	s.Check(mark.UnmarshalVT(stored))
 	return mark
 }
 
@@ -187,7 +185,7 @@ func (c *change) markedWatch(tenant string) *shardpb.Watch {
 	if !c.state.Watching {
 		return nil
 	}
-	if w := c.watchOf(tenant); len(w.Periods) > 0 || w.Open > 0 {
+	if w := c.WatchOf(tenant); len(w.Periods) > 0 || w.Open > 0 {
 		return w
 	}
 	return nil
@@ -213,13 +211,13 @@ func (c *change) workOutMarks(e *shardpb.Entry, before [][]byte) {
 		return
 	}
 	m := marker{source: &c.source, entry: e, room: mostMarks*int64(max(len(watch.Periods), 1)) - watch.Marks}
-	if e.Asked != nil && isReplay(e) {
+	if e.Asked != nil && ledger.IsReplay(e) {
 		m.noteReplay(watch)
 	}
 	edited := c.editedBy(e)
 	for i, op := range e.Ops {
 		if r := edited[op.Key]; r != nil {
-			m.markEdits(r, parseRecord(before[i]).seq)
+			m.markEdits(r, keyspace.ParseRecord(before[i]).Seq)
 		} else if isDelete(op) {
 			m.unmark(op.Key)
 		}
@@ -228,9 +226,9 @@ func (c *change) workOutMarks(e *shardpb.Entry, before [][]byte) {
 
 func (m *marker) noteReplay(watch *shardpb.Watch) {
 	item := &shardpb.Item{}
-	found := m.load(m.item(m.entry.Resolutions[0].Item), item)
+	found := m.Load(m.Item(m.entry.Resolutions[0].Item), item)
 	item = m.original(item)
-	if found && !isRescued(item) {
+	if found && !ledger.IsRescued(item) {
 		m.replayOf = new(m.judging(item, watch))
 		m.follows = map[uint64]bool{}
 	}
@@ -258,7 +256,7 @@ func (m *marker) markEdits(r *edit.Record, last uint64) {
 	for _, mark := range marksLeft(r) {
 		change := m.changeOf(r.Key, mark)
 		// The ledger bounds what replays can mark, and they must not leave the items after them in doubt.
-		change.Counted = change.Was == nil && !isReplay(e)
+		change.Counted = change.Was == nil && !ledger.IsReplay(e)
 		if change.Counted && m.room <= 0 {
 			unmarked = true
 			continue
@@ -307,9 +305,9 @@ func (c *change) keepMarks(e *shardpb.Entry, sign int64) {
 			mark = change.Was
 		}
 		if mark == nil || watch == nil { // Each region ends a watch in its own time.
-			c.delete(c.mark(e.Tenant, change.Name))
+			c.delete(c.Mark(e.Tenant, change.Name))
 		} else {
-			c.set(c.mark(e.Tenant, change.Name), codec.Encode(mark))
+			c.set(c.Mark(e.Tenant, change.Name), codec.Encode(mark))
 		}
 		if change.Counted {
 			counted += sign
@@ -317,6 +315,6 @@ func (c *change) keepMarks(e *shardpb.Entry, sign int64) {
 	}
 	if watch != nil && counted != 0 {
 		watch.Marks += counted
-		c.set(c.named(schema.Watches, e.Tenant), codec.Encode(watch))
+		c.set(c.Named(schema.Watches, e.Tenant), codec.Encode(watch))
 	}
 }

@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
 // memo spares the store the questions that a replay asks more than once. Each of its checks reads for itself, so it gets
@@ -11,62 +15,84 @@ import (
 // Without one, every question goes to the store, and the answers are the same.
 type memo struct {
 	// These are forgotten at every write.
-	keys    []byte
-	values  []memoizedValue
+	values  keyspace.Memo
 	remakes map[uint64][][]byte
 	deletes map[string]uint64
+	watch   ledger.WatchMemo
+	name    []byte
+	item    *shardpb.Item    // the write that is being replayed, unless it was rescued
+	hash    keyspace.KeyHash // of its idempotency key
+	alone   bool             // no other item has that
 
 	// tenant is the one that the rest is about. No write of it before firstRemake has made an item again.
 	tenant      string
 	firstRemake uint64
+	hasDeletes  bool
 }
 
-type memoizedValue struct{ key, value []byte }
+func (s *source) beginMemo() {
+	s.memo = &memo{remakes: map[uint64][][]byte{}, deletes: map[string]uint64{}}
+	s.Memo, s.LastWatch = &s.memo.values, &s.memo.watch
+}
 
-// mostMemoized keeps the search short. A write of a thousand records gains little anyway.
-const mostMemoized = 32
-
-func newMemo() *memo { return &memo{remakes: map[uint64][][]byte{}, deletes: map[string]uint64{}} }
+func (s *source) endMemo() {
+	s.memo = nil
+	s.Memo, s.LastWatch = nil, nil
+}
 
 func (m *memo) forget() {
 	if m != nil {
-		m.keys, m.values = m.keys[:0], m.values[:0]
+		m.values.Forget()
+		m.watch, m.item = ledger.WatchMemo{}, nil
 		clear(m.remakes)
 		clear(m.deletes)
 	}
 }
 
-func (s *source) getMemoized(key []byte) ([]byte, error) {
-	m := s.memo
-	if m == nil {
-		return s.from.Get(key)
+// noteReplaying is told of the item whose turn it is.
+func (m *memo) noteReplaying(l *ledgerWriter, name []byte, item *shardpb.Item) {
+	if !ledger.IsRescued(item) && !ledger.IsCreation(item) {
+		m.name, m.item = name, item
+		m.hash = keyspace.HashKey(item.Write.Tenant, replayKey(item))
+		m.alone = l.isAlone(m.hash)
 	}
-	for _, known := range m.values {
-		if bytes.Equal(known.key, key) {
-			return known.value, nil
-		}
+}
+
+// peekItem returns an item, or nil if the ledger lacks it. Unless it was rescued, it must not be changed, and its
+// operations may not be the stored ones.
+func (s *source) peekItem(name []byte) *shardpb.Item {
+	if m := s.memo; m != nil && m.item != nil && bytes.Equal(m.name, name) {
+		return m.item
 	}
-	value, err := s.from.Get(key)
-	if err == nil && len(m.values) < mostMemoized {
-		m.keys = append(m.keys, key...)
-		m.values = append(m.values, memoizedValue{m.keys[len(m.keys)-len(key):], value})
+	item := &shardpb.Item{}
+	found := s.Load(s.Item(name), item)
+	if !found {
+		return nil
 	}
-	return value, err
+	return item
 }
 
 // memoOf turns the source's memo to a tenant.
 func (s *source) memoOf(tenant string) *memo {
 	m := s.memo
 	if m.tenant != tenant {
-		m.forget()
+		clear(m.remakes)
+		clear(m.deletes)
 		m.tenant, m.firstRemake = tenant, math.MaxUint64
-		start := s.remake(tenant, 0, nil)
-		s.scan(start, s.remake(tenant, math.MaxUint64, nil), func(key, _ []byte) bool {
+		start := s.Remake(tenant, 0, nil)
+		s.Scan(start, s.Remake(tenant, math.MaxUint64, nil), func(key, _ []byte) bool {
 			m.firstRemake = binary.BigEndian.Uint64(key[len(start)-8:])
 			return false
 		})
+		m.hasDeletes = s.hasKeys(s.Tombstones(tenant))
 	}
 	return m
+}
+
+func (m *memo) noteTombstone() {
+	if m != nil {
+		m.hasDeletes = true
+	}
 }
 
 func (m *memo) noteRemake(seq uint64) {
@@ -93,7 +119,7 @@ func (s *source) lastDelete(tenant, key string) uint64 {
 		return s.scanTombstones(tenant, key)
 	}
 	m := s.memoOf(tenant)
-	if _, known := m.deletes[key]; !known {
+	if _, known := m.deletes[key]; !known && m.hasDeletes {
 		m.deletes[key] = s.scanTombstones(tenant, key)
 	}
 	return m.deletes[key]

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -91,9 +93,9 @@ func (l *lone) storedLedger() string {
 	var all bytes.Buffer
 	src := l.source(l.group.Store())
 	for _, t := range []schema.Table{schema.Lacking, schema.Ledger, schema.ItemParts} {
-		start, end := src.table(t)
-		src.scan(start, end, func(key, value []byte) bool {
-			fmt.Fprintf(&all, "%q: %q\n", src.portable(key), value)
+		start, end := src.Table(t)
+		src.Scan(start, end, func(key, value []byte) bool {
+			fmt.Fprintf(&all, "%q: %q\n", src.Portable(key), value)
 			return true
 		})
 	}
@@ -128,8 +130,8 @@ func TestATenantIsCreatedAboveTheEpochOfACreationThatAReseedWentWithout(t *testi
 	west.takeOver()
 	east.rejoin(west)
 	reseededWithout(schema.Ledger, east, west)
-	east.createNewco(&shardpb.Create{AboveStranded: true})
-	if epoch := parseRow(east.source(east.group.Store()).get(east.keys.named(schema.Tenants, "newco"))).epoch; epoch <= imported {
+	east.createNewco(&shardpb.Create{})
+	if epoch := keyspace.ParseRow(east.source(east.group.Store()).Get(east.keys.Named(schema.Tenants, "newco"))).Epoch; epoch <= imported {
 		t.Fatalf("the new tenant has epoch %d", epoch)
 	}
 }
@@ -175,7 +177,7 @@ func TestARescuedWriteIsNotMadeTwiceWhileItsFirstItemIsMissing(t *testing.T) {
 		west.forgetKeys(east)
 		m := loseItem()
 		m.owner.do(rescueOf(2))
-		listed, _ := m.owner.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{State: open}}})
+		listed, _ := m.owner.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{State: ledger.Open}}})
 		for _, item := range listed.GetListStranded().GetItems() {
 			m.owner.wantUnavailable(resolveCommand(&pb.ResolveRequest{Id: item.Id, Force: true}))
 		}
@@ -188,7 +190,7 @@ func TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileAReseedLackedItsItem(t *test
 	seq := east.write("k")
 	east.forgetKeys(west)
 	east.restore(m.found)
-	if got := east.do(resolveCommand(&pb.ResolveRequest{Id: id, Force: true})).GetResolved().GetState(); got != superseded || east.write("next") != seq+1 {
+	if got := east.do(resolveCommand(&pb.ResolveRequest{Id: id, Force: true})).GetResolved().GetState(); got != ledger.Superseded || east.write("next") != seq+1 {
 		t.Fatalf("the item is %v, and the write was made again", got)
 	}
 }
@@ -213,7 +215,7 @@ func TestAWriteIsNotTakenForMadeWhileTheOtherUseOfItsKeyIsMissing(t *testing.T) 
 		m.other.rejoin(m.owner)
 		m.owner.matchAll()
 		m.owner.restore(m.found)
-		if state := m.owner.ledger()[1].State; state != open {
+		if state := m.owner.ledger()[1].State; state != ledger.Open {
 			t.Fatalf("the second write, which nobody has made again, is %v", state)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -61,7 +62,7 @@ func TestADecisionClosesNoOtherUseOfItsKeyWhileAnItemIsMissing(t *testing.T) {
 			found := east.setItemAsideAt(1)
 			east.resolve(&pb.ResolveRequest{Id: first.Id, Discard: discard})
 			east.restore(found)
-			if items := east.ledger(); items[0].State == open || items[2].State != open {
+			if items := east.ledger(); items[0].State == ledger.Open || items[2].State != ledger.Open {
 				t.Fatalf("the write that was decided on is %v, and the other is %v", items[0].State, items[2].State)
 			}
 		})
@@ -83,7 +84,7 @@ func TestAWriteIsNotTakenForMadeByTheReplayOfAMissingItem(t *testing.T) {
 	west.rejoin(east)
 	east.matchAll()
 	east.restore(found)
-	if state := east.ledger()[1].State; state != open {
+	if state := east.ledger()[1].State; state != ledger.Open {
 		t.Fatalf("the second write, which nobody has made again, is %v", state)
 	}
 }

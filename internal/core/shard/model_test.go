@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -143,7 +144,7 @@ func (s *ledgerStory) intentOf(item *pb.StrandedWrite) *intent {
 }
 
 func (s *ledgerStory) openItems() []*pb.StrandedWrite {
-	return slices.DeleteFunc(s.owner.ledger(), func(item *pb.StrandedWrite) bool { return item.State != open })
+	return slices.DeleteFunc(s.owner.ledger(), func(item *pb.StrandedWrite) bool { return item.State != ledger.Open })
 }
 
 func resolveCommand(request *pb.ResolveRequest) *shardpb.Command {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -37,7 +38,7 @@ type momentName struct {
 
 type moment struct {
 	momentName
-	row   *row
+	row   *keyspace.Row
 	store *storage.Snapshot
 	bytes int
 	// scoped says that a tenant's own token asked for it.

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewell.dev/homeport/internal/codec"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -28,10 +31,10 @@ func replayKey(item *shardpb.Item) string {
 	if key := item.Write.IdempotencyKey; key != "" {
 		return key
 	}
-	if isRescued(item) {
+	if ledger.IsRescued(item) {
 		return rescuedKey(item.Write)
 	}
-	return strandedKey(itemPosition(item))
+	return strandedKey(ledger.PositionOf(item))
 }
 
 func strandedKey(p ownership.Position) string { return "stranded:" + p.ETag() }
@@ -44,11 +47,11 @@ func rescuedKey(w *shardpb.Entry) string {
 // with no idempotency key, whose two items are no namesakes. In the other order, the rescued one is not filed.
 func (s *source) rescuedEarlier(item *shardpb.Item) *shardpb.Item {
 	w := item.Write
-	if isRescued(item) || w.IdempotencyKey != "" || w.Incomplete {
+	if ledger.IsRescued(item) || w.IdempotencyKey != "" || w.Incomplete {
 		return nil
 	}
 	for _, other := range s.namesakesOf(w.Tenant, rescuedKey(w)) {
-		if isRescued(other) && other.Origin == item.Origin && other.LogOffset == item.Offset && !other.Write.Incomplete {
+		if ledger.IsRescued(other) && other.Origin == item.Origin && other.LogOffset == item.Offset && !other.Write.Incomplete {
 			return other
 		}
 	}
@@ -57,7 +60,7 @@ func (s *source) rescuedEarlier(item *shardpb.Item) *shardpb.Item {
 
 // otherListing returns the other of those two items, given either or a stranded replay of it, or nil.
 func (s *source) otherListing(item *shardpb.Item) *shardpb.Item {
-	if item = s.original(item); !isRescued(item) {
+	if item = s.original(item); !ledger.IsRescued(item) {
 		return s.rescuedEarlier(item)
 	}
 	if item.Write.IdempotencyKey != "" || item.Write.Incomplete {
@@ -65,7 +68,7 @@ func (s *source) otherListing(item *shardpb.Item) *shardpb.Item {
 	}
 	at := ownership.Position{Origin: item.Origin, Incarnation: item.LogIncarnation, Offset: item.LogOffset}
 	for _, other := range s.namesakesOf(item.Write.Tenant, strandedKey(at)) {
-		if rescued := s.rescuedEarlier(other); rescued != nil && bytes.Equal(nameOf(rescued), nameOf(item)) {
+		if rescued := s.rescuedEarlier(other); rescued != nil && bytes.Equal(ledger.NameOf(rescued), ledger.NameOf(item)) {
 			return other
 		}
 	}
@@ -74,22 +77,23 @@ func (s *source) otherListing(item *shardpb.Item) *shardpb.Item {
 
 // withOtherListings adds to some resolutions the open items that stand for the same writes, and are no namesakes of theirs.
 // A discard leaves a write's pieces open: an operator may want some of its records, or may have taken the whole for their duplicate.
-func (l *ledger) withOtherListings(c *change, resolutions []*shardpb.Resolution) []*shardpb.Resolution {
+func (l *ledgerWriter) withOtherListings(c *change, resolutions []*shardpb.Resolution) []*shardpb.Resolution {
 	for i := 0; i < len(resolutions); i++ { // One that is added may have pieces in its turn.
-		r, item := resolutions[i], &shardpb.Item{}
-		if !c.load(c.item(r.Item), item) || c.err != nil || isCreation(item) {
+		r := resolutions[i]
+		item := c.peekItem(r.Item)
+		if item == nil || c.Err != nil || ledger.IsCreation(item) {
 			continue
 		}
 		var names [][]byte
 		if other := c.otherListing(item); other != nil {
 			names = l.openRepeats(c, other.Write, replayKey(other), other)
 		}
-		if r.State == superseded && isRescued(item) && item.Write.Incomplete { // A takeover may have stranded the piece's replay.
+		if r.State == ledger.Superseded && ledger.IsRescued(item) && item.Write.Incomplete { // A takeover may have stranded the piece's replay.
 			names = append(names, l.openRepeats(c, item.Write, replayKey(item), item)...)
 		}
-		state, actor := discarded, r.Actor
-		if r.State != discarded {
-			state, actor, names = superseded, "", append(names, c.openPieces(item)...)
+		state, actor := ledger.Discarded, r.Actor
+		if r.State != ledger.Discarded {
+			state, actor, names = ledger.Superseded, "", append(names, c.openPieces(item)...)
 		}
 		for _, name := range names {
 			if !resolves(resolutions, name) {
@@ -100,42 +104,58 @@ func (l *ledger) withOtherListings(c *change, resolutions []*shardpb.Resolution)
 	return resolutions
 }
 
-func (l *ledger) findNamesakes(c *change, h keyHash) (names [][]byte) {
+func (l *ledgerWriter) findNamesakes(c *change, h keyspace.KeyHash) (names [][]byte) {
 	if !l.filed.mayHold(0, h) {
 		return nil
 	}
-	var namesakes shardpb.Namesakes
-	c.load(c.namesakes(h), &namesakes)
-	return namesakes.Items
+	return c.namesUnder(h)
 }
 
-func (l *ledger) addNamesake(c *change, h keyHash, name []byte) {
-	c.set(c.namesakes(h), codec.Encode(&shardpb.Namesakes{Items: append(l.findNamesakes(c, h), name)}))
+func (l *ledgerWriter) addNamesake(c *change, h keyspace.KeyHash, name []byte) {
+	names := append(l.findNamesakes(c, h), name)
+	c.store(c.Namesakes(h), &shardpb.Namesakes{Items: names})
 	l.filed.add(0, h)
-}
-
-// siftNamesakes takes what follows the table in a key.
-func siftNamesakes(s *bloomFilter, key []byte) {
-	if len(key) == len(keyHash{}) {
-		s.add(0, keyHash(key))
+	if len(names) > 1 {
+		l.filed.add(0, markOfSeveral(h))
 	}
 }
 
+// siftNamesakes takes what follows the table in a key.
+func siftNamesakes(s *bloomFilter, key, value []byte) {
+	if len(key) != len(keyspace.KeyHash{}) {
+		return
+	}
+	h := keyspace.KeyHash(key)
+	s.add(0, h)
+	if _, _, firstName := protowire.ConsumeField(value); firstName != len(value) {
+		s.add(0, markOfSeveral(h))
+	}
+}
+
+// markOfSeveral returns what the Bloom filter has as well if more than one item is under a hash.
+func markOfSeveral(h keyspace.KeyHash) keyspace.KeyHash {
+	slices.Reverse(h[:])
+	return h
+}
+
+// isAlone reports whether an item that the ledger has under a hash is sure to be the only one. It reads only memory.
+func (l *ledgerWriter) isAlone(h keyspace.KeyHash) bool { return !l.filed.mayHold(0, markOfSeveral(h)) }
+
 // openRepeats returns the names of the open items that a write under that key, or a creation, repeats. If the write
 // is that of an item, of is the item.
-func (l *ledger) openRepeats(c *change, e *shardpb.Entry, key string, of *shardpb.Item) (names [][]byte) {
+func (l *ledgerWriter) openRepeats(c *change, e *shardpb.Entry, key string, of *shardpb.Item) (names [][]byte) {
 	var candidates [][]byte
 	same := func(item *shardpb.Item) bool {
 		return item.Write.Fingerprint == e.Fingerprint && (of == nil || c.surelySame(item, of))
 	}
 	if e.Kind == shardpb.Kind_KIND_CREATION {
-		candidates, same = c.watchOf(e.Handovers[0].Tenant).Creations, func(item *shardpb.Item) bool { return identityOf(item.Write) == identityOf(e) }
+		candidates, same = c.WatchOf(e.Handovers[0].Tenant).Creations, func(item *shardpb.Item) bool { return keyspace.IdentityOf(item.Write) == keyspace.IdentityOf(e) }
 	} else {
-		candidates = l.findNamesakes(c, hashKey(e.Tenant, key))
+		candidates = l.findNamesakes(c, keyspace.HashKey(e.Tenant, key))
 	}
 	for _, name := range candidates {
 		var item shardpb.Item
-		if !resolves(e.Resolutions, name) && c.load(c.item(name), &item) && item.State == open && same(&item) {
+		if !resolves(e.Resolutions, name) && c.Load(c.Item(name), &item) && item.State == ledger.Open && same(&item) {
 			names = append(names, name)
 		}
 	}
@@ -143,17 +163,16 @@ func (l *ledger) openRepeats(c *change, e *shardpb.Entry, key string, of *shardp
 }
 
 // supersedeRepeats makes a write or a creation close the open items that it repeats.
-func (l *ledger) supersedeRepeats(c *change, e *shardpb.Entry) {
+func (l *ledgerWriter) supersedeRepeats(c *change, e *shardpb.Entry) {
 	if c.state.StrandedOpen == 0 || e.Kind == shardpb.Kind_KIND_WRITE && e.IdempotencyKey == "" {
 		return
 	}
 	var of *shardpb.Item
-	if isReplay(e) {
-		of = &shardpb.Item{}
-		c.load(c.item(e.Resolutions[0].Item), of)
+	if ledger.IsReplay(e) {
+		of = c.peekItem(e.Resolutions[0].Item)
 	}
 	for _, name := range append(l.openRepeats(c, e, e.IdempotencyKey, of), l.piecesMadeBy(c, e)...) {
-		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded, RemadeBy: e.Seq, Replaced: e.Replaced})
+		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: ledger.Superseded, RemadeBy: e.Seq, Replaced: e.Replaced})
 	}
 	e.Resolutions = l.withOtherListings(c, e.Resolutions)
 }
@@ -161,14 +180,14 @@ func (l *ledger) supersedeRepeats(c *change, e *shardpb.Entry) {
 // discard closes an open item, and with it every other that would make the same write. If that has been made again, and the owner has
 // yet to notice, the item is superseded: to call it discarded would tell the operator that the write is not in force.
 func (rs *resolver) discard(c *change, item *shardpb.Item, actor string) {
-	c.metHidden = false
-	if v := c.judgeRetry(item, c); v.made && !c.metHidden {
-		rs.close(c, v.superseding(nameOf(item), actor))
+	c.MetHidden = false
+	if v := c.judgeRetry(item, c); v.made && !c.MetHidden {
+		rs.close(c, v.superseding(ledger.NameOf(item), actor))
 		return
 	}
 	var discards []*shardpb.Resolution
 	for _, name := range rs.ledger.openRepeats(c, item.Write, replayKey(item), item) {
-		discards = append(discards, &shardpb.Resolution{Item: name, State: discarded, Actor: actor})
+		discards = append(discards, &shardpb.Resolution{Item: name, State: ledger.Discarded, Actor: actor})
 	}
 	rs.close(c, discards...)
 }
@@ -177,7 +196,7 @@ func (rs *resolver) discard(c *change, item *shardpb.Item, actor string) {
 func (s *source) original(item *shardpb.Item) *shardpb.Item {
 	for len(item.ReplayOf) > 0 {
 		earlier := &shardpb.Item{}
-		if !s.load(s.item(item.ReplayOf), earlier) {
+		if !s.Load(s.Item(item.ReplayOf), earlier) {
 			break // it was lost to damage
 		}
 		item = earlier
@@ -191,41 +210,57 @@ func (s *source) different(a, b *shardpb.Item) bool {
 	if writtenBefore(b, a) {
 		a, b = b, a
 	}
-	if sameBranch(a, b) {
+	if ledger.SameBranch(a, b) {
 		return apartInBranch(a, b)
 	}
 	// If b's branch had already made a again, b came after that key had expired.
-	return !isRescued(a) && slices.ContainsFunc(s.namesakesOf(b.Write.Tenant, replayKey(b)), func(again *shardpb.Item) bool {
+	return !ledger.IsRescued(a) && slices.ContainsFunc(s.namesakesOf(b.Write.Tenant, replayKey(b)), func(again *shardpb.Item) bool {
 		return apartInBranch(again, b) && writtenBefore(again, b) && again.Write.Fingerprint == a.Write.Fingerprint && !apartInBranch(s.original(again), a)
 	})
 }
 
 func apartInBranch(a, b *shardpb.Item) bool {
-	return sameBranch(a, b) && !isRescued(a) && placeOf(a) != placeOf(b)
+	return ledger.SameBranch(a, b) && !ledger.IsRescued(a) && ledger.PlaceOf(a) != ledger.PlaceOf(b)
 }
 
 func writtenBefore(a, b *shardpb.Item) bool {
 	return cmp.Or(cmp.Compare(a.Write.Epoch, b.Write.Epoch), cmp.Compare(a.Write.Seq, b.Write.Seq)) < 0
 }
 
-func (s *source) namesakesOf(tenant, key string) []*shardpb.Item {
+func (s *source) namesUnder(h keyspace.KeyHash) [][]byte {
+	if m := s.memo; m != nil && m.item != nil && m.alone && m.hash == h {
+		return [][]byte{m.name}
+	}
 	var namesakes shardpb.Namesakes
-	s.load(s.namesakes(hashKey(tenant, key)), &namesakes)
-	return s.itemsNamed(namesakes.Items)
+	s.Load(s.Namesakes(h), &namesakes)
+	return namesakes.Items
+}
+
+func (s *source) namesakesOf(tenant, key string) []*shardpb.Item {
+	return s.itemsNamed(s.namesUnder(keyspace.HashKey(tenant, key)))
+}
+
+// rescuedAmong returns those of some items that were rescued.
+func (s *source) rescuedAmong(names [][]byte) (items []*shardpb.Item) {
+	for _, name := range names {
+		if item := s.peekItem(name); item != nil && ledger.IsRescued(item) {
+			items = append(items, item)
+		}
+	}
+	return items
 }
 
 // otherNamesakes leaves out the item itself, which is nearly always the only one.
 func (s *source) otherNamesakes(item *shardpb.Item) []*shardpb.Item {
-	var namesakes shardpb.Namesakes
-	s.load(s.namesakes(hashKey(item.Write.Tenant, replayKey(item))), &namesakes)
-	own := nameOf(item)
-	return s.itemsNamed(slices.DeleteFunc(namesakes.Items, func(name []byte) bool { return bytes.Equal(name, own) }))
+	names := s.namesUnder(keyspace.HashKey(item.Write.Tenant, replayKey(item)))
+	own := ledger.NameOf(item)
+	return s.itemsNamed(slices.DeleteFunc(names, func(name []byte) bool { return bytes.Equal(name, own) }))
 }
 
 // itemsNamed leaves out those that the ledger lacks.
 func (s *source) itemsNamed(names [][]byte) (items []*shardpb.Item) {
 	for _, name := range names {
-		if item := (&shardpb.Item{}); s.load(s.item(name), item) {
+		if item := (&shardpb.Item{}); s.Load(s.Item(name), item) {
 			items = append(items, item)
 		}
 	}
@@ -235,12 +270,12 @@ func (s *source) itemsNamed(names [][]byte) (items []*shardpb.Item) {
 // isOlderUse reports whether a write that is in force had its key before an item used it again. Either it was in force when the item was
 // written, or a rival made it, no later than an earlier use of the key in the item's own branch.
 // A takeover on old disks may use epochs and seqs again, so it takes the term to tell that a write came after one.
-func (s *source) isOlderUse(r *idempotencyRecord, item *shardpb.Item, now present) bool {
-	w, term := item.Write, uint64(now.logs().Position(r.origin, r.offset).Term)
+func (s *source) isOlderUse(r *keyspace.IdempotencyRecord, item *shardpb.Item, now present) bool {
+	w, term := item.Write, uint64(now.logs().Position(r.Origin, r.Offset).Term)
 	if term > w.Term {
 		return false
 	}
-	return r.epoch <= w.Epoch && r.precedes(findFork(s.watchOf(w.Tenant), item)) ||
+	return r.Epoch <= w.Epoch && r.Precedes(findFork(s.WatchOf(w.Tenant), item)) ||
 		len(item.ReplayOf) == 0 && slices.ContainsFunc(s.namesakesOf(w.Tenant, replayKey(item)), func(earlier *shardpb.Item) bool {
 			return apartInBranch(earlier, item) && writtenBefore(earlier, item) && term <= earlier.Write.Term && len(earlier.ReplayOf) == 0
 		})
@@ -260,18 +295,18 @@ func (s *source) judgeRetryOfWrite(item *shardpb.Item, now present) verdict {
 		return verdict{made: true, madeBy: whole.RemadeBy, replaced: whole.Replaced}
 	}
 	if retry := retryOfPiece(original, now); retry != nil {
-		return verdict{made: true, madeBy: retry.seq, replaced: retry.replaced}
+		return verdict{made: true, madeBy: retry.Seq, replaced: retry.Replaced}
 	}
 	holder := now.findIdempotencyRecord(w.Tenant, key)
 	retry := holder
 	if holder == nil {
-		retry = parseIdempotencyRecord(s.get(s.keptRetry(w.Tenant, key, w.Fingerprint)))
-	} else if holder.fingerprint != w.Fingerprint {
-		retry = cmp.Or(now.findIdempotencyRecord(w.Tenant, spareKey(key, w.Fingerprint)), parseIdempotencyRecord(s.get(s.keptRetry(w.Tenant, key, w.Fingerprint))))
+		retry = keyspace.ParseIdempotencyRecord(s.Get(s.KeptRetry(w.Tenant, key, w.Fingerprint)))
+	} else if holder.Fingerprint != w.Fingerprint {
+		retry = cmp.Or(now.findIdempotencyRecord(w.Tenant, keyspace.SpareKey(key, w.Fingerprint)), keyspace.ParseIdempotencyRecord(s.Get(s.KeptRetry(w.Tenant, key, w.Fingerprint))))
 	}
 	switch {
 	case retry != nil && !s.isOtherUse(retry, item, now):
-		return verdict{made: true, madeBy: retry.seq, replaced: retry.replaced}
+		return verdict{made: true, madeBy: retry.Seq, replaced: retry.Replaced}
 	case holder != nil && !s.isOtherUse(holder, item, now):
 		return verdict{conflict: conflictKey}
 	default:
@@ -281,26 +316,26 @@ func (s *source) judgeRetryOfWrite(item *shardpb.Item, now present) verdict {
 
 // isOtherUse reports whether an idempotency record is of a use of an item's key that neither repeats the item nor has taken the key
 // from it: a write from before the item, or the replay of a different write of its branch.
-func (s *source) isOtherUse(r *idempotencyRecord, item *shardpb.Item, now present) bool {
-	return s.isOlderUse(r, item, now) || slices.ContainsFunc(s.remadeBy(item.Write.Tenant, r.seq), func(remade *shardpb.Item) bool {
-		return remade.State == replayed && s.different(remade, item) &&
-			(r.fingerprint == item.Write.Fingerprint || writtenBefore(s.original(remade), s.original(item)))
+func (s *source) isOtherUse(r *keyspace.IdempotencyRecord, item *shardpb.Item, now present) bool {
+	return s.isOlderUse(r, item, now) || slices.ContainsFunc(s.remadeBy(item.Write.Tenant, r.Seq), func(remade *shardpb.Item) bool {
+		return remade.State == ledger.Replayed && s.different(remade, item) &&
+			(r.Fingerprint == item.Write.Fingerprint || writtenBefore(s.original(remade), s.original(item)))
 	})
 }
 
 // outlived reports whether a commit repeats an item that is not in force, and was written after the write which has its key here. The other
 // region had let the key expire, so the commit is the retry of the item, and must not get the answer of the older write or of its replay.
-func (l *ledger) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, first *idempotencyRecord) bool {
-	if !l.filed.mayHold(0, hashKey(r.Tenant, r.IdempotencyKey)) {
+func (l *ledgerWriter) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, first *keyspace.IdempotencyRecord) bool {
+	if !l.filed.mayHold(0, keyspace.HashKey(r.Tenant, r.IdempotencyKey)) {
 		return false
 	}
 	namesakes := c.namesakesOf(r.Tenant, r.IdempotencyKey)
 	return slices.ContainsFunc(namesakes, func(item *shardpb.Item) bool {
-		if item.Write.Fingerprint != fingerprint || item.State != open && item.State != discarded {
+		if item.Write.Fingerprint != fingerprint || item.State != ledger.Open && item.State != ledger.Discarded {
 			return false
 		}
-		return item.State == open && c.isOlderUse(first, item, c) || slices.ContainsFunc(namesakes, func(older *shardpb.Item) bool {
-			return older.State == replayed && older.RemadeBy == first.seq && writtenBefore(c.original(older), c.original(item)) && c.different(older, item)
+		return item.State == ledger.Open && c.isOlderUse(first, item, c) || slices.ContainsFunc(namesakes, func(older *shardpb.Item) bool {
+			return older.State == ledger.Replayed && older.RemadeBy == first.Seq && writtenBefore(c.original(older), c.original(item)) && c.different(older, item)
 		})
 	})
 }
@@ -311,7 +346,7 @@ func (l *ledger) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, fi
 
 // keepRetry is for a write that has just been given its idempotency record. One that closes an item is kept too, since a
 // stranded retry of that item may reach the ledger long afterwards.
-func (l *ledger) keepRetry(c *change, e *shardpb.Entry) {
+func (l *ledgerWriter) keepRetry(c *change, e *shardpb.Entry) {
 	if remakes(e) || c.state.StrandedOpen > 0 && len(l.openRepeats(c, e, e.IdempotencyKey, nil)) > 0 || l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey) {
 		if r := c.findIdempotencyRecord(e.Tenant, idempotencyRecordKey(e)); r != nil {
 			c.setKeptRetry(e.Tenant, e.IdempotencyKey, r)
@@ -320,12 +355,12 @@ func (l *ledger) keepRetry(c *change, e *shardpb.Entry) {
 }
 
 // keepEarlierRetry is for an item that has just been filed. A later write may have taken the key from its retry.
-func (l *ledger) keepEarlierRetry(c *change, item *shardpb.Item) {
+func (l *ledgerWriter) keepEarlierRetry(c *change, item *shardpb.Item) {
 	w, key := item.Write, replayKey(item)
-	h := hashKey(w.Tenant, key)
+	h := keyspace.HashKey(w.Tenant, key)
 	for generation := range c.bloomFilter.generationsWith(h, c.state) {
-		r := c.unlessOfDeleted(w.Tenant, parseIdempotencyRecord(c.get(c.idempotencyRecord(generation, h))))
-		if r != nil && r.fingerprint == w.Fingerprint {
+		r := c.unlessOfDeleted(w.Tenant, keyspace.ParseIdempotencyRecord(c.Get(c.IdempotencyRecord(generation, h))))
+		if r != nil && r.Fingerprint == w.Fingerprint {
 			c.setKeptRetry(w.Tenant, key, r)
 			return
 		}
@@ -333,26 +368,27 @@ func (l *ledger) keepEarlierRetry(c *change, item *shardpb.Item) {
 }
 
 // setKeptRetry puts aside the retry of an earlier use of the key, which counts again if this one is undone.
-func (c *change) setKeptRetry(tenant, key string, r *idempotencyRecord) {
-	if earlier := parseIdempotencyRecord(c.get(c.keptRetry(tenant, key, r.fingerprint))); earlier != nil && earlier.seq < r.seq {
-		c.set(c.keptRetry(tenant, spareKey(key, r.seq), r.fingerprint), earlier.appendTo(c.scratch()))
+func (c *change) setKeptRetry(tenant, key string, r *keyspace.IdempotencyRecord) {
+	kept := c.KeptRetry(tenant, key, r.Fingerprint)
+	if earlier := keyspace.ParseIdempotencyRecord(c.Get(kept)); earlier != nil && earlier.Seq < r.Seq {
+		c.set(c.KeptRetry(tenant, keyspace.SpareKey(key, r.Seq), r.Fingerprint), earlier.AppendTo(c.scratch()))
 	}
-	c.set(c.keptRetry(tenant, key, r.fingerprint), r.appendTo(c.scratch()))
+	c.set(kept, r.AppendTo(c.scratch()))
 }
 
 // dropRetry is the inverse of both, for a write that is undone.
-func (l *ledger) dropRetry(c *change, e *shardpb.Entry) {
-	if !l.filed.mayHold(0, hashKey(e.Tenant, e.IdempotencyKey)) {
+func (l *ledgerWriter) dropRetry(c *change, e *shardpb.Entry) {
+	if !l.filed.mayHold(0, keyspace.HashKey(e.Tenant, e.IdempotencyKey)) {
 		return
 	}
-	kept := func(key string) []byte { return c.keptRetry(e.Tenant, key, e.Fingerprint) }
-	if r := parseIdempotencyRecord(c.get(kept(e.IdempotencyKey))); r == nil || r.seq != e.Seq {
+	kept := func(key string) []byte { return c.KeptRetry(e.Tenant, key, e.Fingerprint) }
+	if r := keyspace.ParseIdempotencyRecord(c.Get(kept(e.IdempotencyKey))); r == nil || r.Seq != e.Seq {
 		return
 	}
 	c.delete(kept(e.IdempotencyKey))
-	if earlier := parseIdempotencyRecord(c.get(kept(spareKey(e.IdempotencyKey, e.Seq)))); earlier != nil {
-		c.set(kept(e.IdempotencyKey), earlier.appendTo(c.scratch()))
-		c.delete(kept(spareKey(e.IdempotencyKey, e.Seq)))
+	if earlier := keyspace.ParseIdempotencyRecord(c.Get(kept(keyspace.SpareKey(e.IdempotencyKey, e.Seq)))); earlier != nil {
+		c.set(kept(e.IdempotencyKey), earlier.AppendTo(c.scratch()))
+		c.delete(kept(keyspace.SpareKey(e.IdempotencyKey, e.Seq)))
 	}
 }
 
@@ -362,12 +398,12 @@ func (l *ledger) dropRetry(c *change, e *shardpb.Entry) {
 // replay reaches the ledger only when West returns, and must not outlive the later decision. A client's retry
 // that arrives as late stays open: it is the client's own word, and no operator has seen it.
 func (s *source) discardedOriginal(item *shardpb.Item) *shardpb.Item {
-	if rescued := s.rescuedEarlier(s.original(item)); rescued.GetState() == discarded {
+	if rescued := s.rescuedEarlier(s.original(item)); rescued.GetState() == ledger.Discarded {
 		return rescued
 	}
 	for len(item.ReplayOf) > 0 {
 		original := &shardpb.Item{}
-		if s.load(s.item(item.ReplayOf), original); original.State == discarded {
+		if s.Load(s.Item(item.ReplayOf), original); original.State == ledger.Discarded {
 			return original
 		}
 		item = original
@@ -377,8 +413,8 @@ func (s *source) discardedOriginal(item *shardpb.Item) *shardpb.Item {
 
 // hasDiscardedReplay reports whether a stranded replay of an item was discarded. The item is open only if it was missing then.
 func (s *source) hasDiscardedReplay(item *shardpb.Item) bool {
-	defer func(met bool) { s.metHidden = met }(s.metHidden) // One that is missing now is no reason to refuse the replay.
+	defer func(met bool) { s.MetHidden = met }(s.MetHidden) // One that is missing now is no reason to refuse the replay.
 	return slices.ContainsFunc(s.otherNamesakes(item), func(again *shardpb.Item) bool {
-		return again.State == discarded && len(again.ReplayOf) > 0 && bytes.Equal(nameOf(s.original(again)), nameOf(s.original(item)))
+		return again.State == ledger.Discarded && len(again.ReplayOf) > 0 && bytes.Equal(ledger.NameOf(s.original(again)), ledger.NameOf(s.original(item)))
 	})
 }

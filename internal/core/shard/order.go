@@ -3,21 +3,25 @@ package shard
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
-// A replay or a retry comes late in its tenant's order, but stands for a write that a client made earlier. A stranded write may
-// be replayed over it without force only if two things hold:
+// A replay or a retry comes late in its tenant's order, but stands for a write that a client made earlier. A stranded
+// write may be replayed over it without force only if two things hold:
 //
 //   - The write that it stands for came before the stranded one (mayFollow).
-//   - It did not itself replace a write that came later. Say a=1 and a delete of a are stranded, a client writes a=3, and a=1
-//     is then forced or retried. The delete is still older than a=3, and nobody has looked at it.
+//   - It did not itself replace a write that came later. Say a=1 and a delete of a are stranded, a client writes a=3,
+//     and a=1 is then forced or retried. The delete is still older than a=3, and nobody has looked at it.
 //
-// For the second, an entry says what it replaced: the highest seq among the writes that had last touched its records. Where such
-// a write stood for an earlier one in its turn, what that replaced counts in its place, so a run replays in order.
+// For the second, an entry says what it replaced: the highest seq among the writes that had last touched its records.
+// Where such a write stood for an earlier one in its turn, what that replaced counts in its place, so a run replays in
+// order.
 //
-// Replays that were forced out of order count as replaced. But they are all older than a write of a later epoch, which may follow them. So
-// a replay also says what lies beneath all the replays that it replaced, and how late an epoch those came from.
+// Replays that were forced out of order count as replaced. But they are all older than a write of a later epoch, which
+// may follow them. So a replay also says what lies beneath all the replays that it replaced, and how late an epoch
+// those came from.
 
 // mayFollow reports whether the item may come after a write that made these items again.
 //
@@ -29,8 +33,8 @@ import (
 func (j judging) mayFollow(remade []*shardpb.Item) bool {
 	byOperator, ofOtherBranch := false, false
 	for _, r := range remade {
-		byOperator = byOperator || r.State == replayed && !isRescued(r)
-		if len(r.ReplayOf) > 0 && !sameBranch(r, j.item) {
+		byOperator = byOperator || r.State == ledger.Replayed && !ledger.IsRescued(r)
+		if len(r.ReplayOf) > 0 && !ledger.SameBranch(r, j.item) {
 			continue
 		}
 		if earlier := r.Write.Epoch < j.item.Write.Epoch || j.earlierInBranch(r); !earlier {
@@ -41,11 +45,12 @@ func (j judging) mayFollow(remade []*shardpb.Item) bool {
 	return byOperator || !ofOtherBranch && slices.ContainsFunc(remade, j.earlierInBranch)
 }
 
-// earlierInBranch reports whether another item is known to precede this one in its branch. A rescued item has no seq, and may stand for any
-// write: if it counted as the first, the retry of a later write would pass for that of an earlier one, and a replay could undo it.
+// earlierInBranch reports whether another item is known to precede this one in its branch. A rescued item has no seq,
+// and may stand for any write: if it counted as the first, the retry of a later write would pass for that of an earlier
+// one, and a replay could undo it.
 func (j judging) earlierInBranch(other *shardpb.Item) bool {
 	o, w := other.Write, j.item.Write
-	return o.Seq != 0 && o.Seq < w.Seq && (o.Epoch == w.Epoch || sameBranch(other, j.item))
+	return o.Seq != 0 && o.Seq < w.Seq && (o.Epoch == w.Epoch || ledger.SameBranch(other, j.item))
 }
 
 // replacedBy returns what the write that made these items again replaced, as far as this item need care.
@@ -56,9 +61,10 @@ func (j judging) replacedBy(remade []*shardpb.Item) (seq uint64) {
 	return highestReplaced(remade)
 }
 
-// beneath returns nil unless the write that made these items again was the replay of one that had a place in its tenant's order.
+// beneath returns nil unless the write that made these items again was the replay of one that had a place in its
+// tenant's order.
 func beneath(remade []*shardpb.Item) *shardpb.Beneath {
-	if i := slices.IndexFunc(remade, func(r *shardpb.Item) bool { return r.State == replayed && !isRescued(r) }); i >= 0 {
+	if i := slices.IndexFunc(remade, func(r *shardpb.Item) bool { return r.State == ledger.Replayed && !ledger.IsRescued(r) }); i >= 0 {
 		return remade[i].Beneath
 	}
 	return nil
@@ -84,7 +90,7 @@ func (j judging) behind(seq uint64) uint64 {
 // replacedByReplay returns what the replay of an item replaces, given its operations' stored records.
 func (s *source) replacedByReplay(item *shardpb.Item, records [][]byte) (seq uint64, under *shardpb.Beneath) {
 	w, under := item.Write, &shardpb.Beneath{}
-	j := s.judging(s.original(item), s.watchOf(w.Tenant))
+	j := s.judging(s.original(item), s.WatchOf(w.Tenant))
 	edited := s.editedBy(w)
 	for i, op := range w.Ops {
 		if edited[op.Key] != nil { // It replaces nothing, and its marks show what lies beneath it.
@@ -106,13 +112,13 @@ func (s *source) replacedByReplay(item *shardpb.Item, records [][]byte) (seq uin
 	return seq, under
 }
 
-// replacedByCommit is the same for a client's write. It may be the retry of a write that has yet to reach the ledger, so
-// the writes that it replaces are looked behind only when it closes an item (replacedByRetry).
+// replacedByCommit is the same for a client's write. It may be the retry of a write that has yet to reach the ledger,
+// so the writes that it replaces are looked behind only when it closes an item (replacedByRetry).
 func (c *change) replacedByCommit(r *shardpb.Entry, records [][]byte) (seq uint64) {
 	if !c.state.Watching || r.IdempotencyKey == "" {
 		return 0
 	}
-	periods := c.watchOf(r.Tenant).Periods
+	periods := c.WatchOf(r.Tenant).Periods
 	if len(periods) == 0 {
 		return 0
 	}
@@ -125,7 +131,8 @@ func (c *change) replacedByCommit(r *shardpb.Entry, records [][]byte) (seq uint6
 	return seq
 }
 
-// replacedByRetry looks behind the write that an item's retry replaced. With several records, it is not known which of them that write touched.
+// replacedByRetry looks behind the write that an item's retry replaced. With several records, it is not known which of
+// them that write touched.
 func (s *source) replacedByRetry(item *shardpb.Item, replaced uint64) uint64 {
 	if replaced == 0 || len(item.Write.Ops) != 1 { // A large item has its operations apart, and they are not read for this.
 		return replaced
@@ -133,7 +140,7 @@ func (s *source) replacedByRetry(item *shardpb.Item, replaced uint64) uint64 {
 	if s.wasEdit(item.Write.Tenant, replaced) { // What lay beneath that is no longer known.
 		return replaced
 	}
-	return s.judging(s.original(item), s.watchOf(item.Write.Tenant)).behind(replaced)
+	return s.judging(s.original(item), s.WatchOf(item.Write.Tenant)).behind(replaced)
 }
 
 // wasEdit reports whether a write made an item again that had an add or a merge.
@@ -144,14 +151,15 @@ func (s *source) wasEdit(tenant string, seq uint64) bool {
 // anyWrite stands for a write whose seq is not known, and which may be later than any stranded write.
 const anyWrite = 1 << 62
 
-// lastWrite returns the seq of the write that last put or deleted a record, or zero if that was before its tenant was watched.
+// lastWrite returns the seq of the write that last put or deleted a record, or zero if that was before its tenant was
+// watched.
 func (s *source) lastWrite(tenant, key string, stored []byte, deletesKnown bool) uint64 {
 	switch {
-	case isStandIn(stored), stored == nil && !deletesKnown:
+	case keyspace.IsStandIn(stored), stored == nil && !deletesKnown:
 		return anyWrite
 	case stored == nil:
 		return s.lastDelete(tenant, key)
 	default:
-		return parseRecord(stored).seq
+		return keyspace.ParseRecord(stored).Seq
 	}
 }

@@ -4,17 +4,19 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// An operation must say truly what it moved, whatever befalls its region. So the outcome of each order is an entry of the outbox:
-// the shard carries the order out, or cancels it. The operation is told only once the other region has that entry, and both regions remember it.
+// An operation must say truly what it moved, whatever befalls its region. So the outcome of each order is an entry of
+// the outbox: the shard carries the order out, or cancels it. The operation is told only once the other region has that
+// entry, and both regions remember it.
 //
 //   - A takeover that strands the entry turns the order into a cancelled one, in both regions.
-//   - A shard that returns on disks from before the entry is re-seeded, since its peer shard has more of the log. It takes its
-//     orders from the snapshot, so a directory that is as old gets the same answer again.
+//   - A shard that returns on disks from before the entry is re-seeded, since its peer shard has more of the log. It
+//     takes its orders from the snapshot, so a directory that is as old gets the same answer again.
 //   - An order that is not among them after a takeover or a re-seed has moved nothing, and is cancelled.
 
 const ordersRemembered = 64
@@ -35,18 +37,10 @@ func (c *change) outcomeOf(order *shardpb.OrderRecord) Result {
 // cancel makes sure that an order moves no more than the tenants that it has moved.
 func (w *handoverWriter) cancel(c *change, m *shardpb.Move, moved uint64) Result {
 	order := &shardpb.OrderRecord{Order: m.Order, Cancelled: true, EarlierTenants: moved}
-	order.Offset = w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Order: toLog(m, order)})
+	order.Offset = w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Order: bareOrder(order)})
 	order.Term = c.shardState.Term
 	w.rememberOrder(c, order, nil)
 	return c.outcomeOf(order)
-}
-
-// toLog returns what an order's entry is to say of it.
-func toLog(m *shardpb.Move, order *shardpb.OrderRecord) *shardpb.OrderRecord {
-	if !m.Logged {
-		return nil
-	}
-	return bareOrder(order)
 }
 
 // bareOrder copies an order's outcome, without what matters only in its own region and term.
@@ -93,10 +87,11 @@ func withOrder(orders []*shardpb.OrderRecord, order *shardpb.OrderRecord) []*sha
 
 func (w *handoverWriter) rememberOrder(c *change, record *shardpb.OrderRecord, handovers []*shardpb.Handover) {
 	for _, h := range handovers {
-		if h.Owner == c.here || h.Tenant == uncreated {
+		if h.Owner == c.here || h.Tenant == keyspace.Uncreated {
 			continue
 		}
-		if record.GivenUp++; len(record.Names) < limits.NamedTenants {
+		record.GivenUp++
+		if len(record.Names) < limits.NamedTenants {
 			record.Names = append(record.Names, strings.Clone(h.Tenant))
 		}
 	}
@@ -120,7 +115,8 @@ func indexOfOrder(orders []*shardpb.OrderRecord, id uint64) int {
 	return slices.IndexFunc(orders, func(o *shardpb.OrderRecord) bool { return o.Order == id })
 }
 
-// forgotOrdersSince reports whether an order that came after the last one may have dropped out of those that are remembered.
+// forgotOrdersSince reports whether an order that came after the last one may have dropped out of those that are
+// remembered.
 func forgotOrdersSince(orders []*shardpb.OrderRecord, last uint64) bool {
 	return len(orders) >= ordersRemembered && indexOfOrder(orders, last) < 0
 }
@@ -136,8 +132,8 @@ func (s *Shard) InTransit(delivered uint64) (tenants uint64, names []string) {
 	return tenants, names[:min(len(names), limits.NamedTenants)]
 }
 
-// rekeyMoves gives the moves on record the inbox key that the peer shard drew as it confirmed this run, so that any later
-// leader can finish them in a cut. The disks of an earlier run keep the key that has been shut out.
+// rekeyMoves gives the moves on record the inbox key that the peer shard drew as it confirmed this run, so that any
+// later leader can finish them in a cut. The disks of an earlier run keep the key that has been shut out.
 func (c *change) rekeyMoves(inboxKey uint64) {
 	orders := slices.Clone(c.state.Orders)
 	for i, order := range orders {

@@ -20,7 +20,7 @@ func (s *Shard) PartedAt() *shardpb.LogEnds {
 }
 
 // noteParting keeps where the logs parted with the branch of an item that has just been filed.
-func (l *ledger) noteParting(c *change, item *shardpb.Item, at *shardpb.LogEnds) {
+func (l *ledgerWriter) noteParting(c *change, item *shardpb.Item, at *shardpb.LogEnds) {
 	if at == nil {
 		return
 	}
@@ -29,9 +29,4 @@ func (l *ledger) noteParting(c *change, item *shardpb.Item, at *shardpb.LogEnds)
 			f.PartedAt = at
 		}
 	})
-}
-
-// precedes reports whether a write was in force when a branch left its tenant's order.
-func (r *idempotencyRecord) precedes(f *shardpb.Fork) bool {
-	return r.seq <= f.GetAfterSeq() && (f.GetPartedAt() == nil || r.within(f.PartedAt))
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -11,92 +13,88 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A write whose entry one replica has lost or trimmed is filed as its records show it, in one or more items that are marked incomplete.
-// Another replica, or a search of the same one's files, may bring the whole write later. The items then share a place in a log, and
-// in whichever order an operator forces them, each operation is made once.
-
-// logPlace returns the entry that an item is of. Its offset is zero if that is not known.
-func logPlace(item *shardpb.Item) place {
-	if isRescued(item) {
-		return place{item.LogIncarnation, item.LogOffset}
-	}
-	return place{item.Write.Incarnation, item.Offset}
-}
+// A write whose entry one replica has lost or trimmed is filed as its records show it, in one or more items that are
+// marked incomplete. Another replica, or a search of the same one's files, may bring the whole write later. The items
+// then share a place in a log, and in whichever order an operator forces them, each operation is made once.
 
 // sharingPlace visits the ledger's writes that have the same place as an item, and may visit that too.
 func (s *source) sharingPlace(item *shardpb.Item, visit func(other *shardpb.Item)) {
-	w, at := item.Write, logPlace(item)
+	w, at := item.Write, ledger.EntryOf(item)
 	scan := func(start, end []byte) {
-		s.scan(s.item(start), s.item(end), func(_, value []byte) bool {
+		s.Scan(s.Item(start), s.Item(end), func(_, value []byte) bool {
 			other := &shardpb.Item{}
-			if s.check(other.UnmarshalVT(value)); s.err == nil && other.Origin == item.Origin && logPlace(other) == at && !isCreation(other) {
+			s.Check(other.UnmarshalVT(value))
+			if s.Err == nil && other.Origin == item.Origin && ledger.EntryOf(other) == at && !ledger.IsCreation(other) {
 				visit(other)
 			}
-			return s.err == nil
+			return s.Err == nil
 		})
 	}
 	if w.Seq != 0 {
-		scan(itemPrefix(w.Tenant, w.Epoch, w.Seq), itemPrefix(w.Tenant, w.Epoch, w.Seq+1))
+		scan(ledger.Prefix(w.Tenant, w.Epoch, w.Seq), ledger.Prefix(w.Tenant, w.Epoch, w.Seq+1))
 	}
-	if !isRescued(item) || at.offset == 0 {
+	if !ledger.IsRescued(item) || at.Offset == 0 {
 		return
 	}
-	for _, epoch := range s.ledgerEpochs(w.Tenant) { // An item that has no seq is named for the epoch in which it was filed, and then for its offset.
-		scan(binary.BigEndian.AppendUint64(itemPrefix(w.Tenant, epoch, 0), at.offset), binary.BigEndian.AppendUint64(itemPrefix(w.Tenant, epoch, 0), at.offset+1))
+	for _, epoch := range s.ledgerEpochs(w.Tenant) {
+		// An item that has no seq is named for the epoch in which it was filed, and then for its offset.
+		scan(binary.BigEndian.AppendUint64(ledger.Prefix(w.Tenant, epoch, 0), at.Offset),
+			binary.BigEndian.AppendUint64(ledger.Prefix(w.Tenant, epoch, 0), at.Offset+1))
 	}
 }
 
 // ledgerEpochs returns those of a tenant's items. It goes by their names, so that a lost item holds up no other.
 func (s *source) ledgerEpochs(tenant string) (epochs []uint64) {
-	start, end := s.ofTenant(schema.Ledger, tenant)
+	start, end := s.OfTenant(schema.Ledger, tenant)
 	for start != nil {
 		from := start
 		start = nil
-		s.check(storage.ScanPastDamage(s.from, from, end, func(key, _ []byte, _ *engine.Damage) bool {
-			epochs = append(epochs, epochOf(s.rest(key)))
-			start = s.item(itemPrefix(tenant, epochOf(s.rest(key))+1, 0))
+		s.Check(storage.ScanPastDamage(s.From, from, end, func(key, _ []byte, _ *engine.Damage) bool {
+			epochs = append(epochs, ledger.EpochOf(s.Rest(key)))
+			start = s.Item(ledger.Prefix(tenant, ledger.EpochOf(s.Rest(key))+1, 0))
 			return false
 		}))
 	}
 	return epochs
 }
 
-func (k keys) rescuedOps(item *shardpb.Item, key string, offset uint64) []byte {
-	h := hashKey(item.Write.Tenant, key)
-	return binary.BigEndian.AppendUint64(append(append(k.start(schema.RescuedOps, len(h)+9), h[:]...), byte(item.Origin)), offset)
-}
-
-// noteRescuedOps is for a new item. The notes order the rescued writes of one record. A lost delete has no place of its own among them.
+// noteRescuedOps is for a new item. The notes order the rescued writes of one record. A lost delete has no place of its
+// own among them.
 func (c *change) noteRescuedOps(item *shardpb.Item) {
-	if isPlaced(item) && !isLostDelete(item) {
+	if ledger.IsPlaced(item) && !isLostDelete(item) {
 		for _, op := range item.Write.Ops {
-			c.set(append(c.rescuedOps(item, op.Key, item.LogOffset), nameOf(item)...), nil)
+			c.set(append(c.RescuedOps(item, op.Key, item.LogOffset), ledger.NameOf(item)...), nil)
 		}
 	}
 }
 
-// anyRescuedOp reports whether a record is written by a rescued item that passes a test, from one offset of an item's log and before another.
+// anyRescuedOp reports whether a record is written by a rescued item that passes a test, from one offset of an item's
+// log and before another.
 func (s *source) anyRescuedOp(item *shardpb.Item, key string, from, to uint64, test func(name []byte) bool) (found bool) {
-	start := s.rescuedOps(item, key, from)
-	s.scan(start, s.rescuedOps(item, key, to), func(note, _ []byte) bool {
+	start := s.RescuedOps(item, key, from)
+	s.Scan(start, s.RescuedOps(item, key, to), func(note, _ []byte) bool {
 		found = test(note[len(start):])
-		return !found && s.err == nil
+		return !found && s.Err == nil
 	})
 	return found
 }
 
-// leadsUpTo reports whether a rescued write lies in the entries that a lost delete stands for, and is the last of those that is known to write the record.
+// leadsUpTo reports whether a rescued write lies in the entries that a lost delete stands for, and is the last of those
+// that is known to write the record.
 func (s *source) leadsUpTo(whole, lostDelete *shardpb.Item) bool {
-	return isPlaced(whole) && whole.Origin == lostDelete.Origin && whole.LogIncarnation == lostDelete.LogIncarnation && whole.LogOffset <= lostDelete.LogOffset &&
-		!s.anyRescuedOp(whole, lostDelete.Write.Ops[0].Key, whole.LogOffset+1, lostDelete.LogOffset+1, func([]byte) bool { return true })
+	return ledger.IsPlaced(whole) && whole.Origin == lostDelete.Origin &&
+		whole.LogIncarnation == lostDelete.LogIncarnation && whole.LogOffset <= lostDelete.LogOffset &&
+		!s.anyRescuedOp(whole, lostDelete.Write.Ops[0].Key, whole.LogOffset+1, lostDelete.LogOffset+1,
+			func([]byte) bool { return true })
 }
 
 // undidPiece reports whether a write from before a whole one has been replayed over the record that its piece had made.
-// That happens if an operator forces, in order, the writes that a later disk brings. The whole must then be made after all.
+// That happens if an operator forces, in order, the writes that a later disk brings. The whole must then be made after
+// all.
 func (s *source) undidPiece(whole, piece *shardpb.Item, key string) bool {
 	return s.anyRescuedOp(whole, key, 0, whole.LogOffset, func(name []byte) bool {
 		earlier := &shardpb.Item{}
-		return s.load(s.item(name), earlier) && earlier.RemadeBy > piece.RemadeBy
+		return s.Load(s.Item(name), earlier) && earlier.RemadeBy > piece.RemadeBy
 	})
 }
 
@@ -114,46 +112,50 @@ func (s *source) wholeOf(piece *shardpb.Item) (whole *shardpb.Item) {
 		return whole
 	}
 	s.sharingPlace(piece, func(other *shardpb.Item) {
-		if isRescued(other) && !other.Write.Incomplete && (!isRescued(piece) || s.isPieceOf(piece, other)) {
+		if ledger.IsRescued(other) && !other.Write.Incomplete && (!ledger.IsRescued(piece) || s.isPieceOf(piece, other)) {
 			whole = other
 		}
 	})
 	return whole
 }
 
-// openPieces names the open items that a rescued write is the whole of. It leaves out lost deletes, which may stand for a later write.
+// openPieces names the open items that a rescued write is the whole of. It leaves out lost deletes, which may stand for
+// a later write.
 func (s *source) openPieces(whole *shardpb.Item) (names [][]byte) {
-	if !isRescued(whole) || whole.Write.Incomplete {
+	if !ledger.IsRescued(whole) || whole.Write.Incomplete {
 		return nil
 	}
 	s.sharingPlace(whole, func(piece *shardpb.Item) {
-		if piece.State == open && piece.Write.Incomplete && !isLostDelete(piece) && (!isRescued(piece) || s.isPieceOf(piece, whole)) {
-			names = append(names, nameOf(piece))
+		if piece.State == ledger.Open && piece.Write.Incomplete && !isLostDelete(piece) && (!ledger.IsRescued(piece) || s.isPieceOf(piece, whole)) {
+			names = append(names, ledger.NameOf(piece))
 		}
 	})
 	return names
 }
 
-// isPieceOf compares the operations too, since the place of a command is only a guess, as is that of a value which no index locates.
+// isPieceOf compares the operations too, since the place of a command is only a guess, as is that of a value which no
+// index locates.
 func (s *source) isPieceOf(piece, whole *shardpb.Item) bool {
-	s.loadOps(whole)
+	s.LoadOps(whole)
 	if len(piece.Write.Ops) == 0 {
 		piece = piece.CloneVT()
-		s.loadOps(piece)
+		s.LoadOps(piece)
 	}
 	return whole.Emptied && whole.Offset == whole.LogIncarnation ||
-		len(piece.Write.Ops) > 0 && s.hasPuts(whole.Write.Tenant, whole.Write.Ops, piece.Write.Ops)
+		len(piece.Write.Ops) > 0 && s.HasPuts(whole.Write.Tenant, whole.Write.Ops, piece.Write.Ops)
 }
 
-// leaveOutOfReplay is leaveOutMadePieces for any item, which may be the stranded replay of a whole. That may have left out a piece whose
-// replay was stranded too. It then returns the operation that it lacks, since to make the rest would close the whole without it.
+// leaveOutOfReplay is leaveOutMadePieces for any item, which may be the stranded replay of a whole. That may have left
+// out a piece whose replay was stranded too. It then returns the operation that it lacks, since to make the rest would
+// close the whole without it.
 func (s *source) leaveOutOfReplay(item *shardpb.Item) (last *shardpb.Item, lacking *pb.Op) {
 	whole := s.original(item)
-	if whole == item || !isRescued(whole) {
+	if whole == item || !ledger.IsRescued(whole) {
 		return s.leaveOutMadePieces(item), nil
 	}
-	s.loadOps(whole)
-	if last = s.leaveOutMadePieces(whole); last != nil {
+	s.LoadOps(whole)
+	last = s.leaveOutMadePieces(whole)
+	if last != nil {
 		item.Write.Ops = slices.DeleteFunc(item.Write.Ops, func(op *pb.Op) bool { return !hasRecord(whole, op) })
 	}
 	for _, op := range whole.Write.Ops {
@@ -164,9 +166,10 @@ func (s *source) leaveOutOfReplay(item *shardpb.Item) (last *shardpb.Item, lacki
 	return last, nil
 }
 
-// leaveOutMadePieces takes from a rescued write the records that replays of its pieces have written, and returns the last of those pieces.
+// leaveOutMadePieces takes from a rescued write the records that replays of its pieces have written, and returns the
+// last of those pieces.
 func (s *source) leaveOutMadePieces(whole *shardpb.Item) (last *shardpb.Item) {
-	if !isRescued(whole) || whole.Write.Incomplete {
+	if !ledger.IsRescued(whole) || whole.Write.Incomplete {
 		return nil
 	}
 	var made []*pb.Op
@@ -174,19 +177,24 @@ func (s *source) leaveOutMadePieces(whole *shardpb.Item) (last *shardpb.Item) {
 		if !piece.Write.Incomplete || piece.RemadeBy == 0 {
 			return
 		}
-		if s.loadOps(piece); piece.Emptied && isRescued(piece) && !piece.MayBeInForce && !whole.MayBeInForce {
-			piece.Write.Ops = slices.DeleteFunc(slices.Clone(whole.Write.Ops), func(op *pb.Op) bool { // Its notes say which record it had.
-				return !s.anyRescuedOp(piece, op.Key, piece.LogOffset, piece.LogOffset+1, func(name []byte) bool { return slices.Equal(name, nameOf(piece)) })
+		s.LoadOps(piece)
+		if piece.Emptied && ledger.IsRescued(piece) && !piece.MayBeInForce && !whole.MayBeInForce {
+			piece.Write.Ops = slices.DeleteFunc(slices.Clone(whole.Write.Ops), func(op *pb.Op) bool {
+				// Its notes say which record it had.
+				return !s.anyRescuedOp(piece, op.Key, piece.LogOffset, piece.LogOffset+1, func(name []byte) bool {
+					return slices.Equal(name, ledger.NameOf(piece))
+				})
 			})
 		}
-		if len(piece.Write.Ops) > 0 && s.hasPuts(whole.Write.Tenant, whole.Write.Ops, piece.Write.Ops) {
+		if len(piece.Write.Ops) > 0 && s.HasPuts(whole.Write.Tenant, whole.Write.Ops, piece.Write.Ops) {
 			made, last = append(made, slices.DeleteFunc(piece.Write.Ops, func(op *pb.Op) bool { return s.undidPiece(whole, piece, op.Key) })...), piece
 		}
 	})
 	for _, op := range whole.Write.Ops {
 		if len(op.Value) == 0 {
 			s.deletesOf(whole.Write.Tenant, op.Key, func(piece *shardpb.Item) {
-				if isLostDelete(piece) && piece.RemadeBy != 0 && s.leadsUpTo(whole, piece) && !s.undidPiece(whole, piece, op.Key) {
+				if isLostDelete(piece) && piece.RemadeBy != 0 && s.leadsUpTo(whole, piece) &&
+					!s.undidPiece(whole, piece, op.Key) {
 					made, last = append(made, op), piece
 				}
 			})
@@ -198,19 +206,21 @@ func (s *source) leaveOutMadePieces(whole *shardpb.Item) (last *shardpb.Item) {
 	return last
 }
 
-// wholeWithForcedPiece returns a rescued write, open or closed, that an item repeats, if the item's replay would write a record again that a
-// piece of that write has written. The item has only what is left for it to write. The whole is taken to have the operations that the
-// item had at first, since a closed one may have given up its own.
+// wholeWithForcedPiece returns a rescued write, open or closed, that an item repeats, if the item's replay would write
+// a record again that a piece of that write has written. The item has only what is left for it to write. The whole is
+// taken to have the operations that the item had at first, since a closed one may have given up its own.
 func (s *source) wholeWithForcedPiece(item *shardpb.Item, all []*pb.Op) *shardpb.Item {
 	if item.Write.Incomplete {
 		return nil
 	}
-	for _, whole := range append(s.namesakesOf(item.Write.Tenant, replayKey(item)), s.rescuedEarlier(s.original(item))) {
+	rescued := s.rescuedAmong(s.namesUnder(keyspace.HashKey(item.Write.Tenant, replayKey(item))))
+	for _, whole := range append(rescued, s.rescuedEarlier(s.original(item))) {
 		if whole == nil || whole.Write.Fingerprint != item.Write.Fingerprint {
 			continue
 		}
 		whole.Write.Ops = slices.Clone(all)
-		if s.leaveOutMadePieces(whole); slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return !hasRecord(whole, op) }) {
+		s.leaveOutMadePieces(whole)
+		if slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return !hasRecord(whole, op) }) {
 			return whole
 		}
 	}
@@ -219,10 +229,12 @@ func (s *source) wholeWithForcedPiece(item *shardpb.Item, all []*pb.Op) *shardpb
 
 func errForcedPiece(whole *shardpb.Item) *pb.Error {
 	advice := "replay that item instead, which writes what is left and closes this one"
-	if whole.State != open {
+	if whole.State != ledger.Open {
 		advice = "that item is closed, so put any records that you still want yourself, and discard this one"
 	}
-	return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this write is also listed as item %s and in pieces, and a piece has been made again; %s", idSpelling.EncodeToString(nameOf(whole)), advice)
+	return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED,
+		"this write is also listed as item %s and in pieces, and a piece has been made again; %s",
+		ledger.IDSpelling.EncodeToString(ledger.NameOf(whole)), advice)
 }
 
 func hasRecord(item *shardpb.Item, op *pb.Op) bool {
@@ -230,16 +242,16 @@ func hasRecord(item *shardpb.Item, op *pb.Op) bool {
 }
 
 // rescuedUnder returns the rescued writes that a commit with this key and fingerprint repeats.
-func (l *ledger) rescuedUnder(c *change, h keyHash, fingerprint uint64) []*shardpb.Item {
-	return slices.DeleteFunc(c.itemsNamed(l.findNamesakes(c, h)), func(item *shardpb.Item) bool {
-		return !isRescued(item) || item.Write.GetFingerprint() != fingerprint
+func (l *ledgerWriter) rescuedUnder(c *change, h keyspace.KeyHash, fingerprint uint64) []*shardpb.Item {
+	return slices.DeleteFunc(c.rescuedAmong(l.findNamesakes(c, h)), func(item *shardpb.Item) bool {
+		return item.Write.GetFingerprint() != fingerprint
 	})
 }
 
 // piecesMadeBy names the open pieces of a write that an entry makes again, though they have no whole item, or that was
 // discarded.
-func (l *ledger) piecesMadeBy(c *change, e *shardpb.Entry) (names [][]byte) {
-	h := hashKey(e.Tenant, e.IdempotencyKey)
+func (l *ledgerWriter) piecesMadeBy(c *change, e *shardpb.Entry) (names [][]byte) {
+	h := keyspace.HashKey(e.Tenant, e.IdempotencyKey)
 	add := func(name []byte) {
 		added := slices.ContainsFunc(names, func(other []byte) bool { return slices.Equal(other, name) })
 		if !added && !resolves(e.Resolutions, name) {
@@ -247,7 +259,7 @@ func (l *ledger) piecesMadeBy(c *change, e *shardpb.Entry) (names [][]byte) {
 		}
 	}
 	for _, whole := range l.rescuedUnder(c, h, e.Fingerprint) {
-		if whole.State != discarded {
+		if whole.State != ledger.Discarded {
 			continue
 		}
 		for _, name := range c.openPieces(whole) {
@@ -255,27 +267,28 @@ func (l *ledger) piecesMadeBy(c *change, e *shardpb.Entry) (names [][]byte) {
 		}
 	}
 	for _, piece := range l.piecesUnder(c, h, e.Fingerprint) {
-		if piece.State == open {
-			add(nameOf(piece))
+		if piece.State == ledger.Open {
+			add(ledger.NameOf(piece))
 		}
 	}
 	return names
 }
 
-// repeatsForcedPiece reports whether a commit would write a record again that a piece of it has written. It is refused then. To leave that record out
-// would lose it silently if the commit were no retry, but a new use of the key. Once the whole is closed, the refusal ends as any replay's key expires.
-func (l *ledger) repeatsForcedPiece(c *change, r *pb.CommitRequest, fingerprint uint64) bool {
+// repeatsForcedPiece reports whether a commit would write a record again that a piece of it has written. It is refused
+// then. To leave that record out would lose it silently if the commit were no retry, but a new use of the key. Once the
+// whole is closed, the refusal ends as any replay's key expires.
+func (l *ledgerWriter) repeatsForcedPiece(c *change, r *pb.CommitRequest, fingerprint uint64) bool {
 	if r.IdempotencyKey == "" || c.state.StrandedStates == 0 {
 		return false
 	}
-	h := hashKey(r.Tenant, r.IdempotencyKey)
+	h := keyspace.HashKey(r.Tenant, r.IdempotencyKey)
 	if l.hasForcedPiece(c, h, fingerprint) {
 		return true
 	}
 	return slices.ContainsFunc(l.rescuedUnder(c, h, fingerprint), func(whole *shardpb.Item) bool {
-		c.loadOps(whole)
+		c.LoadOps(whole)
 		piece := c.leaveOutMadePieces(whole)
-		if piece == nil || whole.State == open {
+		if piece == nil || whole.State == ledger.Open {
 			return piece != nil
 		}
 		return c.remembersReplayOf(piece)
@@ -293,17 +306,17 @@ func (c *change) remembersReplayOf(piece *shardpb.Item) bool {
 // The whole stays open behind an earlier write to one of its records. Say a piece a=2 is forced, and then, in the order
 // of the ledger, a=1 and the whole a=2 that a later disk has brought. Only that last replay leaves a as it should be.
 func (rs *resolver) closeWholeOf(c *change, piece *shardpb.Item) {
-	c.metHidden = false
+	c.MetHidden = false
 	whole := c.wholeOf(c.original(piece))
-	if whole.GetState() != open {
+	if whole.GetState() != ledger.Open {
 		return
 	}
-	c.loadOps(whole)
+	c.LoadOps(whole)
 	if c.followsOpenWrite(whole) {
 		return
 	}
 	last := c.leaveOutMadePieces(whole)
-	if last != nil && len(whole.Write.Ops) == 0 && !c.metHidden {
+	if last != nil && len(whole.Write.Ops) == 0 && !c.MetHidden {
 		rs.supersedeByPieces(c, whole, last, "")
 	}
 }
@@ -311,7 +324,7 @@ func (rs *resolver) closeWholeOf(c *change, piece *shardpb.Item) {
 func (s *source) followsOpenWrite(whole *shardpb.Item) bool {
 	isOpen := func(name []byte) bool {
 		earlier := &shardpb.Item{}
-		return s.load(s.item(name), earlier) && earlier.State == open
+		return s.Load(s.Item(name), earlier) && earlier.State == ledger.Open
 	}
 	return slices.ContainsFunc(whole.Write.Ops, func(op *pb.Op) bool {
 		return s.anyRescuedOp(whole, op.Key, 0, whole.LogOffset, isOpen)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -22,7 +23,7 @@ func TestARecordIsFiledIfTheIncompleteItemOfItsWriteLacksIt(t *testing.T) {
 	e.Undo, e.Incomplete, salvage.Incomplete = nil, true, true
 	west.do(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: salvage}})
 	for i, want := range []bool{true, false} {
-		record := placedItem(at, &shardpb.Entry{Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: ops[i : i+1], Incomplete: true})
+		record := ledger.PlacedItem(at, &shardpb.Entry{Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: ops[i : i+1], Incomplete: true})
 		var has bool
 		if !west.look(func(r *reading) { has = r.has(record) }) || has != want {
 			t.Fatalf("that the ledger has %q is %v", ops[i].Key, has)
@@ -38,7 +39,7 @@ func TestAWholeWriteIsNotMadeAgainAfterItsPieceWasEmptied(t *testing.T) {
 	whole.Seq = 0
 	piece := &shardpb.Entry{Tenant: whole.Tenant, Ops: whole.Ops, Fingerprint: 7, Incomplete: true}
 	fileAndForce := func(e *shardpb.Entry, offset uint64) {
-		item := placedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 100}, e.CloneVT())
+		item := ledger.PlacedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 100}, e.CloneVT())
 		item.Offset, item.FirstHome = offset, pb.East
 		east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{item}}}})
 		for _, listed := range east.ledger() {
@@ -50,7 +51,7 @@ func TestAWholeWriteIsNotMadeAgainAfterItsPieceWasEmptied(t *testing.T) {
 	east.waitAndEmpty(25, west.ShardState().Inbox.End)
 	east.waitAndEmpty(25, west.ShardState().Inbox.End)
 	fileAndForce(whole, 9)
-	if items := east.ledger(); !items[0].Emptied || items[1].State != superseded {
+	if items := east.ledger(); !items[0].Emptied || items[1].State != ledger.Superseded {
 		t.Fatalf("the ledger is %v", items)
 	}
 }
@@ -64,7 +65,7 @@ func TestAnEntryWithNoIncarnationIsNotFiledIfTheLogHasItsRequestThere(t *testing
 	east.put("a", "2")
 	for at, want := range map[uint64]bool{offset: true, offset + 1: false, offset + 2: false} {
 		var has bool
-		found := placedItem(ownership.Position{Origin: pb.East, Offset: at}, salvage.Entries[0])
+		found := ledger.PlacedItem(ownership.Position{Origin: pb.East, Offset: at}, salvage.Entries[0])
 		if !east.look(func(r *reading) { has = r.has(found) }) || has != want {
 			t.Fatalf("that the shard has the write at offset %d is %v", at, has)
 		}
@@ -87,7 +88,7 @@ func TestARecordWithNoIncarnationIsNotFiledIfTheLogHasItsWriteThere(t *testing.T
 	} {
 		salvage, _ := east.ReadSalvage(pb.East, offset, nil, nil)
 		e, has := salvage.Entries[0], false
-		found := placedItem(ownership.Position{Origin: pb.East, Offset: offset}, &shardpb.Entry{Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops, Incomplete: true})
+		found := ledger.PlacedItem(ownership.Position{Origin: pb.East, Offset: offset}, &shardpb.Entry{Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops, Incomplete: true})
 		if change(found); !east.look(func(r *reading) { has = r.has(found) }) || has != (name == "nothing") {
 			t.Errorf("with %s changed, that the shard has the write is %v", name, has)
 		}
@@ -102,10 +103,10 @@ func aWriteAndItsPieces(t *testing.T) (request *pb.CommitRequest, pieces []*shar
 	salvage, _ := lost.ReadSalvage(pb.East, lost.ShardState().Outbox.End, nil, nil)
 	w, at := salvage.Entries[0], ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 100}
 	for i, op := range w.Ops {
-		piece := placedItem(at, &shardpb.Entry{Tenant: w.Tenant, Epoch: w.Epoch, Ops: []*pb.Op{op.CloneVT()}, Fingerprint: uint64(1 + i), Incomplete: true})
+		piece := ledger.PlacedItem(at, &shardpb.Entry{Tenant: w.Tenant, Epoch: w.Epoch, Ops: []*pb.Op{op.CloneVT()}, Fingerprint: uint64(1 + i), Incomplete: true})
 		piece.Offset, pieces = piece.Write.Fingerprint, append(pieces, piece)
 	}
-	return request, pieces, placedItem(at, w)
+	return request, pieces, ledger.PlacedItem(at, w)
 }
 
 func (l *lone) fileRescued(items ...*shardpb.Item) {
@@ -172,7 +173,7 @@ func TestThePiecesOfAWriteOutliveTheDiscardOfTheWhole(t *testing.T) {
 func TestAnOldCommandIsNotForcedOverThePieceOfALaterEntry(t *testing.T) {
 	east, _ := peerShards(t)
 	_, pieces, whole := aWriteAndItsPieces(t)
-	command := placedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 200}, &shardpb.Entry{Tenant: "acme", Ops: []*pb.Op{{Key: "a"}}, Fingerprint: 3})
+	command := ledger.PlacedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 200}, &shardpb.Entry{Tenant: "acme", Ops: []*pb.Op{{Key: "a"}}, Fingerprint: 3})
 	command.MayBeInForce = true
 	east.fileRescued(append(pieces, whole, command)...)
 	for i, item := range east.ledger() {
@@ -191,7 +192,7 @@ func TestTheDiscardOfAWriteThatIsInForceSaysSo(t *testing.T) {
 	west.fileRescued(whole)
 	west.takeOver()
 	item := west.ledger()[0]
-	if answer := west.do(resolveCommand(&pb.ResolveRequest{Id: item.Id, Discard: true})).GetResolved(); item.State != open || answer.GetState() != superseded {
+	if answer := west.do(resolveCommand(&pb.ResolveRequest{Id: item.Id, Discard: true})).GetResolved(); item.State != ledger.Open || answer.GetState() != ledger.Superseded {
 		t.Fatalf("the discard of %v was answered %v", item, answer)
 	}
 }
@@ -245,7 +246,7 @@ func TestAWholeWriteIsClosedOnceAllItsPiecesAreForced(t *testing.T) {
 	east, _ := peerShards(t)
 	request, pieces, whole := aWriteAndItsPieces(t)
 	east.fileRescued(append(pieces, whole)...)
-	if east.retryOverAForcedPiece(request, len(pieces)); east.ledger()[2].State == open {
+	if east.retryOverAForcedPiece(request, len(pieces)); east.ledger()[2].State == ledger.Open {
 		t.Fatal("the whole is still open")
 	}
 }
@@ -254,7 +255,7 @@ func TestAWholeWriteStaysOpenBehindAnEarlierWriteToItsRecord(t *testing.T) {
 	east, _ := peerShards(t)
 	_, pieces, whole := aWriteAndItsPieces(t)
 	at := ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 99}
-	earlier := placedItem(at, &shardpb.Entry{Tenant: "acme", Epoch: 1, Ops: []*pb.Op{{Key: "a"}}, Fingerprint: 3})
+	earlier := ledger.PlacedItem(at, &shardpb.Entry{Tenant: "acme", Epoch: 1, Ops: []*pb.Op{{Key: "a"}}, Fingerprint: 3})
 	east.fileRescued(pieces...)
 	east.bumpEpochs(1)
 	east.fileRescued(earlier, whole)
@@ -272,7 +273,7 @@ func TestTheReplayOfAWholeThatCameAfterItsPiecesWereForcedWritesNothing(t *testi
 	retry := east.retryOverAForcedPiece(request, len(pieces))
 	east.fileRescued(whole)
 	east.resolve(&pb.ResolveRequest{Id: east.ledger()[2].Id, Force: true})
-	if state := east.ledger()[2].State; state != superseded {
+	if state := east.ledger()[2].State; state != ledger.Superseded {
 		t.Fatalf("the whole is %v", state)
 	}
 	retry()

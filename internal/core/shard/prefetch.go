@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/limits"
@@ -32,15 +33,17 @@ func (s *Shard) PrefetchProposal(p *storage.Prefetch, proposal []byte) {
 }
 
 func (s *Shard) prefetchRecord(p *storage.Prefetch, tenant, key string) {
-	s.group.Store().PrefetchKey(p, s.shownBank().record(tenant, key))
+	s.group.Store().PrefetchKey(p, s.shownBank().Record(tenant, key))
 }
 
 // prefetchPage takes one record more than the page does, since a list looks at the first of the next.
 func (s *Shard) prefetchPage(p *storage.Prefetch, q *pb.ListRequest) {
 	first, end := spanOf(q)
 	bank, records := s.shownBank(), limits.Page(q.Limit)+1
-	s.group.Store().PrefetchRange(p, bank.record(q.Tenant, first), bank.record(q.Tenant, end), records, q.Reverse)
+	s.group.Store().PrefetchRange(p, bank.Record(q.Tenant, first), bank.Record(q.Tenant, end), records, q.Reverse)
 }
 
 // shownBank also works before the shard has been loaded.
-func (s *Shard) shownBank() keys { return keys{prefix: s.prefix, bank: s.behind.Load().keys.bank} }
+func (s *Shard) shownBank() keyspace.Keys {
+	return keyspace.Keys{Prefix: s.prefix, Bank: s.behind.Load().keys.Bank}
+}

@@ -73,7 +73,7 @@ func mayStep(state *shardpb.State, p *shardpb.Purge, owned bool, delivered uint6
 func (s *Shard) DuePurges(delivered uint64) (due []*shardpb.Purge) {
 	for _, p := range s.state.Purges {
 		_, t := s.tenants.Load().cached(p.Tenant)
-		mayOwn := t == nil || s.behind.Load().trueOwner(t.owner) == s.region // The step caches the row.
+		mayOwn := t == nil || s.behind.Load().trueOwner(t.Owner) == s.region // The step caches the row.
 		if mayStep(s.state, p, mayOwn, delivered) {
 			due = append(due, p)
 		}
@@ -105,7 +105,7 @@ func (ap *applier) purgeStep(c *change, step *shardpb.PurgeStep) Result {
 		return Result{}
 	}
 	p, t := findPurge(c.state, step.Tenant), c.current(step.Tenant)
-	stepped := p != nil && mayStep(c.state, p, t.owner == c.here, knownDelivered(c.state))
+	stepped := p != nil && mayStep(c.state, p, t.Owner == c.here, knownDelivered(c.state))
 	switch {
 	case !stepped:
 	case p.Stage == stageCondemned:
@@ -126,7 +126,7 @@ func (ap *applier) sweepAndPurge(c *change, p *shardpb.Purge, room page) {
 		ap.resolver.sweep(c, p, room)
 	}
 	switch {
-	case !p.Swept || c.err != nil:
+	case !p.Swept || c.Err != nil:
 	case p.Stage == stageDeleted:
 		ap.outbox.appendPurge(c, p)
 	case p.UnauditedWrites == 0:
@@ -139,7 +139,7 @@ func (l *logStore) endPurge(c *change, p *shardpb.Purge) {
 	if !p.Removes {
 		return
 	}
-	if !c.current(p.Tenant).exists() { // A tenant whose creation was undone has had no purge's entry.
+	if !c.current(p.Tenant).Exists() { // A tenant whose creation was undone has had no purge's entry.
 		c.dropDictionaries(p.Tenant, p.KeptDictionaries)
 	}
 	l.purgeLogsLater(c)

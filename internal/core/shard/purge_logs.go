@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -33,11 +34,11 @@ func (ap *applier) purgeLogs(c *change) {
 	for len(state.LogPurges) > 0 {
 		next := state.LogPurges[0]
 		if state.AgeMs >= next.AgeMs+uint64(longestAfterPurge.Milliseconds()) {
-			ap.logs.trim(c, c.here, min(endOf(next.Through, c.here), ap.undos.unneeded(c)))
-			ap.logs.trim(c, c.here.Other(), endOf(next.Through, c.here.Other()))
+			ap.logs.trim(c, c.here, min(keyspace.EndOf(next.Through, c.here), ap.undos.unneeded(c)))
+			ap.logs.trim(c, c.here.Other(), keyspace.EndOf(next.Through, c.here.Other()))
 		}
-		trimmed := logEnds{a.Log(pb.East).Trimmed, a.Log(pb.West).Trimmed}
-		if !trimmed.reach(logEndsOf(next.Through)) {
+		trimmed := keyspace.LogEnds{East: a.Log(pb.East).Trimmed, West: a.Log(pb.West).Trimmed}
+		if !trimmed.Reach(keyspace.LogEndsOf(next.Through)) {
 			return
 		}
 		state.LogsPurged, state.LogPurges = next, state.LogPurges[1:]
@@ -59,23 +60,23 @@ func (s *Shard) PurgeMark() []byte {
 func (r *reading) deletionProgress(q *pb.DeletionQuery) *pb.Response {
 	step, state, progress := q.GetStep(), &shardpb.State{}, &pb.DeletionProgress{}
 	r.atOneMoment(func() {
-		r.load(r.stateKey(), state)
-		progress.Condemned = r.isCondemned(step.GetTenant(), identity{step.GetFirstHome(), step.GetCreation()})
+		r.Load(r.StateKey(), state)
+		progress.Condemned = r.isCondemned(step.GetTenant(), keyspace.Identity{FirstHome: step.GetFirstHome(), Creation: step.GetCreation()})
 	})
 	latest := state.LogsPurged
 	if n := len(state.LogPurges); n > 0 {
 		latest = state.LogPurges[n-1]
 	}
-	through := logEndsOf(latest.GetThrough())
+	through := keyspace.LogEndsOf(latest.GetThrough())
 	if earlier := q.GetEarlier(); earlier != nil { // Later deletions must not put this one off.
-		through = logEnds{min(through.east, earlier.EastOffset), min(through.west, earlier.WestOffset)}
+		through = keyspace.LogEnds{East: min(through.East, earlier.EastOffset), West: min(through.West, earlier.WestOffset)}
 	}
-	progress.EastOffset, progress.WestOffset = through.east, through.west
+	progress.EastOffset, progress.WestOffset = through.East, through.West
 	progress.Deleted = progress.Condemned && findPurge(state, step.GetTenant()) == nil
 	switch {
 	case !progress.Deleted:
 		progress.Obstacle = fmt.Sprintf("shard %d has yet to delete the tenant in both regions", r.shard.ID)
-	case q.GetFiles() && !logEndsOf(state.LogsPurged.GetThrough()).reach(through):
+	case q.GetFiles() && !keyspace.LogEndsOf(state.LogsPurged.GetThrough()).Reach(through):
 		progress.Obstacle = fmt.Sprintf("the logs of shard %d have yet to be trimmed", r.shard.ID)
 	}
 	return &pb.Response{Body: &pb.Response_DeletionProgress{DeletionProgress: progress}}
@@ -87,6 +88,6 @@ func (s *Shard) MarkCovers(mark []byte, p *pb.DeletionProgress) bool {
 	if purged.UnmarshalVT(mark) != nil || purged.Through == nil || s.PurgeMark() == nil {
 		return false
 	}
-	ofThisHistory := s.ShardState().Outbox.Has(purged.Incarnation, endOf(purged.Through, s.region))
-	return ofThisHistory && logEndsOf(purged.Through).reach(logEnds{p.GetEastOffset(), p.GetWestOffset()})
+	ofThisHistory := s.ShardState().Outbox.Has(purged.Incarnation, keyspace.EndOf(purged.Through, s.region))
+	return ofThisHistory && keyspace.LogEndsOf(purged.Through).Reach(keyspace.LogEnds{East: p.GetEastOffset(), West: p.GetWestOffset()})
 }

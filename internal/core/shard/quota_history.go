@@ -7,19 +7,20 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/generation"
-	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
-// A change of quota has one identity, its idempotency key, and one place in the order, that of its first attempt. But a region that
-// lacks the first attempt takes the retry for a new change:
+// A change of quota has one identity, its idempotency key, and one place in the order, that of its first attempt. But a
+// region that lacks the first attempt takes the retry for a new change:
 //
 //  1. East sets the quota to A, and then to B. Both are stranded or lost, and so is A's answer.
 //  2. A is retried in West, which has taken over.
 //  3. East's changes arrive. A's retry is newer than B, and yet B must end in force.
 //
-// So a decision carries those that led to it, wherever it goes. When two such histories meet, their retries are set aside
-// before they are compared, and the tenant's owner keeps the keys of both, whichever stands.
+// So a decision carries those that led to it, wherever it goes. When two such histories meet, their retries are set
+// aside before they are compared, and the tenant's owner keeps the keys of both, whichever stands.
 
 // mostEarlierQuotas bounds a history. If more changes than this are retried, the retries stand.
 const mostEarlierQuotas = 32
@@ -45,22 +46,26 @@ func (c *change) noteFork() { c.state.ForkedAtAgeMs, c.restated = c.state.AgeMs,
 func (c *change) noteHistory(tenant string, d, was *shardpb.Decision) {
 	d.MayBeRetry = c.state.AgeMs <= c.state.ForkedAtAgeMs+uint64(writerKeepsKey.Milliseconds())
 	for _, earlier := range history(was.CloneVT()) {
-		if earlier.Earlier = nil; c.unlessRemembered(tenant, earlier.QuotaRequest) != 0 {
+		earlier.Earlier = nil
+		if c.unlessRemembered(tenant, earlier.QuotaRequest) != 0 {
 			earlier.QuotaRequest = 0
 		}
-		if d.Earlier = append(d.Earlier, earlier); earlier.QuotaRequest == 0 || len(d.Earlier) > mostEarlierQuotas {
+		d.Earlier = append(d.Earlier, earlier)
+		if earlier.QuotaRequest == 0 || len(d.Earlier) > mostEarlierQuotas {
 			return
 		}
 	}
 }
 
-// beneathRetries returns the newest decision in a history that is no retry of one in a rival history. It returns nil if there was none before the retries.
+// beneathRetries returns the newest decision in a history that is no retry of one in a rival history. It returns nil if
+// there was none before the retries.
 func beneathRetries(d, rival *shardpb.Decision) *shardpb.Decision {
 	own, other := history(d), history(rival)
 	for _, later := range own {
 		isRetry := later.MayBeRetry && later.QuotaRequest != 0 && !hasDecision(other, later) && slices.ContainsFunc(other, func(first *shardpb.Decision) bool {
 			// If its region had the first use of the key, then the key had expired.
-			return first.QuotaRequest == later.QuotaRequest && !hasDecision(own, first) && compareTermsAndBumps(later, first) > 0
+			return first.QuotaRequest == later.QuotaRequest && !hasDecision(own, first) &&
+				compareTermsAndBumps(later, first) > 0
 		})
 		if !isRetry {
 			return later
@@ -94,9 +99,12 @@ func compareTermsAndBumps(a, b *shardpb.Decision) int {
 	return cmp.Or(compareGenerations(a, b), terms, cmp.Compare(a.GetEpochBumps(), b.GetEpochBumps()))
 }
 
-// missingKeys returns the requests of a history that a tenant has no idempotency record of, unless it had one that has expired.
-func (s *source) missingKeys(tenant string, d *shardpb.Decision, find func(tenant, key string) *idempotencyRecord) (requests []uint64) {
-	known := history(s.decisionOn(&shardpb.Setting{Tenant: tenant, Kind: shardpb.Kind_KIND_QUOTA}))
+// missingKeys returns the requests of a history that a tenant has no idempotency record of, unless it had one that has
+// expired.
+func (s *source) missingKeys(
+	tenant string, d *shardpb.Decision, find func(tenant, key string) *keyspace.IdempotencyRecord,
+) (requests []uint64) {
+	known := history(s.DecisionOn(&shardpb.Setting{Tenant: tenant, Kind: shardpb.Kind_KIND_QUOTA}))
 	for _, change := range history(d) {
 		if change.QuotaRequest != 0 && !hasDecision(known, change) &&
 			find(tenant, quotaKey(&shardpb.Entry{QuotaRequest: change.QuotaRequest})) == nil {
@@ -106,10 +114,11 @@ func (s *source) missingKeys(tenant string, d *shardpb.Decision, find func(tenan
 	return requests
 }
 
-// keepKeys appends an entry that changes nothing for each of some requests, so that their repeats change nothing either.
+// keepKeys appends an entry that changes nothing for each of some requests, so that their repeats change nothing
+// either.
 func (o *outboxWriter) keepKeys(c *change, tenant string, requests ...uint64) {
 	for _, request := range requests {
-		if t := c.current(tenant); t.exists() && t.owner == c.here && c.unlessRemembered(tenant, request) != 0 {
+		if t := c.current(tenant); t.Exists() && t.Owner == c.here && c.unlessRemembered(tenant, request) != 0 {
 			o.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Tenant: tenant, QuotaRequest: request})
 		}
 	}
@@ -119,21 +128,17 @@ func onlyKeepsKey(e *shardpb.Entry) bool {
 	return e.Kind == shardpb.Kind_KIND_RESOLUTION && e.QuotaRequest != 0
 }
 
-func (k keys) strandedQuotaKey(tenant string, of identity, request uint64) []byte {
-	key := binary.BigEndian.AppendUint64(append(k.named(schema.StrandedQuotaKeys, tenant), 0, byte(of.firstHome)), of.creation)
-	return binary.BigEndian.AppendUint64(key, request)
-}
-
-// noteStrandedQuotaKey is for the case that the tenant's creation is stranded too. Only one quota awaits that, and its history has
-// no key from before a change that had none, nor from a rival creation that was stranded as well. Both regions file the entry, so either may create the tenant.
+// noteStrandedQuotaKey is for the case that the tenant's creation is stranded too. Only one quota awaits that, and its
+// history has no key from before a change that had none, nor from a rival creation that was stranded as well. Both
+// regions file the entry, so either may create the tenant.
 func (c *change) noteStrandedQuotaKey(e *shardpb.Entry) {
 	d := decisionIn(e, e.Tenant)
 	if d.GetQuotaRequest() == 0 {
 		return
 	}
 	// A key may have expired and been used again, and the regions file the two uses in opposite orders.
-	key := c.strandedQuotaKey(e.Tenant, identity{d.FirstHome, d.Creation}, d.QuotaRequest)
-	if !c.afterFirstRelease || cameBefore(c.get(key), d) {
+	key := c.StrandedQuotaKey(e.Tenant, keyspace.Identity{FirstHome: d.FirstHome, Creation: d.Creation}, d.QuotaRequest)
+	if !c.afterFirstRelease || cameBefore(c.Get(key), d) {
 		c.set(key, binary.AppendUvarint(binary.AppendUvarint(nil, d.Term), d.Serial))
 	}
 }
@@ -141,17 +146,18 @@ func (c *change) noteStrandedQuotaKey(e *shardpb.Entry) {
 // cameBefore reports whether the change that is noted under a stranded quota's key, if any, came before a decision.
 func cameBefore(noted []byte, d *shardpb.Decision) bool {
 	var term, serial uint64
-	uvarints(noted, &term, &serial)
+	keyspace.Uvarints(noted, &term, &serial)
 	return cmp.Or(cmp.Compare(term, d.Term), cmp.Compare(serial, d.Serial)) < 0
 }
 
-// keysReplacedBy returns the requests of the stranded changes of quota that came before a setting. A later one is still to be made, perhaps by its retry.
+// keysReplacedBy returns the requests of the stranded changes of quota that came before a setting. A later one is still
+// to be made, perhaps by its retry.
 func (s *source) keysReplacedBy(setting *shardpb.Item) (requests []uint64) {
 	if setting.Write.Kind != shardpb.Kind_KIND_QUOTA {
 		return nil
 	}
-	d, tenant, of := decisionOf(setting), setting.Write.Tenant, writtenTo(setting)
-	s.scan(s.strandedQuotaKey(tenant, of, 0), past(s.strandedQuotaKey(tenant, of, math.MaxUint64)), func(key, value []byte) bool {
+	d, tenant, of := decisionOf(setting), setting.Write.Tenant, ledger.WrittenTo(setting)
+	s.Scan(s.StrandedQuotaKey(tenant, of, 0), keyspace.Past(s.StrandedQuotaKey(tenant, of, math.MaxUint64)), func(key, value []byte) bool {
 		if cameBefore(value, d) {
 			requests = append(requests, binary.BigEndian.Uint64(key[len(key)-8:]))
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/generation"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -96,7 +97,7 @@ func TestMovesCannotPassTheNextGeneration(t *testing.T) {
 	count := generation.Next(0)
 	east, west := inGeneration(t, count)
 	raise := &shardpb.Handover{Tenant: "newco", Home: east.region, Owner: west.region, WasEpoch: east.epochOfNewco()}
-	raise.Epoch = raise.WasEpoch + mostRise - 1
+	raise.Epoch = raise.WasEpoch + keyspace.MostRise - 1
 	west.receiveEntry(east, &shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: []*shardpb.Handover{raise}})
 	if west.ShardState().OutOfEpochs() {
 		t.Fatal("the shard waits too early")
@@ -135,7 +136,7 @@ func TestTheDateInATermIsWorthNoEpochs(t *testing.T) {
 
 func TestAStrandedCreationIsMadeAgainWithoutCountingItsGenerationTwice(t *testing.T) {
 	for name, again := range map[string]func(*lone){
-		"by its client": func(l *lone) { l.createNewco(&shardpb.Create{AboveStranded: true, OnOneScale: true}) },
+		"by its client": func(l *lone) { l.createNewco(&shardpb.Create{}) },
 		"by a replay": func(l *lone) {
 			list := &pb.ListStrandedRequest{Kind: pb.KindCreation}
 			creations, _ := l.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}})

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -9,7 +10,7 @@ import (
 // These are the reads of several records. Each shows all of them after one write of their tenant.
 
 // afterOneWrite makes a read, and returns the row of the write that it is after. It takes what admit returned.
-func (r *reading) afterOneWrite(name string, t *tenant, shown *row, read func()) *row {
+func (r *reading) afterOneWrite(name string, t *tenant, shown *keyspace.Row, read func()) *keyspace.Row {
 	read()
 	if t.ahead.Load() != shown {
 		// The tenant was written meanwhile, and each record may be of either row.
@@ -28,7 +29,7 @@ func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
 	}
 	var list *pb.ListResponse
 	shown = r.afterOneWrite(q.Tenant, t, shown, func() { list = r.pageOfRecords(q) })
-	list.Epoch, list.Seq = shown.epoch, shown.seq
+	list.Epoch, list.Seq = shown.Epoch, shown.Seq
 	list.Token = r.token(q.Tenant, shown)
 	return &pb.Response{Body: &pb.Response_List{List: list}}
 }
@@ -52,13 +53,13 @@ func spanOf(q *pb.ListRequest) (first, end string) {
 func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
 	room := newPage(q.Limit)
 	list := &pb.ListResponse{Items: make([]*pb.Record, 0, min(room.items, sharedRecords))}
-	skip := len(r.record(q.Tenant, ""))
-	scan := r.from.Scan
+	skip := len(r.Record(q.Tenant, ""))
+	scan := r.From.Scan
 	if q.Reverse {
-		scan = r.from.ScanBackward
+		scan = r.From.ScanBackward
 	}
 	first, end := spanOf(q)
-	r.check(scan(r.record(q.Tenant, first), r.record(q.Tenant, end), func(key, stored []byte) bool {
+	r.Check(scan(r.Record(q.Tenant, first), r.Record(q.Tenant, end), func(key, stored []byte) bool {
 		if !room.takeWhole(shownSize(key, stored)) {
 			list.Next = string(key[skip:])
 			return false
@@ -80,7 +81,7 @@ func (r *reading) getMany(q *pb.GetManyRequest) *pb.Response {
 		return pb.Errorf(pb.Code_CODE_TOO_LARGE, "an answer may take %d bytes, and only the first %d of these records fit; "+
 			"ask for fewer", limits.PageBytes, len(items)).Response()
 	}
-	read := &pb.GetManyResponse{Items: items, Token: r.token(q.Tenant, shown), Epoch: shown.epoch, Seq: shown.seq}
+	read := &pb.GetManyResponse{Items: items, Token: r.token(q.Tenant, shown), Epoch: shown.Epoch, Seq: shown.Seq}
 	return &pb.Response{Body: &pb.Response_GetMany{GetMany: read}}
 }
 
@@ -88,8 +89,8 @@ func (r *reading) getMany(q *pb.GetManyRequest) *pb.Response {
 func (r *reading) recordsNamed(tenant string, names []string) []*pb.Record {
 	items, room := make([]*pb.Record, 0, len(names)), newPage(limits.PageItems)
 	for _, name := range names {
-		r.key = r.appendRecord(r.key[:0], tenant, name)
-		switch stored := r.get(r.key); {
+		r.key = r.AppendRecord(r.key[:0], tenant, name)
+		switch stored := r.Get(r.key); {
 		case !room.takeWhole(shownSize(r.key, stored)):
 			return items
 		case stored == nil:
@@ -103,13 +104,13 @@ func (r *reading) recordsNamed(tenant string, names []string) []*pb.Record {
 
 // shownSize returns what a stored record takes of a page.
 func shownSize(key, stored []byte) int {
-	return compression.Size(parseRecord(stored).compressed) + len(key) + limits.DecodedItemBytes
+	return compression.Size(keyspace.ParseRecord(stored).Compressed) + len(key) + limits.DecodedItemBytes
 }
 
-func (r *reading) describeRecord(tenant, name string, rec record) *pb.Record {
+func (r *reading) describeRecord(tenant, name string, rec keyspace.Record) *pb.Record {
 	described := r.newRecord()
 	described.Key = name
-	described.Value = r.document(tenant, rec.compressed)
-	described.Etag = r.etagOf(r.position(rec.origin, rec.offset))
+	described.Value = r.document(tenant, rec.Compressed)
+	described.Etag = r.etagOf(r.position(rec.Origin, rec.Offset))
 	return described
 }

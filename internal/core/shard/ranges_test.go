@@ -22,8 +22,8 @@ func TestAReadOfSeveralRecordsThatMeetsAWriteIsMadeAgainAtOneMoment(t *testing.T
 			write()
 			second = value()
 		})
-		if first != second || first != fmt.Sprint(row.seq) {
-			t.Errorf("a read after write %d shows %s and then %s", row.seq, first, second)
+		if first != second || first != fmt.Sprint(row.Seq) {
+			t.Errorf("a read after write %d shows %s and then %s", row.Seq, first, second)
 		}
 	})
 }

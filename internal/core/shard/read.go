@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -18,7 +19,7 @@ func unreadable(a *ownership.ShardState) *pb.Error {
 func (r *reading) serveInScope(request *pb.Request) *pb.Response {
 	response := r.serve(request)
 	if name := request.Tenant(); request.Scope != nil && name != "" {
-		_, tenant := r.shard.tenants.Load().fetch(&r.source, name)
+		_, tenant := r.shard.tenants.Load().fetch(&r.Source, name)
 		if e := outOfScope(request.Scope, name, tenant); e != nil {
 			return e.Response()
 		}
@@ -71,12 +72,12 @@ func (r *reading) weighRecords(response *pb.Response) *pb.Response {
 }
 
 // admit returns a tenant, and a row of it that the store has reached, once the token is satisfied.
-func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
+func (r *reading) admit(name, token string) (*tenant, *keyspace.Row, *pb.Error) {
 	var refusal *pb.Error
 	if token != "" {
 		refusal = r.await(name, token)
 	}
-	t, reached := r.shard.tenants.Load().fetch(&r.source, name)
+	t, reached := r.shard.tenants.Load().fetch(&r.Source, name)
 	if token != "" && r.view.hasDeletions && r.isDeletedToken(name, token, reached) {
 		return nil, nil, r.errDeletedToken(name)
 	}
@@ -86,11 +87,11 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 		}
 		return nil, nil, refusal
 	}
-	if e := r.regaining(r.view.trueOwner(reached.owner)); e != nil {
+	if e := r.regaining(r.view.trueOwner(reached.Owner)); e != nil {
 		return nil, nil, e
 	}
-	r.remote = r.view.trueOwner(reached.owner) != r.view.Region
-	if !reached.live() {
+	r.remote = r.view.trueOwner(reached.Owner) != r.view.Region
+	if !reached.Live() {
 		return nil, nil, noSuchTenant(name)
 	}
 	return t, reached, nil
@@ -98,9 +99,9 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 
 // replaceToken adds what the tenant is now to the refusal of a token that was cut off. That token also stood for the caller's
 // earlier writes. Without another, its next read could miss those that survived.
-func (r *reading) replaceToken(refusal *pb.Error, name string, reached *row) {
-	if reached.live() {
-		refusal.Token, refusal.Epoch, refusal.Seq = r.token(name, reached), reached.epoch, reached.seq
+func (r *reading) replaceToken(refusal *pb.Error, name string, reached *keyspace.Row) {
+	if reached.Live() {
+		refusal.Token, refusal.Epoch, refusal.Seq = r.token(name, reached), reached.Epoch, reached.Seq
 	}
 }
 
@@ -174,7 +175,7 @@ func (r *reading) stranded(format string, args ...any) *pb.Error {
 func (s *Shard) LostToken(request *pb.Request) *pb.Error {
 	name, refusal := request.Tenant(), lostToken()
 	read := s.look(func(r *reading) {
-		if _, reached := s.tenants.Load().fetch(&r.source, name); outOfScope(request.Scope, name, reached) == nil {
+		if _, reached := s.tenants.Load().fetch(&r.Source, name); outOfScope(request.Scope, name, reached) == nil {
 			r.replaceToken(refusal, name, reached)
 		}
 	})
@@ -241,27 +242,27 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 	if e != nil {
 		return e.Response()
 	}
-	r.key = r.appendRecord(r.key[:0], q.Tenant, q.Key)
+	r.key = r.AppendRecord(r.key[:0], q.Tenant, q.Key)
 	stored := r.borrow(r.key)
 	if stored == nil && t.ahead.Load() != shown {
 		// It may have been deleted since that row. Read both again, at one moment.
-		r.atOneMoment(func() { stored, shown = r.get(r.key), r.storedRow(q.Tenant) })
+		r.atOneMoment(func() { stored, shown = r.Get(r.key), r.storedRow(q.Tenant) })
 	}
 	// A record that is older than the row has not changed since, so it is right for the row's
 	// prefix. One that is newer is right for its own.
 	rec := r.shown(r.key, stored)
-	if rec.seq > shown.seq {
-		shown = &row{epoch: rec.epoch, seq: rec.seq, lastOrigin: rec.origin, lastOffset: rec.offset}
+	if rec.Seq > shown.Seq {
+		shown = &keyspace.Row{Epoch: rec.Epoch, Seq: rec.Seq, LastOrigin: rec.Origin, LastOffset: rec.Offset}
 	}
 	token := r.token(q.Tenant, shown)
 	if stored == nil {
-		return (&pb.Error{Code: pb.Code_CODE_NOT_FOUND, Detail: "there is no record with that key", Token: token, Epoch: shown.epoch, Seq: shown.seq}).Response()
+		return (&pb.Error{Code: pb.Code_CODE_NOT_FOUND, Detail: "there is no record with that key", Token: token, Epoch: shown.Epoch, Seq: shown.Seq}).Response()
 	}
 	f := &r.found
-	f.document = r.appendDecompressed(f.document[:0], q.Tenant, rec.compressed)
+	f.document = r.AppendDecompressed(f.document[:0], q.Tenant, rec.Compressed)
 	f.get = pb.GetResponse{
-		Value: f.document, Etag: r.etagOf(r.position(rec.origin, rec.offset)),
-		Token: token, Epoch: shown.epoch, Seq: shown.seq,
+		Value: f.document, Etag: r.etagOf(r.position(rec.Origin, rec.Offset)),
+		Token: token, Epoch: shown.Epoch, Seq: shown.Seq,
 	}
 	f.response, f.body.Get = pb.Response{Body: &f.body}, &f.get
 	return &f.response
@@ -270,15 +271,15 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 // borrow returns a record as the store now has it, or nil, in memory that the next read overwrites.
 func (r *reading) borrow(key []byte) []byte {
 	stored, err := r.shard.group.Store().AppendGet(r.found.stored[:0], key)
-	r.check(err)
+	r.Check(err)
 	if stored != nil {
 		r.found.stored = stored
 	}
 	return stored
 }
 
-func (r *reading) token(tenant string, shown *row) string {
-	return r.tokenOf(r.position(shown.lastOrigin, shown.lastOffset), tenant)
+func (r *reading) token(tenant string, shown *keyspace.Row) string {
+	return r.tokenOf(r.position(shown.LastOrigin, shown.LastOffset), tenant)
 }
 
 // atOneMoment has a read see the store stand still.
@@ -286,16 +287,24 @@ func (r *reading) atOneMoment(read func()) {
 	store := r.shard.group.Store()
 	snapshot := store.Snapshot()
 	defer snapshot.Close()
-	r.from = snapshot
+	r.From = snapshot
 	read()
-	r.from = store
+	r.From = store
 }
 
-func (r *reading) storedRow(tenant string) *row {
-	return parseRow(r.get(r.named(schema.Tenants, tenant)))
+func (r *reading) storedRow(tenant string) *keyspace.Row {
+	return keyspace.ParseRow(r.Get(r.Named(schema.Tenants, tenant)))
 }
 
 func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {
+	present := r.presentTenant(q)
+	if q.DeletedBy == 0 {
+		return present
+	}
+	return r.tenantToDelete(q.Tenant, q.DeletedBy, present)
+}
+
+func (r *reading) presentTenant(q *pb.GetTenantRequest) *pb.Response {
 	_, reached, e := r.admit(q.Tenant, q.After)
 	if e != nil {
 		return e.Response()

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -47,7 +48,7 @@ func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response
 			response, answer = unreadable(now.ShardState).Response(), Unfit
 		}
 	})
-	if isDamage(reader.r.err) {
+	if isDamage(reader.r.Err) {
 		return reader.r.errDamaged().Response(), Damaged
 	}
 	if !ok {
@@ -107,14 +108,14 @@ func (r *reading) look(s *Shard, read func(*reading)) bool {
 	r.shard, r.view, r.answer, r.documents = s, s.behind.Load(), Final, r.documents[:0]
 	r.remote = false
 	r.beginRead()
-	r.source = source{keys: r.view.keys, from: s.group.Store(), dictionaries: r.view.dictionaries}
+	r.source = sourceOf(keyspace.Source{Keys: r.view.keys, From: s.group.Store(), Dictionaries: r.view.dictionaries})
 	if !r.view.ready {
 		return false
 	}
-	if read(r); r.err != nil && !isDamage(r.err) { // repair reports damage, and only once
-		s.m.Log().Error("a read failed", "shard", s.ID, "error", r.err)
+	if read(r); r.Err != nil && !isDamage(r.Err) { // repair reports damage, and only once
+		s.m.Log().Error("a read failed", "shard", s.ID, "error", r.Err)
 	}
-	return r.err == nil
+	return r.Err == nil
 }
 
 // A response's documents share buffers, each twice as large as the last, up to sharedDocumentBytes. A buffer
@@ -128,12 +129,12 @@ const (
 func (r *reading) document(tenant string, compressed []byte) []byte {
 	room := compression.Size(compressed) + decompressionSlack
 	if room > sharedDocumentBytes/4 {
-		return r.decompress(tenant, compressed)
+		return r.Decompress(tenant, compressed)
 	}
 	if room > cap(r.documents)-len(r.documents) {
 		r.documents = make([]byte, 0, min(2*max(cap(r.documents), room), sharedDocumentBytes))
 	}
 	start := len(r.documents)
-	r.documents = r.appendDecompressed(r.documents, tenant, compressed)
+	r.documents = r.AppendDecompressed(r.documents, tenant, compressed)
 	return r.documents[start:len(r.documents):len(r.documents)]
 }

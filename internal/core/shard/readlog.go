@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -15,17 +16,17 @@ func (r *reading) entries(origin pb.Region, first, last uint64, items, size int)
 		return nil
 	}
 	next, room := first, page{items, size}
-	r.runs(r.log(origin), first, func(in run) bool {
-		if r.view.Damaged && len(entries) == 0 && !in.holds(next) {
+	r.Runs(r.Log(origin), first, func(in keyspace.Run) bool {
+		if r.view.Damaged && len(entries) == 0 && !in.Holds(next) {
 			return true // In a reassembled log, a longer run from another replica may follow.
 		}
-		for _, raw := range in.from(next) {
+		for _, raw := range in.From(next) {
 			if next > last || !room.take(len(raw)) {
 				return false
 			}
 			entries, next = append(entries, raw), next+1
 		}
-		return in.holds(next-1) && next <= last && !room.full()
+		return in.Holds(next-1) && next <= last && !room.full()
 	})
 	return entries
 }
@@ -149,14 +150,14 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 	room := newPage(q.Limit)
 	for i, raw := range r.entries(q.Origin, after+1, log.End, room.items, room.bytes) {
 		e, offset := &shardpb.Entry{}, after+1+uint64(i)
-		r.check(e.UnmarshalVTUnsafe(raw))
+		r.Check(e.UnmarshalVTUnsafe(raw))
 		by, _ := log.StrandedBy(offset)
 		erased := r.isErased(r.view.Position(q.Origin, offset), e, by != 0)
 		if erased {
 			e.Ops = nil
 		}
 		for _, op := range e.Ops {
-			op.Value = r.decompress(e.Tenant, op.Value)
+			op.Value = r.Decompress(e.Tenant, op.Value)
 		}
 		if !room.takeWhole(e.SizeVT() + limits.DecodedItemBytes*(1+len(e.Ops)+len(e.Handovers))) {
 			break
@@ -181,7 +182,7 @@ func (r *reading) describeEntry(offset uint64, e *shardpb.Entry, stranded bool) 
 		Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops, Term: ownership.Term(e.Term).Number(), Cut: e.ForkOffset,
 	}
 	for _, h := range e.Handovers {
-		if h.Tenant != uncreated {
+		if h.Tenant != keyspace.Uncreated {
 			described.Tenants = append(described.Tenants, &pb.Tenant{Name: h.Tenant, Shard: r.shard.ID, Home: h.Home, Owner: h.Owner, Epoch: h.Epoch})
 		}
 	}

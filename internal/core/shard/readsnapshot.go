@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -30,7 +31,7 @@ func (r *reading) readSnapshot(q *pb.SnapshotRequest, scope *pb.TenantScope) *pb
 	}
 	if held := r.shard.Moments.borrow(r.momentName(q.Tenant, token)); held != nil {
 		defer r.shard.Moments.giveBack(held)
-		if held.row.identity() != reached.identity() || held.row.firstEpoch != reached.firstEpoch {
+		if held.row.Identity() != reached.Identity() || held.row.FirstEpoch != reached.FirstEpoch {
 			return momentGone().Response()
 		}
 		return snapshotResponse(r.pageOfSnapshot(q, held.store, held.row))
@@ -39,7 +40,7 @@ func (r *reading) readSnapshot(q *pb.SnapshotRequest, scope *pb.TenantScope) *pb
 	store := r.shard.group.Store().Snapshot()
 	defer store.Close()
 	shown := r.rowIn(store, q.Tenant)
-	if p, _ := ownership.ParseToken(q.Tenant, token); p.Origin != shown.lastOrigin || p.Offset != shown.lastOffset {
+	if p, _ := ownership.ParseToken(q.Tenant, token); p.Origin != shown.LastOrigin || p.Offset != shown.LastOffset {
 		return momentGone().Response()
 	}
 	return snapshotResponse(r.pageOfSnapshot(q, store, shown))
@@ -58,10 +59,10 @@ func (r *reading) momentName(tenant, token string) momentName {
 	return momentName{shard: r.shard, interruptions: r.view.interruptions, tenant: tenant, token: token}
 }
 
-func (r *reading) rowIn(store *storage.Snapshot, tenant string) *row {
-	stored, err := store.Get(r.named(schema.Tenants, tenant))
-	r.check(err)
-	return parseRow(stored)
+func (r *reading) rowIn(store *storage.Snapshot, tenant string) *keyspace.Row {
+	stored, err := store.Get(r.Named(schema.Tenants, tenant))
+	r.Check(err)
+	return keyspace.ParseRow(stored)
 }
 
 // beginSnapshot gives the first page, and holds its moment if there are more.
@@ -73,12 +74,12 @@ func (r *reading) beginSnapshot(q *pb.SnapshotRequest, scoped bool) *pb.Response
 		}
 	}()
 	shown := r.rowIn(store, q.Tenant)
-	if !shown.exists() {
+	if !shown.Exists() {
 		return noSuchTenant(q.Tenant).Response()
 	}
 	page := r.pageOfSnapshot(q, store, shown)
 	page.Moment = pb.Moment{Token: page.Token, Holder: r.shard.m.Self().Name, Region: r.view.Region}.String()
-	if r.err != nil || page.Next == "" && !q.Hold {
+	if r.Err != nil || page.Next == "" && !q.Hold {
 		return snapshotResponse(page)
 	}
 	name := r.momentName(q.Tenant, page.Token)
@@ -87,7 +88,7 @@ func (r *reading) beginSnapshot(q *pb.SnapshotRequest, scoped bool) *pb.Response
 		return snapshotResponse(page)
 	}
 	name.tenant, name.token = strings.Clone(name.tenant), strings.Clone(name.token) // They are in borrowed memory.
-	bytes := momentBytes + store.Narrow(r.ofTenant(schema.Records, q.Tenant))
+	bytes := momentBytes + store.Narrow(r.OfTenant(schema.Records, q.Tenant))
 	kept = r.shard.Moments.hold(&moment{momentName: name, row: shown, store: store, bytes: bytes, scoped: scoped})
 	if !kept {
 		return pb.Errorf(pb.Code_CODE_OVERLOADED, "this node holds as many snapshots as it can; try again").Response()
@@ -95,13 +96,13 @@ func (r *reading) beginSnapshot(q *pb.SnapshotRequest, scoped bool) *pb.Response
 	return snapshotResponse(page)
 }
 
-func (r *reading) pageOfSnapshot(q *pb.SnapshotRequest, store *storage.Snapshot, shown *row) *pb.SnapshotResponse {
-	answer := &pb.SnapshotResponse{Moment: q.Moment, Token: r.token(q.Tenant, shown), Epoch: shown.epoch, Seq: shown.seq}
+func (r *reading) pageOfSnapshot(q *pb.SnapshotRequest, store *storage.Snapshot, shown *keyspace.Row) *pb.SnapshotResponse {
+	answer := &pb.SnapshotResponse{Moment: q.Moment, Token: r.token(q.Tenant, shown), Epoch: shown.Epoch, Seq: shown.Seq}
 	room := page{int(cmp.Or(q.Limit, limits.SnapshotPageItems)), limits.PageBytes}
-	skip := len(r.record(q.Tenant, ""))
-	start, end := r.record(q.Tenant, q.Start), r.record(q.Tenant, cmp.Or(q.End, "\xff"))
+	skip := len(r.Record(q.Tenant, ""))
+	start, end := r.Record(q.Tenant, q.Start), r.Record(q.Tenant, cmp.Or(q.End, "\xff"))
 	var spare []pb.Op
-	r.check(storage.ScanPastDamage(store, start, end, func(key, stored []byte, damage *engine.Damage) bool {
+	r.Check(storage.ScanPastDamage(store, start, end, func(key, stored []byte, damage *engine.Damage) bool {
 		if damage != nil {
 			stored = r.repairedSince(damage)
 		}
@@ -117,10 +118,10 @@ func (r *reading) pageOfSnapshot(q *pb.SnapshotRequest, store *storage.Snapshot,
 		op.Key = r.text(key[skip:])
 		op.Value = r.snapshotValue(q, r.shown(key, stored))
 		answer.Ops = append(answer.Ops, op)
-		return r.err == nil
+		return r.Err == nil
 	}))
 	if answer.Next != "" && q.End == "" {
-		rest := engine.Range{Start: r.record(q.Tenant, answer.Next), End: end}
+		rest := engine.Range{Start: r.Record(q.Tenant, answer.Next), End: end}
 		for _, bound := range store.Bounds(rest, indexPagesAPart, partsAhead) {
 			answer.Ahead = append(answer.Ahead, string(bound[skip:]))
 		}
@@ -128,19 +129,19 @@ func (r *reading) pageOfSnapshot(q *pb.SnapshotRequest, store *storage.Snapshot,
 	return answer
 }
 
-func (r *reading) snapshotValue(q *pb.SnapshotRequest, rec record) []byte {
+func (r *reading) snapshotValue(q *pb.SnapshotRequest, rec keyspace.Record) []byte {
 	if !q.Digests {
-		return r.document(q.Tenant, rec.compressed)
+		return r.document(q.Tenant, rec.Compressed)
 	}
-	r.found.document = r.appendDecompressed(r.found.document[:0], q.Tenant, rec.compressed)
-	return pb.RecordDigest(r.found.document, rec.seq)
+	r.found.document = r.AppendDecompressed(r.found.document[:0], q.Tenant, rec.Compressed)
+	return pb.RecordDigest(r.found.document, rec.Seq)
 }
 
 // repairedSince returns a value that is damaged in a moment's files, if the store has a sound copy by now.
 func (r *reading) repairedSince(d *engine.Damage) []byte {
-	value := r.get(d.Key)
+	value := r.Get(d.Key)
 	if engine.ChecksumOf(value) != d.Checksum {
-		r.check(d)
+		r.Check(d)
 		return nil
 	}
 	return value

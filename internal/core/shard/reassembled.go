@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -12,14 +13,16 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// When no replica of a shard can be repaired, its keys are put together from what each can read (replica/reassemble.go).
-// They have holes, and are never shown to a client. Their only use is to get the writes that have not crossed the link into
-// the other region's ledger. The newest of those are still in the Raft log, so the shard first replays that.
+// When no replica of a shard can be repaired, its keys are put together from what each can read
+// (replica/reassemble.go). They have holes, and are never shown to a client. Their only use is to get the writes that
+// have not crossed the link into the other region's ledger. The newest of those are still in the Raft log, so the shard
+// first replays that.
 //
-// The replay goes on for as long as it is exact, and so gives each write the offset that it had, by which its token finds it in the
-// ledger. A put without a condition does not need the record that it replaces. But one wrong guess at a condition would shift every
-// later ETag, and refuse writes that were acknowledged. So the replay stops at the first outcome that depends on a hole. The
-// commands from there on are filed once the shard has been re-seeded, as requests whose outcome is unknown (rescue.go).
+// The replay goes on for as long as it is exact, and so gives each write the offset that it had, by which its token
+// finds it in the ledger. A put without a condition does not need the record that it replaces. But one wrong guess at a
+// condition would shift every later ETag, and refuse writes that were acknowledged. So the replay stops at the first
+// outcome that depends on a hole. The commands from there on are filed once the shard has been re-seeded, as requests
+// whose outcome is unknown (rescue.go).
 
 // beginReplay runs as reassembled keys are loaded, before the ends of the logs are looked up.
 func (rc *recovery) beginReplay(c *change, stateLost bool) {
@@ -29,62 +32,55 @@ func (rc *recovery) beginReplay(c *change, stateLost bool) {
 	}
 	a := c.shardState
 	a.Entrusted = &ownership.Entrusted{}
-	c.check(a.Entrusted.UnmarshalVT(c.holes.Entrusted))
+	c.Check(a.Entrusted.UnmarshalVT(c.holes.Entrusted))
 	stateLost = stateLost || c.hasOutdatedState()
 	if stateLost {
-		c.state.SecondBank = secondBankInUse(c.prefix, a.Entrusted.SecondBank, c.hasKeys)
+		c.state.SecondBank = keyspace.SecondBankInUse(c.Prefix, a.Entrusted.SecondBank, c.hasKeys)
 		rc.banks.openBank(c)
-		start, end := c.table(schema.Records)
-		c.scan(start, end, func(_, value []byte) bool { // The logs reach at least as far as the entries that wrote them.
-			if r := parseRecord(value); r.origin.Valid() {
-				a.Log(r.origin).End = max(a.Log(r.origin).End, r.offset)
+		start, end := c.Table(schema.Records)
+		c.Scan(start, end, func(_, value []byte) bool { // The logs reach at least as far as the entries that wrote them.
+			if r := keyspace.ParseRecord(value); r.Origin.Valid() {
+				a.Log(r.Origin).End = max(a.Log(r.Origin).End, r.Offset)
 			}
 			return true
 		})
 	}
 	c.state.Replay = &shardpb.Replay{After: a.Outbox.End, StateLost: stateLost}
-	if stateLost || c.holes.Everywhere || slices.ContainsFunc(c.holes.Ranges, func(hole engine.Range) bool { return rc.swaysOutcomes(c, hole) }) {
+	if stateLost || c.holes.Everywhere ||
+		slices.ContainsFunc(c.holes.Ranges, func(hole engine.Range) bool { return rc.swaysOutcomes(c, hole) }) {
 		c.stopReplay(a.Outbox.End)
 	}
 }
 
-// hasOutdatedState reports whether the state fills a hole, and misnames an entry that the other region is known to have.
-// It is then from a much older replica, and is no better than none: writes that are in force would pass for a branch.
+// hasOutdatedState reports whether the state fills a hole, and misnames an entry that the other region is known to
+// have. It is then from a much older replica, and is no better than none: writes that are in force would pass for a
+// branch.
 func (c *change) hasOutdatedState() bool {
-	a, key := c.shardState, c.stateKey()
+	a, key := c.shardState, c.StateKey()
 	misnames := a.Outbox.SpanAt(a.Entrusted.OutboxOffset).Incarnation != a.Entrusted.OutboxIncarnation ||
 		a.Inbox.SpanAt(a.Entrusted.InboxOffset).Incarnation != a.Entrusted.InboxIncarnation
 	return misnames && slices.ContainsFunc(c.holes.Ranges, func(hole engine.Range) bool { return hole.Contains(key) })
 }
 
-// secondBankInUse is for a shard that has lost its state. A re-seed leaves no tenants in the old bank, and brings them nearly last. But the
-// damage may have taken them too, and then the summary decides. One from before summaries said so has only a bank that is empty to go by.
-func secondBankInUse(prefix []byte, bySummary bool, hasKeys func(start, end []byte) bool) bool {
-	first, second := keys{prefix: prefix}, keys{prefix: prefix, bank: secondBank}
-	if inFirst, inSecond := hasKeys(first.table(schema.Tenants)), hasKeys(second.table(schema.Tenants)); inFirst != inSecond {
-		return inSecond
-	}
-	return hasKeys(second.span()) && (bySummary || !hasKeys(first.span()))
-}
-
 func (s *source) hasKeys(start, end []byte) (found bool) {
-	s.scan(start, end, func(_, _ []byte) bool { found = true; return false })
+	s.Scan(start, end, func(_, _ []byte) bool { found = true; return false })
 	return found
 }
 
-// swaysOutcomes reports whether a hole may change what comes of any command. One among the records affects only the writes
-// to those, and one in the past of a log only the commands that fail on it.
+// swaysOutcomes reports whether a hole may change what comes of any command. One among the records affects only the
+// writes to those, and one in the past of a log only the commands that fail on it.
 func (rc *recovery) swaysOutcomes(c *change, hole engine.Range) bool {
 	within := func(start, end []byte) bool {
 		return bytes.Compare(start, hole.Start) <= 0 && bytes.Compare(hole.End, end) <= 0
 	}
 	inPast := func(origin pb.Region) bool {
-		return within(c.log(origin), c.log(origin).key(c.shardState.Log(origin).End+1))
+		return within(c.Log(origin), c.Log(origin).Key(c.shardState.Log(origin).End+1))
 	}
-	return !within(c.table(schema.Records)) && !within(c.table(schema.Undo)) && !inPast(pb.East) && !inPast(pb.West)
+	return !within(c.Table(schema.Records)) && !within(c.Table(schema.Undo)) && !inPast(pb.East) && !inPast(pb.West)
 }
 
-// stopReplay skips all further commands. Any entries of the outbox after an offset may not be what the state says that they are.
+// stopReplay skips all further commands. Any entries of the outbox after an offset may not be what the state says that
+// they are.
 func (c *change) stopReplay(sureThrough uint64) {
 	if c.holes != nil && !c.holes.Skipping {
 		c.state.Replay.StoppedAt, c.holes.Skipping = sureThrough+1, true
@@ -93,8 +89,8 @@ func (c *change) stopReplay(sureThrough uint64) {
 
 // replayed follows each entry of a replay. A command that has failed on a hole is left half done.
 func (rc *recovery) replayed(c *change, endBefore uint64) {
-	if c.err != nil && !isDamage(c.err) {
-		c.err = nil
+	if c.Err != nil && !isDamage(c.Err) {
+		c.Err = nil
 		c.stopReplay(endBefore)
 	}
 	c.restated = true
@@ -105,8 +101,8 @@ func (c *change) inHole(key, stored []byte) bool {
 	if c.holes == nil {
 		return false
 	}
-	r := parseRecord(stored)
-	rewritten := r.origin == c.here && c.state.Replay.After < r.offset && r.offset <= c.shardState.Outbox.End
+	r := keyspace.ParseRecord(stored)
+	rewritten := r.Origin == c.here && c.state.Replay.After < r.Offset && r.Offset <= c.shardState.Outbox.End
 	return !rewritten && slices.ContainsFunc(c.holes.Ranges, func(hole engine.Range) bool { return hole.Contains(key) })
 }
 
@@ -115,52 +111,45 @@ func (rc *recovery) endReplay(c *change, nonce uint64) {
 	rc.undos.storeUndos(c)
 	rc.banks.dropStaged(c)
 	a := c.shardState
-	a.Damaged, a.Incarnation, a.Phase, a.SurrenderedTo = true, nonce, ownership.Phase_PHASE_SURRENDERED, 0
+	a.Damaged = true
+	a.Incarnation = nonce
+	a.Phase = ownership.Phase_PHASE_SURRENDERED
+	a.SurrenderedTo = 0
 	a.Entrusted = &ownership.Entrusted{}
-	c.check(a.Entrusted.UnmarshalVT(c.holes.Entrusted))
+	c.Check(a.Entrusted.UnmarshalVT(c.holes.Entrusted))
 	if c.state.Replay.StateLost {
 		rc.banks.keepSpare(c)
 	}
-	for _, key := range c.reassembledKeys() {
+	for _, key := range c.ReassembledKeys() {
 		c.set(key, nil)
 	}
 	c.holes, c.restated = nil, true
 }
 
-// reassembledKeys have no values to lose, and go only with their bank. They lie on either side of the records, so rarely in one page of the index.
-func (k keys) reassembledKeys() [][]byte {
-	return [][]byte{k.named(schema.Reassembled, "reassembled"), k.named(schema.ReassembledSpare, "reassembled")}
-}
-
-// findsReassembled is for keys that have lost their state. A record that reassembled keys lack may have lain in a hole, and is no delete.
-func (a *audit) findsReassembled() (found bool) {
-	for _, key := range a.reassembledKeys() {
-		a.scanPastPages(key, past(key), func(_, _ []byte, _ *engine.Damage) bool { found = true; return false }, func([]byte) {})
-	}
-	return found
-}
-
-// keepSpare is for a shard that has forgotten what its spare bank is. That may be an old one, with the last copy of what a
-// stand-in stands for. So it is kept as such, and the re-seed deletes it only after a search (staging.go).
+// keepSpare is for a shard that has forgotten what its spare bank is. That may be an old one, with the last copy of
+// what a stand-in stands for. So it is kept as such, and the re-seed deletes it only after a search (staging.go).
 func (bs *banks) keepSpare(c *change) {
-	spare := c.otherBank()
-	c.deleteRange(spare.table(schema.Tenants))
-	start, end := spare.span()
-	c.check(storage.ScanPastDamage(c.from, start, end, func(_, _ []byte, _ *engine.Damage) bool {
+	spare := c.OtherBank()
+	c.deleteRange(spare.Table(schema.Tenants))
+	start, end := spare.Span()
+	c.Check(storage.ScanPastDamage(c.From, start, end, func(_, _ []byte, _ *engine.Damage) bool {
 		c.state.OldBankKept, c.state.MayHaveStandIns = true, true
 		return false
 	}))
 }
 
-// renameUnsure gives a new incarnation to the entries that the state cannot vouch for and the survivor lacks, so that no token is
-// taken for another write's. Those up to the end of the survivor's inbox are presumed to be the ones that it has.
+// renameUnsure gives a new incarnation to the entries that the state cannot vouch for and the survivor lacks, so that
+// no token is taken for another write's. Those up to the end of the survivor's inbox are presumed to be the ones that
+// it has.
 func (rc *recovery) renameUnsure(c *change, survivor *ownership.ShardState) {
 	if c.holes != nil {
 		return // this is an earlier re-seed, which is being replayed
 	}
 	rename := func(own, survivors *ownership.Log, unsureFrom uint64) {
 		if first := max(unsureFrom, own.Common(survivors)+1); first <= own.End {
-			span := &ownership.Span{First: first, Incarnation: c.shardState.Incarnation, Term: own.SpanAt(first).Term, TokenKey: c.state.TokenKey}
+			span := &ownership.Span{
+				First: first, Incarnation: c.shardState.Incarnation, Term: own.SpanAt(first).Term, TokenKey: c.state.TokenKey,
+			}
 			own.Spans = append(slices.DeleteFunc(own.Spans, func(s *ownership.Span) bool { return s.First >= first }), span)
 		}
 	}

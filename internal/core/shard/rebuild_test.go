@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/rebuild"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -25,7 +27,7 @@ func checkRebuilt(t *testing.T, l *lone, key, value []byte, commands ...*shardpb
 		proposals = append(proposals, codec.Encode(c))
 	}
 	damage := &engine.Damage{Key: key, Checksum: engine.ChecksumOf(value), Remains: bytes.ReplaceAll(value, []byte("sound"), []byte("round"))}
-	if got := Rebuild(0, l.group.Store(), []*engine.Damage{damage}, slices.Values(proposals))[0]; !bytes.Equal(got, value) {
+	if got := rebuild.FromProposals(0, l.group.Store(), []*engine.Damage{damage}, slices.Values(proposals))[0]; !bytes.Equal(got, value) {
 		t.Fatalf("rebuilt %q, want %q", got, value)
 	}
 }
@@ -36,7 +38,7 @@ func runOf(e *shardpb.Entry) []byte {
 }
 
 func firstRunKey(l *lone) []byte {
-	return binary.BigEndian.AppendUint64(l.keys.start(schema.EastLog, 8), 1)
+	return binary.BigEndian.AppendUint64(l.keys.Start(schema.EastLog, 8), 1)
 }
 
 func TestADictionaryIsRebuiltFromTheLog(t *testing.T) {
@@ -48,7 +50,7 @@ func TestADictionaryIsRebuiltFromTheLog(t *testing.T) {
 		{Body: &shardpb.Command_TenantDictionary{TenantDictionary: adopted}},
 		{Body: &shardpb.Command_Batch{Batch: &shardpb.Batch{Entries: [][]byte{codec.Encode(carrier)}}}},
 	} {
-		checkRebuilt(t, l, l.keys.dictionaryKeys("acme", compression.IDOf(dictionary))[0], dictionary, command)
+		checkRebuilt(t, l, l.keys.DictionaryKeys("acme", compression.IDOf(dictionary))[0], dictionary, command)
 		checkRebuilt(t, l, firstRunKey(l), runOf(carrier), command)
 	}
 }
@@ -70,19 +72,19 @@ func TestAnItemOfTheLedgerIsRebuiltFromItsEntry(t *testing.T) {
 	b := l.group.Store().Batch()
 	b.Set(firstRunKey(l), runOf(write))
 	b.Commit()
-	checkRebuilt(t, l, l.keys.item([]byte("name")), codec.Encode(&shardpb.Item{Write: write, Origin: pb.East, Offset: 1}))
+	checkRebuilt(t, l, l.keys.Item([]byte("name")), codec.Encode(&shardpb.Item{Write: write, Origin: pb.East, Offset: 1}))
 }
 
 func TestAValueIsTakenFromTheReseedThatBroughtIt(t *testing.T) {
 	l := startLone(t, pb.East, loneMemoryBytes)
-	key, value := l.keys.record("shop", "a"), record{origin: pb.West, compressed: []byte("a sound document")}.appendTo(nil)
-	seed := &shardpb.Seed{Keys: [][]byte{l.keys.portable(key)}, Values: [][]byte{value}}
+	key, value := l.keys.Record("shop", "a"), keyspace.Record{Origin: pb.West, Compressed: []byte("a sound document")}.AppendTo(nil)
+	seed := &shardpb.Seed{Keys: [][]byte{l.keys.Portable(key)}, Values: [][]byte{value}}
 	checkRebuilt(t, l, key, value, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: seed}})
 }
 
 func TestAZeroedRecordIsMadeAgainFromItsWrite(t *testing.T) {
 	write := &shardpb.Entry{Tenant: "shop", Epoch: 3, Seq: 7, Ops: []*pb.Op{{Key: "a", Value: []byte("a document")}}}
-	value := record{pb.East, 1, 3, 7, write.Ops[0].Value}.appendTo(nil)
+	value := keyspace.Record{Origin: pb.East, Offset: 1, Epoch: 3, Seq: 7, Compressed: write.Ops[0].Value}.AppendTo(nil)
 	for _, source := range []string{"the outbox", "a batch", "a command"} {
 		t.Run(source, func(t *testing.T) {
 			l, command := startLone(t, pb.East, loneMemoryBytes), &shardpb.Command{}
@@ -93,22 +95,16 @@ func TestAZeroedRecordIsMadeAgainFromItsWrite(t *testing.T) {
 			case "a batch":
 				command.Body = &shardpb.Command_Batch{Batch: &shardpb.Batch{Origin: pb.East, First: 1, Entries: [][]byte{codec.Encode(write)}}}
 			default:
-				b.Set(l.keys.idempotencyRecord(9, hashKey("shop", "older")), idempotencyRecord{}.appendTo(nil))
-				b.Set(l.keys.idempotencyRecord(11, hashKey("shop", "key")), idempotencyRecord{origin: pb.East, offset: 1, epoch: 3, seq: 7}.appendTo(nil))
+				b.Set(l.keys.IdempotencyRecord(9, keyspace.HashKey("shop", "older")), keyspace.IdempotencyRecord{}.AppendTo(nil))
+				b.Set(l.keys.IdempotencyRecord(11, keyspace.HashKey("shop", "key")), keyspace.IdempotencyRecord{Origin: pb.East, Offset: 1, Epoch: 3, Seq: 7}.AppendTo(nil))
 				command.Body = &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "shop", IdempotencyKey: "key", Ops: write.Ops}}
 			}
 			b.Commit()
-			damage := &engine.Damage{Key: l.keys.record("shop", "a"), Checksum: engine.ChecksumOf(value), Remains: make([]byte, len(value))}
-			if got := Rebuild(0, l.group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{codec.Encode(command)}))[0]; !bytes.Equal(got, value) {
+			damage := &engine.Damage{Key: l.keys.Record("shop", "a"), Checksum: engine.ChecksumOf(value), Remains: make([]byte, len(value))}
+			if got := rebuild.FromProposals(0, l.group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{codec.Encode(command)}))[0]; !bytes.Equal(got, value) {
 				t.Fatalf("rebuilt %q, want %q", got, value)
 			}
 		})
-	}
-}
-
-func TestAZeroedRunHasNoItems(t *testing.T) {
-	if items := parseRun(1<<20, make([]byte, 4096)).items; len(items) > 0 {
-		t.Fatalf("it has %d", len(items))
 	}
 }
 
@@ -119,12 +115,12 @@ func TestARunWhoseTwoCopiesAreDamagedInManyWritesIsRebuilt(t *testing.T) {
 	var value, here, there []byte
 	for i := range 40 {
 		ops := []*pb.Op{{Key: "a", Value: []byte("sound" + strings.Repeat(string(rune('A'+i)), 100))}}
-		sound := runOf(&shardpb.Entry{Tenant: "shop", Ops: ops, Fingerprint: fingerprint(ops)})
+		sound := runOf(&shardpb.Entry{Tenant: "shop", Ops: ops, Fingerprint: keyspace.Fingerprint(ops)})
 		copies := [][]byte{sound, bytes.Replace(sound, []byte("sound"), []byte("round"), 1)}
 		value, here, there = append(value, sound...), append(here, copies[i%2]...), append(there, copies[1-i%2]...)
 	}
-	damage := &engine.Damage{Key: binary.BigEndian.AppendUint64(l.keys.start(schema.EastLog, 8), 40), Checksum: engine.ChecksumOf(value), Remains: here}
-	if got := Scavenge(0, l.group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{there}))[0]; !bytes.Equal(got, value) {
+	damage := &engine.Damage{Key: binary.BigEndian.AppendUint64(l.keys.Start(schema.EastLog, 8), 40), Checksum: engine.ChecksumOf(value), Remains: here}
+	if got := rebuild.Scavenge(0, l.group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{there}))[0]; !bytes.Equal(got, value) {
 		t.Fatalf("rebuilt %q, want %q", got, value)
 	}
 }
@@ -152,16 +148,16 @@ func TestAZeroedRecordIsMadeAgainFromACommandAloneThoughItsRunIsLost(t *testing.
 	write := func(seq uint64) []byte {
 		return runOf(&shardpb.Entry{Tenant: "shop", Epoch: 3, Seq: seq, Ops: []*pb.Op{{Key: "other", Value: []byte("1")}}})
 	}
-	b, log := l.group.Store().Batch(), l.keys.log(pb.East)
-	b.Set(log.key(100), write(20))
-	b.Set(log.key(110), bytes.Repeat(write(0), 10))
-	b.Set(log.key(111), write(26))
+	b, log := l.group.Store().Batch(), l.keys.Log(pb.East)
+	b.Set(log.Key(100), write(20))
+	b.Set(log.Key(110), bytes.Repeat(write(0), 10))
+	b.Set(log.Key(111), write(26))
 	b.Commit()
 	ops := []*pb.Op{{Key: "a", Value: []byte("a document")}}
-	value := record{pb.East, 104, 3, 22, ops[0].Value}.appendTo(nil)
+	value := keyspace.Record{Origin: pb.East, Offset: 104, Epoch: 3, Seq: 22, Compressed: ops[0].Value}.AppendTo(nil)
 	command := codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "shop", Ops: ops}}})
-	damage := &engine.Damage{Key: l.keys.record("shop", "a"), Checksum: engine.ChecksumOf(value), Remains: make([]byte, len(value))}
-	if got := Rebuild(0, withALostRun{l.group.Store(), log.key(110)}, []*engine.Damage{damage}, slices.Values([][]byte{command}))[0]; !bytes.Equal(got, value) {
+	damage := &engine.Damage{Key: l.keys.Record("shop", "a"), Checksum: engine.ChecksumOf(value), Remains: make([]byte, len(value))}
+	if got := rebuild.FromProposals(0, withALostRun{l.group.Store(), log.Key(110)}, []*engine.Damage{damage}, slices.Values([][]byte{command}))[0]; !bytes.Equal(got, value) {
 		t.Fatalf("rebuilt %q, want %q", got, value)
 	}
 }

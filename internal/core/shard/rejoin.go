@@ -58,7 +58,7 @@ func (rc *recovery) undoStep(c *change, step *shardpb.Step) {
 	room := roomOf(step)
 	for ; stranding != nil && !room.full(); stranding, offset = a.Outbox.NextToUndo() {
 		e, kept, size := outbox.take(stranding, offset)
-		if c.err != nil {
+		if c.Err != nil {
 			return
 		}
 		rc.effects.retract(c, e)

@@ -1,17 +1,14 @@
 package shard
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -26,106 +23,14 @@ import (
 // The commands may include batches of the other region's log. That region sends those again, unless it has lost them
 // too, and then they are filed as well. Both regions may file the same request, so it is known by its time and its content.
 //
-// The writes that a replica sets aside before its keys are destroyed (owed.go) are filed in the same way. They have a place in a log, as
+// The writes that a replica sets aside before its keys are destroyed (package salvage) are filed in the same way. They have a place in a log, as
 // do those of a batch, and that says whether they are in force. A bare command has none. It is looked for in the outbox, and if that
 // has been trimmed of where it may have been, its item says that it may be in force.
-
-// isRescued reports whether an item was filed here, and not by a takeover.
-func isRescued(item *shardpb.Item) bool { return item.StrandedBy == 0 }
-
-// Extract implements replica.Rescuer. Each write is an Item.
-//
-// It decompresses the documents whose dictionary is among the proposals, and leaves the others to the leader. It must not need
-// this replica's store: one that was erased and is then placed elsewhere is never sent another.
-func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, restartID uint32, write []byte)) error {
-	var x extraction
-	// All dictionaries are gathered first, since the intact copy of one may come after its first use.
-	items := make([][]*shardpb.Item, len(proposals))
-	for i, p := range proposals {
-		items[i] = x.itemsOf(p, s.region)
-	}
-	decompress := x.decompressor(func(tenant string, id compression.ID) []byte {
-		return x.stored[dictionaryName{tenant, id}]
-	})
-	for i := range items {
-		var command shardpb.Command
-		x.check(command.UnmarshalVTUnsafe(proposals[i].Data))
-		for _, item := range items[i] {
-			decompress(item)
-			yield(i, command.RestartId, codec.Encode(item))
-		}
-	}
-	return x.err
-}
-
-// extraction has the dictionaries that were given up with the writes. Its source has no store, and only keeps the first error.
-type extraction struct {
-	source
-	stored map[dictionaryName][]byte
-}
-
-func (x *extraction) keep(tenant string, stored []byte) {
-	if x.stored == nil {
-		x.stored = map[dictionaryName][]byte{}
-	}
-	x.stored[dictionaryName{tenant, compression.IDOf(stored)}] = stored
-}
-
-// itemsOf returns the writes and the creations in a command. Those of a batch have their positions in the other region's log.
-func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shardpb.Item) {
-	var command shardpb.Command
-	x.check(command.UnmarshalVTUnsafe(p.Data))
-	e := &shardpb.Entry{UnixMs: command.UnixMs, Incarnation: p.Order, Fingerprint: command.Fingerprint}
-	switch body := command.Body.(type) {
-	case *shardpb.Command_Commit:
-		if offered := command.Offered.GetStored(); offered != nil {
-			x.keep(body.Commit.Tenant, offered)
-			x.loosenOffered(offered, body.Commit.Ops)
-		}
-		x.check(takeCommand(e, body.Commit))
-	case *shardpb.Command_Create:
-		e.Kind, e.Tenant = shardpb.Kind_KIND_CREATION, body.Create.Tenant
-		e.Handovers = []*shardpb.Handover{{Tenant: e.Tenant, Home: body.Create.Home, Creation: body.Create.Creation}}
-	case *shardpb.Command_Batch:
-		return x.itemsOfBatch(body.Batch)
-	case *shardpb.Command_TenantDictionary:
-		x.keep(body.TenantDictionary.Tenant, body.TenantDictionary.Stored)
-		return nil
-	case nil:
-		x.check(fmt.Errorf("a command is %w", errUnknownKind))
-		return nil
-	default: // TestEveryCommandIsRescuedOrKnownNotToBe lists these.
-		return nil
-	}
-	to := cmp.Or(command.Scope, command.ProposedFor)
-	return []*shardpb.Item{{
-		Write: e, Origin: here, Offset: command.Id, FirstHome: to.GetFirstHome(), Creation: to.GetCreation(), BaseEpoch: command.GetCreate().GetAfterEpoch(),
-	}}
-}
-
-func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
-	incarnation := b.Follows
-	for i, raw := range b.Entries {
-		var e shardpb.Entry
-		x.check(e.UnmarshalVTUnsafe(raw))
-		for _, stored := range e.Dictionaries {
-			x.keep(e.Tenant, stored)
-		}
-		incarnation = cmp.Or(e.Incarnation, incarnation)
-		k := x.kindOf(e.Kind).item()
-		if k == nil {
-			continue
-		}
-		k.name(&e)
-		items = append(items, placedItem(ownership.Position{Origin: b.Origin, Incarnation: incarnation, Offset: b.First + uint64(i), Term: ownership.Term(b.Term)}, &e))
-	}
-	return items
-}
 
 // decompressRescued decompresses some items with the store's dictionaries, and leaves out those whose dictionary is lost. It reports
 // false if a re-seed may yet bring that.
 func (r *reading) decompressRescued(rescue *shardpb.Rescue) (settled bool) {
-	decompress, all := r.decompressor(r.storedDictionary), len(rescue.Items)
+	decompress, all := r.Decompressor(r.StoredDictionary), len(rescue.Items)
 	for _, item := range rescue.Items {
 		decompress(item)
 	}
@@ -133,7 +38,7 @@ func (r *reading) decompressRescued(rescue *shardpb.Rescue) (settled bool) {
 	if len(rescue.Items) == all {
 		return true
 	}
-	if r.err != nil || r.view.Regaining() || r.shard.ahead.Load().interruptions != r.view.interruptions {
+	if r.Err != nil || r.view.Regaining() || r.shard.ahead.Load().interruptions != r.view.interruptions {
 		return false
 	}
 	r.shard.m.Log().Error("writes that were given up cannot be decompressed, since their dictionary is lost", "shard", r.shard.ID, "writes", all-len(rescue.Items))
@@ -155,15 +60,15 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			var others []*shardpb.Item // decisions, tenants and lists of keys
 			for _, write := range writes {
 				item := &shardpb.Item{}
-				r.check(item.UnmarshalVT(write))
+				r.Check(item.UnmarshalVT(write))
 				r.kindOf(item.Write.GetKind()) // If that is unknown, the replica keeps its file.
 				if item.Known == nil {
 					rescue.Items = append(rescue.Items, item)
-				} else if !covers(r.view.ShardState, item.Known) {
+				} else if !salvage.Covers(r.view.ShardState, item.Known) {
 					others = append(others, item)
 				}
 			}
-			if r.err != nil || !r.view.Writable() {
+			if r.Err != nil || !r.view.Writable() {
 				return
 			}
 			unlisted = r.unlistedLosses(others, now)
@@ -172,7 +77,7 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			}
 			had := r.reachedOutbox(rescue.Items)
 			rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.has), had > 0
-			others = slices.DeleteFunc(others, func(item *shardpb.Item) bool { return isCreation(item) && r.hasCreation(item) })
+			others = slices.DeleteFunc(others, func(item *shardpb.Item) bool { return ledger.IsCreation(item) && r.hasCreation(item) })
 			if settled = (agreed || len(rescue.Items)+len(others) == 0) && r.decompressRescued(rescue); settled {
 				deletes, moreDeletes := r.lostDeletes(others)
 				rescue.Items = slices.Concat(r.view.lostCreations(others), rescue.Items, deletes)
@@ -207,35 +112,33 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 	})
 }
 
-func isPlaced(item *shardpb.Item) bool { return item.LogOffset != 0 }
-
 // has reports whether an item's place is in force, or the ledger has all that it tells of its write.
 func (r *reading) has(item *shardpb.Item) (has bool) {
-	if !isPlaced(item) {
+	if !ledger.IsPlaced(item) {
 		return false
 	}
-	if isCreation(item) && r.hasCreation(item) {
+	if ledger.IsCreation(item) && r.hasCreation(item) {
 		return true
 	}
-	if accountsFor(r.view.Log(item.Origin), item.LogIncarnation, item.LogOffset) || item.LogIncarnation == 0 && (r.showsWrite(item) || r.logsWrite(item)) {
+	if salvage.AccountsFor(r.view.Log(item.Origin), item.LogIncarnation, item.LogOffset) || item.LogIncarnation == 0 && (r.showsWrite(item) || r.logsWrite(item)) {
 		return true
 	}
-	if s := r.apart(); s.wholeOf(item) != nil { // A damaged item must not hold this one up.
+	if s := sourceOf(r.Apart()); s.wholeOf(item) != nil { // A damaged item must not hold this one up.
 		return true
 	}
 	w := item.Write // A shard that was reassembled may have given it another incarnation.
-	r.scan(r.item(itemPrefix(w.Tenant, w.Epoch, w.Seq)), r.item(itemPrefix(w.Tenant, w.Epoch, w.Seq+1)), func(_, value []byte) bool {
+	r.Scan(r.Item(ledger.Prefix(w.Tenant, w.Epoch, w.Seq)), r.Item(ledger.Prefix(w.Tenant, w.Epoch, w.Seq+1)), func(_, value []byte) bool {
 		other := &shardpb.Item{}
-		if r.check(other.UnmarshalVT(value)); r.err != nil || isRescued(other) || other.Origin != item.Origin || other.Offset != item.LogOffset {
+		if r.Check(other.UnmarshalVT(value)); r.Err != nil || ledger.IsRescued(other) || other.Origin != item.Origin || other.Offset != item.LogOffset {
 			return w.Seq != 0
 		}
-		switch r.loadOps(other); {
+		switch r.LoadOps(other); {
 		case w.Incomplete:
-			has = r.hasPuts(w.Tenant, other.Write.Ops, w.Ops) ||
+			has = r.HasPuts(w.Tenant, other.Write.Ops, w.Ops) ||
 				other.Write.Incarnation == item.LogIncarnation && (other.Emptied || !other.Write.Incomplete)
 		case !other.Write.Incomplete:
-			has = requestOf(other.Write) == requestOf(w)
-		case len(other.Write.Ops) > 0 && r.hasPuts(w.Tenant, w.Ops, other.Write.Ops):
+			has = ledger.RequestOf(other.Write) == ledger.RequestOf(w)
+		case len(other.Write.Ops) > 0 && r.HasPuts(w.Tenant, w.Ops, other.Write.Ops):
 			item.LogIncarnation = other.Write.Incarnation // so that the two are known for one write (pieces.go)
 		}
 		return !has && w.Seq != 0
@@ -246,77 +149,55 @@ func (r *reading) has(item *shardpb.Item) (has bool) {
 // showsWrite reports whether each record that an item wrote is still just as it left it. It reads through a source of its own, so
 // that a damaged record holds up no item.
 func (r *reading) showsWrite(item *shardpb.Item) bool {
-	s, w := r.apart(), item.Write
+	s, w := sourceOf(r.Apart()), item.Write
 	return len(w.Ops) > 0 && !slices.ContainsFunc(w.Ops, func(op *pb.Op) bool {
-		now := parseRecord(s.get(s.record(w.Tenant, op.Key)))
-		return now.origin != item.Origin || now.place() != itemPlace{w.Epoch, w.Seq, item.LogOffset} ||
-			!s.sameDocument(w.Tenant, now.compressed, op.Value)
+		now := keyspace.ParseRecord(s.Get(s.Record(w.Tenant, op.Key)))
+		return now.Origin != item.Origin || now.Place() != keyspace.WritePlace{Epoch: w.Epoch, Seq: w.Seq, Offset: item.LogOffset} ||
+			!s.SameDocument(w.Tenant, now.Compressed, op.Value)
 	})
 }
 
 // logsWrite reports whether the log accounts for the same request at an item's offset. An item that was made up from a record
 // has no request, and is known as showsWrite knows it. It too reads through a source of its own.
 func (r *reading) logsWrite(item *shardpb.Item) bool {
-	s, log, e := r.apart(), r.view.Log(item.Origin), &shardpb.Entry{}
-	if item.LogOffset <= log.Trimmed || item.LogOffset > log.End || !accountsFor(log, log.SpanAt(item.LogOffset).Incarnation, item.LogOffset) {
+	s, log, e := sourceOf(r.Apart()), r.view.Log(item.Origin), &shardpb.Entry{}
+	if item.LogOffset <= log.Trimmed || item.LogOffset > log.End || !salvage.AccountsFor(log, log.SpanAt(item.LogOffset).Incarnation, item.LogOffset) {
 		return false
 	}
-	s.check(e.UnmarshalVT(s.itemAt(&cursor{series: s.log(item.Origin)}, item.LogOffset)))
-	if s.err != nil || e.Kind != shardpb.Kind_KIND_WRITE || !hasOps(e) || e.Incomplete {
+	s.Check(e.UnmarshalVT(s.ItemAt(&keyspace.Cursor{Series: s.Log(item.Origin)}, item.LogOffset)))
+	if s.Err != nil || e.Kind != shardpb.Kind_KIND_WRITE || !ledger.HasOps(e) || e.Incomplete {
 		return false
 	}
 	if w := item.Write; w.Incomplete {
 		return e.Tenant == w.Tenant && e.Epoch == w.Epoch && e.Seq == w.Seq && len(w.Ops) > 0 &&
-			s.hasPuts(w.Tenant, e.Ops, w.Ops)
+			s.HasPuts(w.Tenant, e.Ops, w.Ops)
 	}
-	return requestOf(e) == requestOf(item.Write)
+	return ledger.RequestOf(e) == ledger.RequestOf(item.Write)
 }
 
 // mayYetArrive reports whether an item is of the other region's log, and that region may still have it to send.
 func (v *view) mayYetArrive(item *shardpb.Item) bool {
 	p := ownership.Position{Origin: item.Origin, Incarnation: item.LogIncarnation, Offset: item.LogOffset, Term: ownership.Term(item.Write.Term)}
-	if p.Origin == v.Region || !isPlaced(item) || v.Inbox.Has(p.Incarnation, p.Offset) {
+	if p.Origin == v.Region || !ledger.IsPlaced(item) || v.Inbox.Has(p.Incarnation, p.Offset) {
 		return false
 	}
 	return v.Regaining() || v.ForkOpen() || v.Fate(p) == ownership.NotYet && p.Incarnation == v.Inbox.Head().Incarnation
 }
 
-// requestOf returns a hash of what a command and the entry that it made have in common.
-func requestOf(e *shardpb.Entry) uint64 {
-	return xxh3.HashStringSeed(e.Tenant, xxh3.HashStringSeed(e.IdempotencyKey, e.Fingerprint^uint64(e.UnixMs)))
-}
-
-// writesIn visits the writes that a log has from an offset on.
-func (s *source) writesIn(origin pb.Region, first uint64, visit func(offset uint64, e *shardpb.Entry)) {
-	s.runs(s.log(origin), first, func(in run) bool {
-		for i, raw := range in.items {
-			if in.first+uint64(i) < first { // It may have been trimmed, and must then not show: see runs.go.
-				continue
-			}
-			var e shardpb.Entry
-			s.check(e.UnmarshalVTUnsafe(raw))
-			if s.hasSeq(&e) {
-				visit(in.first+uint64(i), &e)
-			}
-		}
-		return s.err == nil
-	})
-}
-
 // reachedOutbox counts the items up to the last bare command that the outbox has. The outbox is a prefix of what was
 // accepted, so any of those that it lacks was refused. It marks the later ones that it may have had, and has trimmed.
 func (r *reading) reachedOutbox(items []*shardpb.Item) (n int) {
-	isCommand := func(item *shardpb.Item) bool { return !isPlaced(item) && item.Write.Term == 0 } // one from a ledger has a term
+	isCommand := func(item *shardpb.Item) bool { return !ledger.IsPlaced(item) && item.Write.Term == 0 } // one from a ledger has a term
 	if !slices.ContainsFunc(items, isCommand) {
 		return 0
 	}
 	made, retained, log := map[uint64]int{}, map[uint64]bool{}, r.view.Outbox
 	for _, item := range items {
-		made[requestOf(item.Write)] = 0
+		made[ledger.RequestOf(item.Write)] = 0
 	}
-	r.writesIn(r.shard.region, log.Trimmed+1, func(_ uint64, e *shardpb.Entry) {
-		if count, wanted := made[requestOf(e)]; wanted {
-			made[requestOf(e)], retained[requestOf(e)] = count+1, true
+	r.WritesIn(r.shard.region, log.Trimmed+1, func(_ uint64, e *shardpb.Entry) {
+		if count, wanted := made[ledger.RequestOf(e)]; wanted {
+			made[ledger.RequestOf(e)], retained[ledger.RequestOf(e)] = count+1, true
 		}
 	})
 	for _, span := range log.Spans { // they outlive the entries
@@ -324,12 +205,12 @@ func (r *reading) reachedOutbox(items []*shardpb.Item) (n int) {
 	}
 	known := log.Trimmed == 0
 	for i, item := range items {
-		if q := requestOf(item.Write); made[q] > 0 && isCommand(item) {
+		if q := ledger.RequestOf(item.Write); made[q] > 0 && isCommand(item) {
 			made[q], n, known = made[q]-1, i+1, known || retained[q]
 		}
 	}
 	for _, item := range items[n:] {
-		item.MayBeInForce = item.MayBeInForce || isCommand(item) && !isCreation(item) && !known
+		item.MayBeInForce = item.MayBeInForce || isCommand(item) && !ledger.IsCreation(item) && !known
 	}
 	return n
 }
@@ -346,13 +227,13 @@ func (rs *resolver) rescue(c *change, r *shardpb.Rescue) Result {
 	for _, item := range e.Rescued {
 		// A write that a takeover stranded, and could not file whole, keeps its place among the others. No other has a place in its tenant's order.
 		if item.Write.Seq == 0 || c.shardState.Log(item.Origin).StrandingOf(item.LogIncarnation, item.LogOffset) == nil {
-			item.Write.Epoch, item.Write.Seq = c.current(item.Write.Tenant).epoch, 0
+			item.Write.Epoch, item.Write.Seq = c.current(item.Write.Tenant).Epoch, 0
 		}
 		item.Write.Term = c.shardState.Term
-		if item.Origin != c.here && !isPlaced(item) {
+		if item.Origin != c.here && !ledger.IsPlaced(item) {
 			item.Write.Incarnation = item.Offset // so that it sorts before those that its own region has kept
 		}
-		if isCreation(item) { // It must sort before its tenant's writes, which may have lower offsets in the other log.
+		if ledger.IsCreation(item) { // It must sort before its tenant's writes, which may have lower offsets in the other log.
 			item.Offset, item.Write.Incarnation = item.Offset+item.Write.Incarnation, 0
 		}
 	}
@@ -364,26 +245,26 @@ func (rs *resolver) rescue(c *change, r *shardpb.Rescue) Result {
 }
 
 // wasRescued also skips the creation of a tenant that exists.
-func (l *ledger) wasRescued(c *change, item *shardpb.Item) bool {
+func (l *ledgerWriter) wasRescued(c *change, item *shardpb.Item) bool {
 	tenant := item.Write.Tenant
-	if isCreation(item) && judgeCreation(item, c.current(tenant)).made {
+	if ledger.IsCreation(item) && judgeCreation(item, c.current(tenant)).made {
 		return true
 	}
-	names := slices.Concat(l.findNamesakes(c, hashKey(tenant, replayKey(item))), c.watchOf(tenant).Creations)
+	names := slices.Concat(l.findNamesakes(c, keyspace.HashKey(tenant, replayKey(item))), c.WatchOf(tenant).Creations)
 	return slices.ContainsFunc(names, func(name []byte) bool {
 		var other shardpb.Item
-		return c.load(c.item(name), &other) && (requestOf(other.Write) == requestOf(item.Write) || other.State == open && sameCreation(&other, item))
+		return c.Load(c.Item(name), &other) && (ledger.RequestOf(other.Write) == ledger.RequestOf(item.Write) || other.State == ledger.Open && sameCreation(&other, item))
 	})
 }
 
 // enactRescue is never undone, and is repeated if a takeover strands the entry.
-func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
+func (l *ledgerWriter) enactRescue(c *change, e *shardpb.Entry) {
 	c.keepDeferred(e.Deferred)
 	for _, item := range e.Rescued {
 		l.addToFiled(c, item)
-		if item = item.CloneVT(); c.get(c.item(nameOf(item))) == nil && !c.hides(c.item(nameOf(item))) {
+		if item = item.CloneVT(); c.Get(c.Item(ledger.NameOf(item))) == nil && !c.Hides(c.Item(ledger.NameOf(item))) {
 			c.restated = true
-			stamp(item.Write, itemPosition(item))
+			stamp(item.Write, ledger.PositionOf(item))
 			l.addItem(c, item)
 			c.noteRescuedOps(item)
 			if item.BaseEpoch != 0 {
@@ -395,12 +276,12 @@ func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
 
 // addToFiled gives the ledger's item what only another copy of it says. Both regions may rescue one write at once, from
 // different disks, and each files its own item first. They must end with the same.
-func (l *ledger) addToFiled(c *change, item *shardpb.Item) {
+func (l *ledgerWriter) addToFiled(c *change, item *shardpb.Item) {
 	if !item.MayBeInForce && item.Write.PieceOf == nil {
 		return
 	}
 	filed := &shardpb.Item{}
-	if found := c.load(c.item(nameOf(item)), filed); !found || c.err != nil {
+	if found := c.Load(c.Item(ledger.NameOf(item)), filed); !found || c.Err != nil {
 		return
 	}
 	filed.MayBeInForce = filed.MayBeInForce || item.MayBeInForce
@@ -408,7 +289,7 @@ func (l *ledger) addToFiled(c *change, item *shardpb.Item) {
 		filed.Write.PieceOf = item.Write.PieceOf
 		l.listPiece(c, filed)
 	}
-	c.set(c.item(nameOf(item)), codec.Encode(filed))
+	c.set(c.Item(ledger.NameOf(item)), codec.Encode(filed))
 }
 
 // beganAt returns the first epoch of a rescued creation's tenant. A command tells only which one it was to begin after.
@@ -418,7 +299,7 @@ func beganAt(creation *shardpb.Item) uint64 {
 
 // noteRescued has the tenants' owner close the items that their clients have already made again, make the lost decisions,
 // and raise a tenant past a rescued creation of its name.
-func (l *ledger) noteRescued(c *change, f *filing, e *shardpb.Entry) {
+func (l *ledgerWriter) noteRescued(c *change, f *filing, e *shardpb.Entry) {
 	settings := slices.DeleteFunc(slices.Clone(e.Deferred), func(item *shardpb.Item) bool { return item.Keys != nil })
 	f.lost = append(append(f.lost, e.Decisions...), settings...)
 	for _, rescued := range e.Rescued {
@@ -426,7 +307,7 @@ func (l *ledger) noteRescued(c *change, f *filing, e *shardpb.Entry) {
 			f.rivals = append(f.rivals, &shardpb.Handover{Tenant: rescued.Write.Tenant, Epoch: beganAt(rescued)})
 			f.noteBase(rescued.Write.Tenant, rescued.BaseEpoch)
 		}
-		if item := (&shardpb.Item{}); c.load(c.item(nameOf(rescued)), item) && item.State == open {
+		if item := (&shardpb.Item{}); c.Load(c.Item(ledger.NameOf(rescued)), item) && item.State == ledger.Open {
 			f.writes = append(f.writes, item)
 			l.noteIfDecided(c, f, item)
 		}

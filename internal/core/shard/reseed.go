@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -54,7 +56,7 @@ func (rc *recovery) beginReseed(c *change, survivor *ownership.ShardState) {
 func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, proposals iter.Seq[[]byte]) (*shardpb.Salvage, bool) {
 	salvage := &shardpb.Salvage{Origin: origin, First: first}
 	return salvage, s.look(func(r *reading) {
-		r.from = storage.Omitting{Reader: r.from, Omits: lost.has}
+		r.From = storage.Omitting{Reader: r.From, Omits: lost.has}
 		log := r.view.Log(origin)
 		salvage.Term, salvage.Follows = r.view.Term, log.SpanAt(first-1).Incarnation
 		by, through := log.StrandedBy(first)
@@ -62,17 +64,18 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 		salvage.StrandedBy, salvage.FollowsInForce = uint64(by), previousBy == 0
 
 		entries := r.entries(origin, first, through, UndoStepEntries, pieceBytes)
-		if len(entries) == 0 && r.err == nil && (r.view.Damaged || len(lost) > 0 && first > log.Trimmed) {
+		if len(entries) == 0 && r.Err == nil && (r.view.Damaged || len(lost) > 0 && first > log.Trimmed) {
 			entries, salvage.Incomplete = r.lostEntries(origin, first, min(through, first+UndoStepEntries-1), proposals), true
 		}
 		undos := r.undoReader(s.region)
 		for i, raw := range entries {
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
-			r.check(e.UnmarshalVTUnsafe(raw))
+			r.Check(e.UnmarshalVTUnsafe(raw))
 			if (by == 0 || len(lost) == 0) && r.isPurged(p, e, by != 0) { // A lost item would pass for an erased one.
 				e = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}
 			}
-			if e.Undo == nil && origin == s.region && r.hasSeq(e) && !salvage.Incomplete {
+			r.identifySalvaged(p, e)
+			if e.Undo == nil && origin == s.region && r.HasSeq(e) && !salvage.Incomplete {
 				e.Undo = r.forLedger(e.Tenant, undos.undoOf(p.Offset, e, p.Offset))
 			}
 			// A rejoin undoes the newest first. If it broke off, a write may refer to one that it never came to file.
@@ -83,11 +86,11 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 			default:
 				e.Undo = nil
 			}
-			r.check(checkEntry(e))
+			r.Check(checkEntry(e))
 			r.loosen(e)
-			dictionaryInHole := r.view.Damaged && r.err != nil && !isDamage(r.err) && !errors.Is(r.err, errUnknownKind)
+			dictionaryInHole := r.view.Damaged && r.Err != nil && !isDamage(r.Err) && !errors.Is(r.Err, keyspace.ErrUnknownKind)
 			if dictionaryInHole {
-				e, r.err, salvage.Incomplete = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}, nil, true
+				e, r.Err, salvage.Incomplete = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}, nil, true
 				stamp(e, p)
 			}
 			if salvage.Entries = append(salvage.Entries, e); salvage.SizeVT() > pieceBytes {
@@ -101,8 +104,8 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 func (s *source) hasReferred(e *shardpb.Entry) bool {
 	for i, stored := range e.Undo.GetBefore() {
 		before, refers := reference(stored)
-		p := ownership.Position{Incarnation: e.Incarnation, Offset: before.offset}
-		if refers && hashBefore(e, i) == 0 && s.get(s.item(itemName(p, &shardpb.Entry{Tenant: e.Tenant, Epoch: before.epoch, Seq: before.seq}))) == nil {
+		p := ownership.Position{Incarnation: e.Incarnation, Offset: before.Offset}
+		if refers && hashBefore(e, i) == 0 && s.Get(s.Item(ledger.Name(p, &shardpb.Entry{Tenant: e.Tenant, Epoch: before.Epoch, Seq: before.Seq}))) == nil {
 			return false
 		}
 	}
@@ -114,17 +117,17 @@ func (s *source) hasReferred(e *shardpb.Entry) bool {
 // and the rest if the Raft log still has its command. One of which nothing is left becomes an entry that has no effect.
 func (r *reading) lostEntries(origin pb.Region, first, through uint64, proposals iter.Seq[[]byte]) (entries [][]byte) {
 	readable := max(first, r.view.Log(origin).Trimmed) + 1
-	r.runs(r.log(origin), readable, func(next run) bool {
-		through = min(through, max(next.first, readable)-1)
+	r.Runs(r.Log(origin), readable, func(next keyspace.Run) bool {
+		through = min(through, max(next.First, readable)-1)
 		return false
 	})
 	writes := map[uint64]*shardpb.Entry{}
-	start, end := r.table(schema.Records)
-	r.scan(start, end, func(key, value []byte) bool {
-		if rec := parseRecord(value); rec.origin == origin && first <= rec.offset && rec.offset <= through {
-			tenant, name, _ := strings.Cut(string(r.rest(key)), "\x00")
-			e := cmp.Or(writes[rec.offset], &shardpb.Entry{Tenant: tenant, Epoch: rec.epoch, Seq: rec.seq, Incomplete: true})
-			writes[rec.offset], e.Ops = e, append(e.Ops, &pb.Op{Key: name, Value: bytes.Clone(rec.compressed)})
+	start, end := r.Table(schema.Records)
+	r.Scan(start, end, func(key, value []byte) bool {
+		if rec := keyspace.ParseRecord(value); rec.Origin == origin && first <= rec.Offset && rec.Offset <= through {
+			tenant, name, _ := strings.Cut(string(r.Rest(key)), "\x00")
+			e := cmp.Or(writes[rec.Offset], &shardpb.Entry{Tenant: tenant, Epoch: rec.Epoch, Seq: rec.Seq, Incomplete: true})
+			writes[rec.Offset], e.Ops = e, append(e.Ops, &pb.Op{Key: name, Value: bytes.Clone(rec.Compressed)})
 		}
 		return true
 	})
@@ -132,12 +135,12 @@ func (r *reading) lostEntries(origin pb.Region, first, through uint64, proposals
 	if origin == r.shard.region {
 		r.completeFromCommands(writes, offsetRange{first, through}, proposals)
 	}
-	start, end = r.table(schema.Ledger)
-	r.scan(start, end, func(_, value []byte) bool {
+	start, end = r.Table(schema.Ledger)
+	r.Scan(start, end, func(_, value []byte) bool {
 		item := &shardpb.Item{}
-		r.check(item.UnmarshalVT(value))
+		r.Check(item.UnmarshalVT(value))
 		if item.Origin == origin && first <= item.Offset && item.Offset <= through && r.view.Log(origin).Has(item.Write.Incarnation, item.Offset) {
-			r.loadOps(item)
+			r.LoadOps(item)
 			writes[item.Offset], item.Write.Undo = item.Write, nil
 		}
 		return true
@@ -162,9 +165,9 @@ func (r *reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost of
 			continue
 		}
 		commit := command.GetCommit()
-		r.loosenOffered(command.Offered.GetStored(), commit.Ops)
+		r.LoosenOffered(command.Offered.GetStored(), commit.Ops)
 		sent := &shardpb.Entry{}
-		r.check(takeCommand(sent, commit))
+		r.Check(ledger.TakeCommand(sent, commit))
 		for _, op := range sent.Ops {
 			op.IfMatch, op.IfAbsent = "", false
 		}
@@ -175,13 +178,13 @@ func (r *reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost of
 			}
 		}
 		if answer := r.findIdempotencyRecord(commit.Tenant, commit.IdempotencyKey); answer != nil {
-			if answer.fingerprint == command.Fingerprint && answer.origin == r.shard.region && lost.first <= answer.offset && answer.offset <= lost.last {
-				certain[answer.offset] = made(answer.epoch, answer.seq, false)
+			if answer.Fingerprint == command.Fingerprint && answer.Origin == r.shard.region && lost.first <= answer.Offset && answer.Offset <= lost.last {
+				certain[answer.Offset] = made(answer.Epoch, answer.Seq, false)
 			}
 			continue
 		}
 		for offset, left := range writes {
-			if left.Tenant != commit.Tenant || !r.hasPuts(left.Tenant, sent.Ops, left.Ops) {
+			if left.Tenant != commit.Tenant || !r.HasPuts(left.Tenant, sent.Ops, left.Ops) {
 				continue
 			}
 			if other := likely[offset]; other == nil {
@@ -214,7 +217,7 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 	filed := filing{partedAt: s.PartedAt}
 	log, follows, branch, news := a.Log(s.Origin), s.Follows, a.Term, false
 	for i, e := range s.Entries {
-		p := stamped(s.Origin, s.First+uint64(i), e)
+		p := keyspace.Stamped(s.Origin, s.First+uint64(i), e)
 		if previous := log.StrandingOf(follows, p.Offset-1); previous != nil && (i > 0 || s.FollowsInForce) {
 			branch = previous.Term
 		}
@@ -246,13 +249,13 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 }
 
 // giveUpUnreadable keeps the dictionaries of a salvage, and counts a write as lost if neither region has the one that
-// it needs. Its replicas still search their files for it before they give those up (unindexed.go).
+// it needs. Its replicas still search their files for it before they give those up (salvage/unindexed.go).
 func (c *change) giveUpUnreadable(s *shardpb.Salvage) {
 	for i, e := range s.Entries {
 		kept := c.keepCarried(e)
 		if !kept && needsDictionary(e.Ops) || c.canNeverRead(e.Tenant, e.Ops) {
 			s.Entries[i], s.Incomplete = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}, true
-			stamp(s.Entries[i], stamped(s.Origin, s.First+uint64(i), e))
+			stamp(s.Entries[i], keyspace.Stamped(s.Origin, s.First+uint64(i), e))
 		}
 	}
 }
@@ -286,9 +289,9 @@ func (c *change) takeover(term uint64) *takeoverRecord {
 }
 
 // recordLoss keeps the loss window of an entry that opens a term.
-func (l *ledger) recordLoss(c *change, e *shardpb.Entry) {
+func (l *ledgerWriter) recordLoss(c *change, e *shardpb.Entry) {
 	if t := c.takeover(e.Term); t != nil && e.Loss != nil {
 		t.Loss, c.restated = &pb.LossWindow{}, true
-		c.check(t.Loss.UnmarshalVT(codec.Encode(e.Loss)))
+		c.Check(t.Loss.UnmarshalVT(codec.Encode(e.Loss)))
 	}
 }

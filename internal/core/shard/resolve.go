@@ -5,13 +5,15 @@ import (
 	"cmp"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // resolver decides the ledger's items, on an operator's order or by itself, and appends each decision to the outbox.
 type resolver struct {
-	ledger    *ledger
+	ledger    *ledgerWriter
 	outbox    *outboxWriter
 	committer *committer
 	handovers *handoverWriter
@@ -22,18 +24,18 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
-	name, tenant, _ := parseItemID(r.Request.Id)
-	if c.current(tenant).deleted {
+	name, tenant, _ := ledger.ParseID(r.Request.Id)
+	if c.current(tenant).Deleted {
 		return refused(noSuchTenant(tenant))
 	}
-	if c.authority(tenant).owner != c.here {
+	if c.authority(tenant).Owner != c.here {
 		return Result{Elsewhere: true}
 	}
 	if e := outOfScope(scope, tenant, c.current(tenant)); e != nil {
 		return refused(e)
 	}
 	item := &shardpb.Item{}
-	if c.metHidden = false; !c.load(c.item(name), item) || c.foreignItems(scope, tenant, c.current(tenant))(item) {
+	if c.MetHidden = false; !c.Load(c.Item(name), item) || c.foreignItems(scope, tenant, c.current(tenant))(item) {
 		if !c.shardState.LedgerComplete() { // The deposed region lists its stranded writes before it has sent them here.
 			return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the ledger has no write with that id yet, but %s has not finished rejoining; try again", c.here.Other().Name()))
 		}
@@ -45,15 +47,15 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 	switch {
 	case c.isDoomed(item):
 		return refused(NoSuchItem())
-	case c.metHidden:
+	case c.MetHidden:
 		return refused(errRestsOnHidden())
-	case item.State == open && r.Request.Discard:
+	case item.State == ledger.Open && r.Request.Discard:
 		rs.discard(c, item, r.Actor)
-	case item.State == open:
+	case item.State == ledger.Open:
 		if e := rs.replay(c, item, r); e != nil {
 			return refused(e)
 		}
-	case item.State != superseded && r.Request.Discard != (item.State == discarded):
+	case item.State != ledger.Superseded && r.Request.Discard != (item.State == ledger.Discarded):
 		return refused(errAlready(item.State))
 	}
 	if !c.awaited {
@@ -70,16 +72,16 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 // batch: the other replicas have applied it. It reads through a source of its own, and leaves out what it cannot show.
 func (c *change) describeResolved(name []byte, brief bool) *pb.Response {
 	s, item := c.source, &shardpb.Item{}
-	defer func() { c.fetched = s.fetched }()
-	if s.load(s.item(name), item); s.err != nil {
+	defer func() { c.Fetched = s.Fetched }()
+	if s.Load(s.Item(name), item); s.Err != nil {
 		return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the item could not be read back; list it to see its state").Response()
 	}
 	described := s.describeItem(name, item, c)
 	described.Made = c.madeBy(s, item)
 	if !brief {
-		s.metLostDictionary = false
+		s.MetLostDictionary = false
 		s.describeOps(described, item)
-		if s.err != nil || s.metLostDictionary {
+		if s.Err != nil || s.MetLostDictionary {
 			described.Ops, described.BeforeOmitted, described.CurrentOmitted = nil, true, true
 		}
 	}
@@ -88,17 +90,17 @@ func (c *change) describeResolved(name []byte, brief bool) *pb.Response {
 
 // madeBy returns the answer of the replay or retry that has closed an item, or nil if its key has expired or cannot be read.
 func (c *change) madeBy(s source, item *shardpb.Item) *pb.CommitResponse {
-	if isCreation(item) && item.State != discarded {
+	if ledger.IsCreation(item) && item.State != ledger.Discarded {
 		return c.describeCreation(item.Write.Tenant)
 	}
 	if item.RemadeBy == 0 {
 		return nil
 	}
 	w, key := item.Write, replayKey(item)
-	for _, key := range []string{key, spareKey(key, w.Fingerprint)} {
-		h := hashKey(w.Tenant, key)
+	for _, key := range []string{key, keyspace.SpareKey(key, w.Fingerprint)} {
+		h := keyspace.HashKey(w.Tenant, key)
 		for generation := range c.bloomFilter.generationsWith(h, c.state) {
-			if made := parseIdempotencyRecord(s.get(s.idempotencyRecord(generation, h))); made != nil && made.seq == item.RemadeBy {
+			if made := keyspace.ParseIdempotencyRecord(s.Get(s.IdempotencyRecord(generation, h))); made != nil && made.Seq == item.RemadeBy {
 				return c.describeCommit(w.Tenant, made)
 			}
 		}
@@ -129,17 +131,17 @@ func (rs *resolver) replay(c *change, item *shardpb.Item, r *shardpb.Resolve) *p
 	wasDiscarded := c.discardedOriginal(item) != nil || c.hasDiscardedReplay(item) ||
 		item.StrandedDiscardBy != nil || c.original(item).StrandedDiscardBy != nil
 	// See wasRescued.
-	mayBeFiledTwice := !v.made && isRescued(item) && rs.ledger.mayRepeatHidden(c, item.Write.Tenant, replayKey(item))
+	mayBeFiledTwice := !v.made && ledger.IsRescued(item) && rs.ledger.mayRepeatHidden(c, item.Write.Tenant, replayKey(item))
 	switch {
 	case c.beingDeleted(item.Write.Tenant):
 		return errBeingDeleted(item.Write.Tenant)
-	case c.metHidden || mayBeFiledTwice:
+	case c.MetHidden || mayBeFiledTwice:
 		return errRestsOnHidden()
 	case v.made:
-		rs.close(c, v.superseding(nameOf(item), r.Actor))
+		rs.close(c, v.superseding(ledger.NameOf(item), r.Actor))
 		return nil
 	case wasDiscarded:
-		return errAlready(discarded)
+		return errAlready(ledger.Discarded)
 	default:
 		return c.kindOfItem(item).replay(c, rs, item, v, r)
 	}
@@ -157,8 +159,8 @@ func (v verdict) refusal(r *pb.ResolveRequest) *pb.Error {
 // client's retry are between them applied once.
 func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *shardpb.Resolve) *pb.Error {
 	w := item.Write
-	c.loadOps(item)
-	if !hasOps(w) || c.cannotRead(w.Tenant, w.Ops) {
+	c.LoadOps(item)
+	if !ledger.HasOps(w) || c.cannotRead(w.Tenant, w.Ops) {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that write's documents were lost before the other region sent the shard; try again once the alarm has ended, or discard it")
 	}
 	for _, op := range w.Ops {
@@ -185,10 +187,10 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 		}
 	}
 	if r.Request.InOrder {
-		c.metHidden = false
+		c.MetHidden = false
 		if key, overtaken := c.overtaken(item, before); overtaken {
 			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q holds a later stranded write or delete, or one that may be, which was made again first; compare the two, and then discard this one or force it alone", key)
-		} else if c.metHidden {
+		} else if c.MetHidden {
 			return errRestsOnHidden()
 		}
 	}
@@ -207,8 +209,8 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 	rs.committer.write(c, &shardpb.Entry{
 		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint, Replaced: replaced,
 		Resolutions: []*shardpb.Resolution{{
-			Item: nameOf(item), State: replayed, Actor: r.Actor, Order: r.Order,
-			RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under,
+			Item: ledger.NameOf(item), State: ledger.Replayed, Actor: r.Actor, Order: r.Order,
+			RemadeBy: c.current(w.Tenant).Seq + 1, Replaced: replaced, Beneath: under,
 		}},
 		Asked: w.Asked, Resolves: w.Resolves,
 	}, before, added)
@@ -221,7 +223,7 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 // supersedeByPieces closes an item whose pieces have made all of it, and with it the items that a write would have closed as its repeats.
 func (rs *resolver) supersedeByPieces(c *change, item, lastPiece *shardpb.Item, actor string) {
 	v := verdict{madeBy: lastPiece.RemadeBy, replaced: lastPiece.Replaced}
-	resolutions := []*shardpb.Resolution{v.superseding(nameOf(item), actor)}
+	resolutions := []*shardpb.Resolution{v.superseding(ledger.NameOf(item), actor)}
 	for _, name := range rs.ledger.openRepeats(c, item.Write, replayKey(item), item) {
 		if !resolves(resolutions, name) {
 			resolutions = append(resolutions, v.superseding(name, ""))
@@ -240,7 +242,7 @@ func (s *source) overtaken(item *shardpb.Item, records [][]byte) (key string, ov
 	// One write may have made several namesakes again. It stands where the first of them does.
 	mayBeLater := func(remade []*shardpb.Item) bool { return len(remade) > 0 && !slices.ContainsFunc(remade, isEarlier) }
 	// Only a takeover keeps tombstones, and a rescued item may arrive long after they have gone.
-	deletesKnown := !isRescued(first) && s.judging(first, s.watchOf(w.Tenant)).deletesKnown
+	deletesKnown := !ledger.IsRescued(first) && s.judging(first, s.WatchOf(w.Tenant)).deletesKnown
 	isLater := func(seq uint64) bool { return mayBeLater(s.remadeBy(w.Tenant, seq)) }
 	edited := s.editedBy(w)
 	for i, op := range w.Ops {
@@ -257,7 +259,7 @@ func (s *source) overtaken(item *shardpb.Item, records [][]byte) (key string, ov
 func (s *source) remadeDeletes(tenant, key string) (groups [][]*shardpb.Item) {
 	groupOf := map[uint64]int{}
 	s.deletesOf(tenant, key, func(item *shardpb.Item) {
-		if item.State != replayed && item.State != superseded {
+		if item.State != ledger.Replayed && item.State != ledger.Superseded {
 			return
 		}
 		if _, found := groupOf[item.RemadeBy]; !found {
@@ -272,10 +274,10 @@ func (s *source) remadeDeletes(tenant, key string) (groups [][]*shardpb.Item) {
 // compare them. Add no guess here: a log that goes on from old disks uses its offsets again, an imported tenant begins at any epoch,
 // and the ledger lists a rescued item under the epoch of its filing.
 func comesNoLater(a, b *shardpb.Item) bool {
-	epochA, epochB, atA, atB := writtenEpoch(a), writtenEpoch(b), logPlace(a), logPlace(b)
-	listed, bothEpochs := bytes.Compare(nameOf(a), nameOf(b)), epochA != 0 && epochB != 0
+	epochA, epochB, atA, atB := writtenEpoch(a), writtenEpoch(b), ledger.EntryOf(a), ledger.EntryOf(b)
+	listed, bothEpochs := bytes.Compare(ledger.NameOf(a), ledger.NameOf(b)), epochA != 0 && epochB != 0
 	switch {
-	case !isRescued(a) && !isRescued(b):
+	case !ledger.IsRescued(a) && !ledger.IsRescued(b):
 		return listed <= 0
 	case isRaftCommand(a) || isRaftCommand(b):
 		// Write.Incarnation has the order in the Raft log. Two histories may share that, so the clocks must agree with it.
@@ -284,14 +286,14 @@ func comesNoLater(a, b *shardpb.Item) bool {
 	case bothEpochs && epochA != epochB:
 		return epochA < epochB
 	default: // Only one incarnation is sure to have used each offset once. Zero stands for an unknown one.
-		sameHistory := a.Origin == b.Origin && atA.incarnation == atB.incarnation && (atA.incarnation != 0 || bothEpochs)
-		return sameHistory && cmp.Or(cmp.Compare(atA.offset, atB.offset), listed) <= 0
+		sameHistory := a.Origin == b.Origin && atA.Incarnation == atB.Incarnation && (atA.Incarnation != 0 || bothEpochs)
+		return sameHistory && cmp.Or(cmp.Compare(atA.Offset, atB.Offset), listed) <= 0
 	}
 }
 
 // writtenEpoch returns the epoch that an item was written under, or zero if that is not known.
 func writtenEpoch(item *shardpb.Item) uint64 {
-	if isRescued(item) {
+	if ledger.IsRescued(item) {
 		return item.WrittenEpoch
 	}
 	return item.Write.Epoch
@@ -300,5 +302,5 @@ func writtenEpoch(item *shardpb.Item) uint64 {
 // isRaftCommand reports whether an item is a request from a Raft log. If it has a place, that is not its own (auditCommands).
 // A lost delete has no epoch either, but it has a place, and is incomplete.
 func isRaftCommand(item *shardpb.Item) bool {
-	return writtenEpoch(item) == 0 && (!isPlaced(item) || !item.Write.Incomplete)
+	return writtenEpoch(item) == 0 && (!ledger.IsPlaced(item) || !item.Write.Incomplete)
 }

@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -22,9 +24,9 @@ func (c *change) hasDisplaced() bool  { return c.state.StrandedStates&displacedB
 func (r *reading) hasDisplaced() bool { return r.shard.ahead.Load().strandedStates&displacedBit != 0 }
 
 // judgeResolves refuses a commit that resolves what it may not, or that retries a displaced write.
-func (l *ledger) judgeResolves(c *change, r *pb.CommitRequest, fingerprint uint64) *pb.Error {
+func (l *ledgerWriter) judgeResolves(c *change, r *pb.CommitRequest, fingerprint uint64) *pb.Error {
 	if c.hasDisplaced() && r.IdempotencyKey != "" {
-		namesakes := c.itemsNamed(l.findNamesakes(c, hashKey(r.Tenant, r.IdempotencyKey)))
+		namesakes := c.itemsNamed(l.findNamesakes(c, keyspace.HashKey(r.Tenant, r.IdempotencyKey)))
 		retried := func(item *shardpb.Item) bool { return isDisplaced(item, fingerprint) && !item.Emptied }
 		if slices.ContainsFunc(namesakes, retried) {
 			return pb.Errorf(pb.Code_CODE_CONFLICT, "this repeats a stranded write, and a commit has taken its place; "+
@@ -37,10 +39,10 @@ func (l *ledger) judgeResolves(c *change, r *pb.CommitRequest, fingerprint uint6
 	if c.holes != nil { // The items may lie in holes.
 		c.stopReplay(c.shardState.Outbox.End)
 	}
-	c.metHidden = false
+	c.MetHidden = false
 	id, found := c.unresolvable(r.Tenant, r.Resolves, c.scope, c)
 	switch {
-	case c.metHidden:
+	case c.MetHidden:
 		return errRestsOnHidden()
 	case found:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED,
@@ -72,9 +74,9 @@ func (s *source) unresolvable(tenant string, ids []string, scope *pb.TenantScope
 		}
 		seen[id] = true
 		item := &shardpb.Item{}
-		name, of, ok := parseItemID(id)
-		known := ok && of == tenant && s.load(s.item(name), item) && s.err == nil
-		if !known || item.State != open || isCreation(item) || foreign(item) || s.judgeRetry(item, now).made {
+		name, of, ok := ledger.ParseID(id)
+		known := ok && of == tenant && s.Load(s.Item(name), item) && s.Err == nil
+		if !known || item.State != ledger.Open || ledger.IsCreation(item) || foreign(item) || s.judgeRetry(item, now).made {
 			return id, true
 		}
 		ids = append(ids, item.Write.Resolves...)
@@ -96,17 +98,18 @@ func (s *source) excludedByResolves(item *shardpb.Item, now present) bool {
 
 // displace makes a write close the items that it resolves, every other that would make the same writes, and those that
 // they resolve in their turn.
-func (l *ledger) displace(c *change, e *shardpb.Entry) {
+func (l *ledgerWriter) displace(c *change, e *shardpb.Entry) {
 	var closed []*shardpb.Resolution
 	for ids := slices.Clone(e.Resolves); len(ids) > 0; ids = ids[1:] {
 		item := &shardpb.Item{}
-		name, _, _ := parseItemID(ids[0])
-		if tenantOfItem(name) != e.Tenant || resolves(closed, name) || !c.load(c.item(name), item) || item.State != open {
+		name, _, _ := ledger.ParseID(ids[0])
+		if tenantOfItem(name) != e.Tenant || resolves(closed, name) || !c.Load(c.Item(name), item) ||
+			item.State != ledger.Open {
 			continue
 		}
 		for _, repeat := range l.openRepeats(c, item.Write, replayKey(item), item) {
 			if !resolves(closed, repeat) {
-				closed = append(closed, &shardpb.Resolution{Item: repeat, State: superseded})
+				closed = append(closed, &shardpb.Resolution{Item: repeat, State: ledger.Superseded})
 			}
 		}
 		ids = append(ids, item.Write.Resolves...)

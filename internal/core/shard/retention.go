@@ -73,7 +73,9 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 // addMilestone notes where the logs end, and returns the bytes that have ever been logged.
 func (c *change) addMilestone(grownBytes uint64) (logged uint64) {
 	a, state := c.shardState, c.state
-	m := &shardpb.Milestone{AgeMs: state.AgeMs, OutboxEnd: a.Outbox.End, InboxEnd: a.Inbox.End, LoggedBytes: grownBytes, Delivered: a.UndoFloor}
+	m := &shardpb.Milestone{
+		AgeMs: state.AgeMs, OutboxEnd: a.Outbox.End, InboxEnd: a.Inbox.End, LoggedBytes: grownBytes, Delivered: a.UndoFloor,
+	}
 	if n := len(state.Milestones); n > 0 {
 		m.LoggedBytes += state.Milestones[n-1].LoggedBytes
 		m.LoggedBeforeUndelivered = state.Milestones[n-1].LoggedBeforeUndelivered
@@ -88,11 +90,11 @@ func (c *change) addMilestone(grownBytes uint64) (logged uint64) {
 	return m.LoggedBytes
 }
 
-// trim does nothing in a reassembled state, since the other region is known to have only what the checkpoints had trimmed.
-// Nor does it in an audit, which needs the entries.
+// trim does nothing in a reassembled state, since the other region is known to have only what the checkpoints had
+// trimmed. Nor does it in an audit, which needs the entries.
 func (l *logStore) trim(c *change, origin pb.Region, through uint64) {
 	if log := c.shardState.Log(origin); through > log.Trimmed && c.holes == nil && !c.shardState.Damaged && !c.auditing {
-		l.drop(c, c.log(origin), log.Trimmed, through)
+		l.drop(c, c.Log(origin), log.Trimmed, through)
 		log.Trimmed = through
 	}
 }
@@ -135,10 +137,12 @@ func (s *Shard) OwedBytes() uint64 {
 	return s.state.OwedBytes
 }
 
-// Retains reports whether either log has entries, which ticks will in time trim. It also does while a region is deposed,
-// when the outbox may be dropped at every tick and the idempotency records must still age, as they must while some are dated. So must closed items.
+// Retains reports whether either log has entries, which ticks will in time trim. It also does while a region is
+// deposed, when the outbox may be dropped at every tick and the idempotency records must still age, as they must while
+// some are dated. So must closed items.
 func (s *Shard) Retains() bool {
 	retains := func(l *ownership.Log) bool { return l.Trimmed < l.End }
-	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox) || s.state.HeldGenerations != nil || awaitsEmptying(s.state) ||
+	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox) || s.state.HeldGenerations != nil ||
+		awaitsEmptying(s.state) ||
 		len(s.state.InboxKeys.GetBrackets())+len(s.state.OutboxKeys.GetBrackets()) > 0 || len(s.state.LogPurges) > 0
 }

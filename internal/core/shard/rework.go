@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/edit"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -18,10 +20,10 @@ import (
 // longer writes, since their pieces have been made (pieces.go).
 func (s *source) parseAsked(w *shardpb.Entry) *edit.Commit {
 	var kept shardpb.Entry
-	s.check(kept.UnmarshalVTUnsafe(w.Asked.Ops))
+	s.Check(kept.UnmarshalVTUnsafe(w.Asked.Ops))
 	commit, refusal := edit.Parse(kept.Ops)
 	if refusal != nil {
-		s.check(refusal)
+		s.Check(refusal)
 		return &edit.Commit{}
 	}
 	written := indexByKey(w.Ops)
@@ -45,7 +47,7 @@ func (s *source) wholeAsked(w *shardpb.Entry) *edit.Commit {
 	commit, written := s.parseAsked(w), indexByKey(w.Ops)
 	for _, r := range commit.Records {
 		if last := r.LastChange(); last != nil && last.Replaces() {
-			last.Op = withValue(last.Op, s.decompress(w.Tenant, w.Ops[written[r.Key]].Value))
+			last.Op = ledger.WithValue(last.Op, s.Decompress(w.Tenant, w.Ops[written[r.Key]].Value))
 		}
 	}
 	return commit
@@ -70,7 +72,7 @@ func (j judging) reworking(now present) *working {
 	w, logs := j.item.Write, now.logs()
 	return &working{
 		source: j.source, Commit: j.wholeAsked(w), tenant: w.Tenant, logs: logs,
-		read: func(r *edit.Record) []byte { return j.get(j.record(w.Tenant, r.Key)) },
+		read: func(r *edit.Record) []byte { return j.Get(j.Record(w.Tenant, r.Key)) },
 		unmet: func(op *pb.Op, stored []byte) error {
 			if !op.Check || namesETag(op) && j.holdsRemakeOf(op.IfMatch, op.Key, stored) {
 				return nil
@@ -82,8 +84,8 @@ func (j judging) reworking(now present) *working {
 
 // holdsRemakeOf reports whether a record is what a stranded write with this ETag left, made again under another.
 func (j judging) holdsRemakeOf(etag, key string, stored []byte) bool {
-	seq := parseRecord(stored).seq
-	hadIt := func(r *shardpb.Item) bool { return itemPosition(r).ETag() == etag }
+	seq := keyspace.ParseRecord(stored).Seq
+	hadIt := func(r *shardpb.Item) bool { return ledger.PositionOf(r).ETag() == etag }
 	return stored != nil && slices.ContainsFunc(j.remadeBy(j.item.Write.Tenant, seq), hadIt) &&
 		j.beneathEdits(key, seq) <= j.fork
 }
@@ -96,7 +98,7 @@ func (j judging) judgeAsked(now present) (v verdict, made outcome) {
 	for _, r := range w.Records[:len(w.stored)] {
 		conflict, stored := noConflict, w.stored[r.Key]
 		switch {
-		case isStandIn(stored):
+		case keyspace.IsStandIn(stored):
 			conflict = conflictUnknown
 		case r.Edited():
 			conflict = j.judgeEdits(written[r.Key], r, stored)
@@ -118,13 +120,13 @@ func (j judging) judgeAsked(now present) (v verdict, made outcome) {
 
 // judgeEdits is judgeRecord for a record that the item only added to or merged into.
 func (j judging) judgeEdits(op int, r *edit.Record, stored []byte) pb.StrandedConflict {
-	w, current := j.item.Write, parseRecord(stored)
-	asFound := current.place() == parseRecord(w.Undo.Before[op]).place()
+	w, current := j.item.Write, keyspace.ParseRecord(stored)
+	asFound := current.Place() == keyspace.ParseRecord(w.Undo.Before[op]).Place()
 	editsByETag := slices.ContainsFunc(r.Ops, func(op *edit.Op) bool { return !op.Check && namesETag(op.Op) })
 	if stored == nil || asFound || editsByETag {
 		return j.judgeRecord(op, stored)
 	}
-	own, minded := j.ownMark(w.Tenant, r.Key, current.seq), marksMinded(r)
+	own, minded := j.ownMark(w.Tenant, r.Key, current.Seq), marksMinded(r)
 	foreign := func(m fieldMark) bool { return j.lastForeign(j.markOf(w.Tenant, r.Key, m)) > j.fork }
 	switch {
 	case j.behind(own.Base) > j.fork, slices.ContainsFunc(minded, foreign):
@@ -139,7 +141,7 @@ func (j judging) judgeEdits(op int, r *edit.Record, stored []byte) pb.StrandedCo
 
 // workOutAgain returns what the replay of a loaded item writes.
 func (c *change) workOutAgain(item *shardpb.Item) (outcome, *pb.Error) {
-	w := c.judging(item, c.watchOf(item.Write.Tenant)).reworking(c)
+	w := c.judging(item, c.WatchOf(item.Write.Tenant)).reworking(c)
 	made, refusal := w.workOut()
 	if refusal != nil {
 		return outcome{}, refusal
@@ -161,38 +163,12 @@ func (s *source) mayHaveAdded(item *shardpb.Item, key string, stored []byte) boo
 	if item.MayBeInForce {
 		return true
 	}
-	if !isRescued(item) || !slices.ContainsFunc(w.Ops, isUnknownOutcome) {
+	if !ledger.IsRescued(item) || !slices.ContainsFunc(w.Ops, isUnknownOutcome) {
 		return false
 	}
-	base := s.ownMark(w.Tenant, key, parseRecord(stored).seq).Base
+	base := s.ownMark(w.Tenant, key, keyspace.ParseRecord(stored).Seq).Base
 	isPiece := func(other *shardpb.Item) bool { return other.Write.Incomplete }
 	return slices.ContainsFunc(s.remadeBy(w.Tenant, base), isPiece)
-}
-
-// takeCommand gives an entry the operations of a commit of which only the command is left. What an add or a merge
-// left in a record is then not known, and an empty merge stands for it.
-func takeCommand(e *shardpb.Entry, r *pb.CommitRequest) error {
-	e.Tenant = r.Tenant
-	e.IdempotencyKey, e.Resolves = r.IdempotencyKey, r.Resolves
-	if !r.WorkedOut() {
-		e.Ops = r.Ops
-		return nil
-	}
-	commit, refusal := edit.Parse(r.Ops)
-	if refusal != nil {
-		return refusal
-	}
-	e.Asked = &shardpb.Asked{Ops: keptOps(commit)}
-	for _, record := range commit.Records {
-		switch last := record.LastChange(); {
-		case last == nil:
-		case last.Replaces():
-			e.Ops = append(e.Ops, &pb.Op{Key: record.Key, Value: last.Value})
-		default:
-			e.Ops = append(e.Ops, &pb.Op{Key: record.Key, Value: []byte("{}"), Merge: true})
-		}
-	}
-	return nil
 }
 
 func isUnknownOutcome(op *pb.Op) bool { return op.Merge }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -245,9 +246,8 @@ func TestTooManyMarksLeaveOnlyWhatMightConflictInDoubt(t *testing.T) {
 
 // rescueCommand files a commit of which only the Raft log knows.
 func (l *lone) rescueCommand(mayBeInForce bool, ops ...*pb.Op) {
-	var x extraction
 	command := l.Compress(&pb.CommitRequest{Tenant: "acme", Ops: ops}).encoded
-	items := x.itemsOf(replica.Proposal{Data: command, Order: 1}, l.region)
+	items, _ := salvage.ItemsOf(everyKind{}, replica.Proposal{Data: command, Order: 1}, l.region)
 	items[0].MayBeInForce = mayBeInForce
 	items[0].FirstHome = pb.East
 	l.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: items}}})

@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -28,13 +29,15 @@ func (w *handoverWriter) takeRoom(c *change, r *shardpb.Create) *pb.Error {
 		return nil
 	}
 	var made uint64
-	key := c.named(schema.Creators, r.Actor)
-	uvarints(c.get(key), &made)
+	key := c.Named(schema.Creators, r.Actor)
+	keyspace.Uvarints(c.Get(key), &made)
 	if c.state.HasDeletions { // Nothing says whose those tenants were, but it cannot have made more than are left.
 		made = min(made, uint64(c.handoverBytes))
 	}
-	if made += uint64(HandoverBytes(r.Tenant)); made+uint64(c.handoverBytes) > min(r.RoomBytes, mostRoomBytes) {
-		return pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "this token has created its share of the tenants that shard %d has room for; choose another name, or use another token", c.shard.ID)
+	made += uint64(HandoverBytes(r.Tenant))
+	if made+uint64(c.handoverBytes) > min(r.RoomBytes, mostRoomBytes) {
+		return pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED,
+			"this token has created its share of the tenants that shard %d has room for; choose another name, or use another token", c.shard.ID)
 	}
 	c.set(key, binary.AppendUvarint(c.scratch(), made))
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -38,7 +39,7 @@ type Shard struct {
 	observer Observer
 	region   pb.Region
 	prefix   []byte
-	keys     keys // of the bank in use
+	keys     keyspace.Keys // of the bank in use
 
 	tenantMemory *TenantMemory
 
@@ -55,7 +56,7 @@ type Shard struct {
 	logged   uint64            // bytes, since it last proposed a tick
 
 	library        *compression.Library
-	dictionaries   *dictionaries // of the bank in use
+	dictionaries   *keyspace.Dictionaries // of the bank in use
 	lastDictionary atomic.Uint64
 	reviews        []review // the first is under way
 
@@ -132,11 +133,11 @@ func New(m machine.Machine, group *replica.Group, observer Observer, library *co
 		region: m.Self().Site.Region(), prefix: group.ID().Prefix(), tenantMemory: memory,
 		pending: map[uint64]func(Result){}, proposer: m.Random()>>proposalBits | 1, lastProposal: m.Random(),
 	}
-	s.library, s.dictionaries, s.idempotencyRecords = library, newDictionaries(library), &bloomFilter{partial: true}
+	s.library, s.dictionaries, s.idempotencyRecords = library, keyspace.NewDictionaries(library), &bloomFilter{partial: true}
 	s.lastDictionary.Store(s.lastProposal)
 	s.Moments = NewMoments(m, 0)
 	s.state = &shardpb.State{ShardState: ownership.NewShardState(s.region)}
-	s.keys, s.undelivered.byTenant = s.bank(s.state), map[string]undelivered{}
+	s.keys, s.undelivered.byTenant = keyspace.BankOf(s.prefix, s.state), map[string]undelivered{}
 	s.tenants.Store(newTenantCache(s.keys, memory, 0))
 	memory.shards.Add(1)
 	s.ahead.Store(&view{})
@@ -235,7 +236,7 @@ func (s *Shard) replicate(c *shardpb.Command, rest []byte) error {
 func refused(e *pb.Error) Result { return Result{Response: e.Response()} }
 
 func (s *Shard) source(from storage.Reader) *source {
-	return &source{keys: s.keys, from: from, dictionaries: s.dictionaries}
+	return new(sourceOf(keyspace.Source{Keys: s.keys, From: from, Dictionaries: s.dictionaries}))
 }
 
 // Changed implements replica.StateMachine.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -20,7 +21,7 @@ const repairTimeout = 3 * time.Second
 type Snapshot struct {
 	ID         uint64
 	shard      *Shard
-	keys       keys
+	keys       keyspace.Keys
 	pieceBytes int
 	lost       LostValues
 
@@ -36,7 +37,7 @@ type Snapshot struct {
 // Snapshot takes one, in pieces of about so many bytes, or of the usual size for zero. It must be
 // closed before the shard is.
 func (s *Shard) Snapshot(bytesAPiece int) *Snapshot {
-	first, _ := s.keys.span()
+	first, _ := s.keys.Span()
 	return &Snapshot{
 		ID: s.m.Random() | 1, shard: s, keys: s.keys, pieceBytes: cmp.Or(bytesAPiece, pieceBytes),
 		store: s.group.Store().Snapshot(), state: s.state.CloneVT(), next: first, lost: s.WrittenOff(),
@@ -54,15 +55,15 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 	n.piece++
 	return seed, n.shard.look(func(r *reading) {
 		size := 0
-		_, end := n.keys.span()
-		r.check(storage.ScanPastDamage(n.store, n.next, end, func(key, value []byte, damage *engine.Damage) bool {
+		_, end := n.keys.Span()
+		r.Check(storage.ScanPastDamage(n.store, n.next, end, func(key, value []byte, damage *engine.Damage) bool {
 			if size >= n.pieceBytes {
 				n.next, seed.State = bytes.Clone(key), nil
 				return false
 			}
-			if portable := n.keys.portable(key); tableOf(portable).Scope() != schema.Regional {
+			if portable := n.keys.Portable(key); keyspace.TableOf(portable).Scope() != schema.Regional {
 				if damage != nil {
-					if n.lost.has(damage) && n.keys.dispensable(key) {
+					if n.lost.has(damage) && n.keys.Dispensable(key) {
 						portable, value = n.doWithout(portable, damage)
 					} else if value = n.repaired(r, damage); value == nil {
 						n.next, seed.State = bytes.Clone(key), nil
@@ -80,31 +81,26 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 	})
 }
 
-// dispensable reports whether a shard can work without a value, at no cost beyond that value.
-func (k keys) dispensable(key []byte) bool {
-	return k.otherBank().holds(key) || k.holds(key) && k.tableOf(key).Dispensable()
-}
-
 // doWithout returns the portable key and the value that go in a lost value's place.
 func (n *Snapshot) doWithout(portable []byte, d *engine.Damage) (key, value []byte) {
-	if tableOf(portable) == schema.Records {
-		return portable, standIn(n.lost[string(d.Key)], d.Checksum)
+	if keyspace.TableOf(portable) == schema.Records {
+		return portable, keyspace.StandIn(n.lost[string(d.Key)], d.Checksum)
 	}
-	return lackingKey(portable), lackingNote(d.Checksum)
+	return keyspace.LackingKey(portable), lackingNote(d.Checksum)
 }
 
 // repaired returns a damaged value once the replica has fetched it, and nil until then. The snapshot still shows the
 // damaged file, so the value is read from the store as it is now. If it is lost or overwritten, the read fails in the end.
 func (n *Snapshot) repaired(r *reading, d *engine.Damage) []byte {
 	now := n.shard.m.Now()
-	switch value, err := r.from.Get(d.Key); {
+	switch value, err := r.From.Get(d.Key); {
 	case err == nil && engine.ChecksumOf(value) == d.Checksum:
 		n.waitingSince = 0
 		return value
 	case n.waitingSince == 0:
 		n.waitingSince = now
 	case now.Sub(n.waitingSince) > repairTimeout:
-		r.check(d)
+		r.Check(d)
 	}
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 )
 
 // If each damaged value ended the transfer, a large shard with damage here and there would never be sent whole.
@@ -38,7 +40,7 @@ func TestASnapshotWaitsForADamagedValueToBeRepaired(t *testing.T) {
 		}
 		east.world.Run(100 * time.Millisecond)
 	}
-	if !slices.ContainsFunc(values, func(value []byte) bool { return bytes.Equal(parseRecord(value).compressed, document) }) {
+	if !slices.ContainsFunc(values, func(value []byte) bool { return bytes.Equal(keyspace.ParseRecord(value).Compressed, document) }) {
 		t.Fatal("the snapshot lacks the record")
 	}
 }

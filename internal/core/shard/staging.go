@@ -1,8 +1,7 @@
 package shard
 
 import (
-	"slices"
-
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -26,7 +25,7 @@ import (
 // seed stages a piece of the survivor's snapshot. A snapshot that breaks off is followed by a new one.
 func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 	a, state := c.shardState, c.state
-	if s.Term != a.Term || a.Phase < ownership.Phase_PHASE_SALVAGING || !wellFormed(s) ||
+	if s.Term != a.Term || a.Phase < ownership.Phase_PHASE_SALVAGING || !keyspace.WellFormed(s) ||
 		s.Piece > 0 && (s.Snapshot != state.Snapshot || s.Piece != state.NextPiece) {
 		return refusedBatch("it is not the next piece of the snapshot")
 	}
@@ -36,9 +35,9 @@ func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 		rc.banks.dropStaged(c)
 	}
 	a.Phase, state.Snapshot, state.NextPiece, c.restated = ownership.Phase_PHASE_SEEDING, s.Snapshot, s.Piece+1, true
-	spare := c.otherBank()
+	spare := c.OtherBank()
 	for i, key := range s.Keys {
-		c.set(spare.local(key), s.Values[i])
+		c.set(spare.Local(key), s.Values[i])
 		state.MayHaveStandIns = state.MayHaveStandIns || lostBehind(key, s.Values[i]) != nil
 	}
 	switch {
@@ -59,14 +58,10 @@ func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 	return Result{}
 }
 
-func wellFormed(s *shardpb.Seed) bool {
-	return len(s.Keys) == len(s.Values) && !slices.ContainsFunc(s.Keys, func(key []byte) bool { return !isPortable(key) })
-}
-
 // banks opens, switches and clears the shard's two banks of keys: the one in use, and the one in which a re-seed is staged.
 type banks struct {
 	logs   *logStore
-	ledger *ledger
+	ledger *ledgerWriter
 }
 
 // abandonSnapshot frees the disk that a broken transfer took.
@@ -79,7 +74,7 @@ func (bs *banks) abandonSnapshot(c *change, id uint64) {
 // dropStaged deletes the pieces that have come, if there are any, which leaves the shard as it was before the first.
 func (bs *banks) dropStaged(c *change) {
 	if a := c.shardState; a.Phase == ownership.Phase_PHASE_SEEDING {
-		c.deleteRange(c.otherBank().span())
+		c.deleteRange(c.OtherBank().Span())
 		a.Phase, c.state.NextPiece, c.restated = ownership.Phase_PHASE_SALVAGING, 0, true
 	}
 }
@@ -91,7 +86,7 @@ func (bs *banks) dropStaged(c *change) {
 func (bs *banks) releaseOldBank(c *change, forNextSnapshot bool) {
 	state := c.state
 	if state.OldBankKept && (!state.MayHaveStandIns || forNextSnapshot) {
-		c.deleteRange(c.otherBank().span())
+		c.deleteRange(c.OtherBank().Span())
 		state.OldBankKept, c.restated = false, true
 	}
 }
@@ -99,7 +94,7 @@ func (bs *banks) releaseOldBank(c *change, forNextSnapshot bool) {
 // switchBank puts the staged keys in use, and forgets all that described the old ones.
 func (bs *banks) switchBank(c *change) {
 	bs.logs.storeRuns(c)
-	c.deleteRange(c.table(schema.Tenants)) // A shard that has lost its state takes the bank with tenants for the one in use.
+	c.deleteRange(c.Table(schema.Tenants)) // A shard that has lost its state takes the bank with tenants for the one in use.
 	state := c.state
 	state.OldBankKept, state.ItemsSetAside = true, false
 	state.SecondBank, state.NextPiece = !state.SecondBank, 0
@@ -116,12 +111,13 @@ func (bs *banks) switchBank(c *change) {
 func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
 	rc.banks.switchBank(c)
 	a, state := c.shardState, c.state
+	rc.losses.noteSurvivorsLoss(c, survivor.ShardState.Outbox)
 	a.Outbox, a.Inbox, a.ForkOffset = survivor.ShardState.Inbox, survivor.ShardState.Outbox, survivor.ShardState.ForkOffset
 	a.Phase, a.Halted, a.Damaged, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, false, state.Snapshot, a.Outbox.End
 	state.StrandedOpen, state.CreationsOpen, state.StrandedStates = survivor.StrandedOpen, survivor.CreationsOpen, survivor.StrandedStates
 	rc.banks.reviewLacking(c)
 	for _, origin := range []pb.Region{pb.East, pb.West} { // A snapshot that passed a lost run has brought the runs before it.
-		rc.logs.drop(c, c.log(origin), 0, a.Log(origin).Trimmed)
+		rc.logs.drop(c, c.Log(origin), 0, a.Log(origin).Trimmed)
 	}
 	a.Entrusted, state.DeliveredBeforeAbandoning = nil, nil
 	a.Recovery = survivor.ShardState.Recovery

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -39,8 +41,8 @@ func (l *lone) requirePhase(want ownership.Phase) {
 		l.t.Fatalf("the phase is %v, want %v", got, want)
 	}
 	staged := 0
-	start, end := l.keys.otherBank().span()
-	l.source(l.group.Store()).scan(start, end, func(_, _ []byte) bool { staged++; return true })
+	start, end := l.keys.OtherBank().Span()
+	l.source(l.group.Store()).Scan(start, end, func(_, _ []byte) bool { staged++; return true })
 	if (staged > 0) != (want == ownership.Phase_PHASE_SEEDING) {
 		l.t.Fatalf("the spare bank has %d keys in %v", staged, want)
 	}
@@ -133,7 +135,7 @@ func TestARegionThatHasForgottenWhatItWasCountedOnForReplacesNothing(t *testing.
 // lose takes the first value of a table out of a snapshot, as a sender does that has written it off.
 func lose(pieces []*shardpb.Seed, t schema.Table) (key, value []byte) {
 	for _, piece := range pieces {
-		if i := slices.IndexFunc(piece.Keys, func(key []byte) bool { return tableOf(key) == t }); i >= 0 {
+		if i := slices.IndexFunc(piece.Keys, func(key []byte) bool { return keyspace.TableOf(key) == t }); i >= 0 {
 			key, value = piece.Keys[i], piece.Values[i]
 			piece.Keys[i], piece.Values[i] = new(Snapshot).doWithout(key, &engine.Damage{Checksum: engine.ChecksumOf(value)})
 			break
@@ -150,10 +152,10 @@ func TestTheOldBankIsKeptUntilTheNewOneIsWhole(t *testing.T) {
 	for _, lost := range []schema.Table{schema.Records, schema.Ledger, schema.WestLog} {
 		east, west := awaitingSeed(t)
 		east.salvageTo(west)
-		old, pieces := east.keys.record("acme", "a"), west.pieces()
+		old, pieces := east.keys.Record("acme", "a"), west.pieces()
 		key, value := lose(pieces, lost)
 		east.stage(pieces)
-		if lacking, _, _ := east.StandIns(nil); len(lacking) != 1 || east.source(east.group.Store()).get(old) == nil {
+		if lacking, _, _ := east.StandIns(nil); len(lacking) != 1 || east.source(east.group.Store()).Get(old) == nil {
 			t.Fatalf("without a value of table %c, East seeks %v, and has kept its old bank: %v", lost, lacking, east.State().OldBankKept)
 		}
 		east.restore(&shardpb.Restore{Keys: [][]byte{key}, Values: [][]byte{value}})
@@ -175,7 +177,7 @@ func TestAnItemThatComesAfterItsReseedIsGivenWhatWasDecidedMeanwhile(t *testing.
 	west.deliver(east, west.ShardState().Outbox.End)
 	east.restore(&shardpb.Restore{Keys: [][]byte{key}, Values: [][]byte{value}})
 	item := &shardpb.Item{}
-	if east.source(east.group.Store()).load(east.keys.local(key), item); item.State != discarded || east.State().StrandedOpen != 0 {
+	if east.source(east.group.Store()).Load(east.keys.Local(key), item); item.State != ledger.Discarded || east.State().StrandedOpen != 0 {
 		t.Fatalf("East's item is %v, and it counts %d as open", item.State, east.State().StrandedOpen)
 	}
 }
@@ -187,8 +189,8 @@ func TestAClosedItemGivesTheBytesThatItHadWhileOpen(t *testing.T) {
 		east.salvageTo(west)
 		key, whileOpen := lose(west.pieces(), schema.Ledger)
 		west.resolve(&pb.ResolveRequest{Id: west.ledger()[0].Id, Discard: discard, Force: !discard})
-		if closed := west.source(west.group.Store()).get(west.keys.local(key)); slices.Equal(closed, whileOpen) || !slices.Equal(reopened(closed), whileOpen) {
-			t.Errorf("the item was %x, is %x, and is reopened as %x", whileOpen, closed, reopened(closed))
+		if closed := west.source(west.group.Store()).Get(west.keys.Local(key)); slices.Equal(closed, whileOpen) || !slices.Equal(ledger.Reopened(closed), whileOpen) {
+			t.Errorf("the item was %x, is %x, and is reopened as %x", whileOpen, closed, ledger.Reopened(closed))
 		}
 	}
 }
@@ -216,7 +218,7 @@ func TestAReseedThatFillsInAnItemKeepsWhatWasDecidedAboutIt(t *testing.T) {
 	last := pieces[len(pieces)-1]
 	last.Keys, last.Values = append(last.Keys, key), append(last.Values, value)
 	west.stage(pieces)
-	if state := west.ledger()[0].State; state != discarded || west.State().StrandedOpen != 0 {
+	if state := west.ledger()[0].State; state != ledger.Discarded || west.State().StrandedOpen != 0 {
 		t.Fatalf("West's item is %v, and it counts %d as open", state, west.State().StrandedOpen)
 	}
 }
@@ -238,10 +240,10 @@ func TestTheRunsOfAKeptBankDoNotPassForUnsentWrites(t *testing.T) {
 	peer, own := west.ShardState().CloneVT(), east.ShardState().CloneVT()
 	peer.Inbox.End--
 	own.Outbox.End--
-	for bank, want := range map[*keys]bool{&east.keys: true, new(east.keys.otherBank()): false} {
+	for bank, want := range map[*keyspace.Keys]bool{&east.keys: true, new(east.keys.OtherBank()): false} {
 		unsent := Unsent(0, peer, []*ownership.ShardState{own})
-		unsent.See(east.keys.stateKey(), codec.Encode(east.State()))
-		if unsent.See(bank.log(pb.East).key(own.Outbox.End), nil); unsent.Complete() != want {
+		unsent.See(east.keys.StateKey(), codec.Encode(east.State()))
+		if unsent.See(bank.Log(pb.East).Key(own.Outbox.End), nil); unsent.Complete() != want {
 			t.Errorf("with a run of the bank that is in use: %v, all is found: %v", want, !want)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
@@ -12,11 +13,11 @@ func TestARestoreReplacesOnlyTheStandInOfItsRecord(t *testing.T) {
 	east, west := awaitingSeed(t)
 	east.salvageTo(west)
 	pieces, originals := west.pieces(), map[string][]byte{}
-	portable := func(name string) []byte { return east.keys.portable(east.keys.record("acme", name)) }
+	portable := func(name string) []byte { return east.keys.Portable(east.keys.Record("acme", name)) }
 	for _, piece := range pieces {
 		for i, key := range piece.Keys {
 			if originals[string(key)] = piece.Values[i]; bytes.Equal(key, portable("0")) || bytes.Equal(key, portable("1")) {
-				piece.Values[i] = standIn(1, engine.ChecksumOf(piece.Values[i]))
+				piece.Values[i] = keyspace.StandIn(1, engine.ChecksumOf(piece.Values[i]))
 			}
 		}
 	}
@@ -30,8 +31,8 @@ func TestARestoreReplacesOnlyTheStandInOfItsRecord(t *testing.T) {
 		restore.Keys, restore.Values = append(restore.Keys, portable(name)), append(restore.Values, value)
 	}
 	east.do(&shardpb.Command{Body: &shardpb.Command_Restore{Restore: restore}})
-	stored := func(name string) []byte { return east.source(east.group.Store()).get(east.keys.record("acme", name)) }
-	if !bytes.Equal(stored("0"), value) || !isStandIn(stored("1")) || !bytes.Equal(stored("2"), originals[string(portable("2"))]) || stored("missing") != nil {
+	stored := func(name string) []byte { return east.source(east.group.Store()).Get(east.keys.Record("acme", name)) }
+	if !bytes.Equal(stored("0"), value) || !keyspace.IsStandIn(stored("1")) || !bytes.Equal(stored("2"), originals[string(portable("2"))]) || stored("missing") != nil {
 		t.Fatalf("East has %q, %q, %q and %q", stored("0"), stored("1"), stored("2"), stored("missing"))
 	}
 

@@ -4,7 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/edit"
 )
@@ -19,15 +20,9 @@ import (
 
 var recordsBase = fieldMark{edit.Root, markBase}
 
-// strandedMark lists a stranded write under a mark. The newest comes first.
-func (k keys) strandedMark(tenant string, name []byte, p itemPlace) []byte {
-	key := append(k.named(schema.Watched, tenant+"\x00s"), name...)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, ^p.epoch), ^p.seq)
-}
-
 // listEdits is for a new item.
 func (c *change) listEdits(item *shardpb.Item) {
-	w, own := item.Write, placeOf(item)
+	w, own := item.Write, ledger.PlaceOf(item)
 	if w.Asked == nil || w.Seq == 0 {
 		return
 	}
@@ -36,19 +31,19 @@ func (c *change) listEdits(item *shardpb.Item) {
 		if edited[op.Key] == nil {
 			continue
 		}
-		listing := func(m fieldMark, p itemPlace) []byte {
-			return c.strandedMark(w.Tenant, m.name(w.Tenant, op.Key), p)
+		listing := func(m fieldMark, p keyspace.WritePlace) []byte {
+			return c.StrandedMark(w.Tenant, m.name(w.Tenant, op.Key), p)
 		}
 		for _, m := range append(marksLeft(edited[op.Key]), recordsOwn) {
 			c.set(listing(m, own), listed)
 		}
-		if asBase := listing(recordsBase, own); c.get(asBase) != nil { // The next edit was filed first.
+		if asBase := listing(recordsBase, own); c.Get(asBase) != nil { // The next edit was filed first.
 			c.delete(asBase)
 		}
 		if i >= len(w.Undo.GetBefore()) {
 			continue
 		}
-		if found := parseRecord(w.Undo.Before[i]).place(); c.get(listing(recordsOwn, found)) == nil {
+		if found := keyspace.ParseRecord(w.Undo.Before[i]).Place(); c.Get(listing(recordsOwn, found)) == nil {
 			c.set(listing(recordsBase, found), listed)
 		}
 	}
@@ -62,25 +57,26 @@ var listed = []byte{1}
 func (j judging) followsUnmade(key string, minded []fieldMark) bool {
 	w := j.item.Write
 	return slices.ContainsFunc(append(minded, recordsBase), func(m fieldMark) bool {
-		var last itemPlace
+		var last keyspace.WritePlace
 		name := m.name(w.Tenant, key)
-		start := j.strandedMark(w.Tenant, name, itemPlace{epoch: w.Epoch, seq: w.Seq - 1})
-		j.scan(start, j.strandedMark(w.Tenant, name, itemPlace{}), func(key, _ []byte) bool {
-			last.epoch = ^binary.BigEndian.Uint64(key[len(key)-16:])
-			last.seq = ^binary.BigEndian.Uint64(key[len(key)-8:])
+		start := j.StrandedMark(w.Tenant, name, keyspace.WritePlace{Epoch: w.Epoch, Seq: w.Seq - 1})
+		j.Scan(start, j.StrandedMark(w.Tenant, name, keyspace.WritePlace{}), func(key, _ []byte) bool {
+			last.Epoch = ^binary.BigEndian.Uint64(key[len(key)-16:])
+			last.Seq = ^binary.BigEndian.Uint64(key[len(key)-8:])
 			return false
 		})
-		return last.seq > j.fork && j.isUnmadeInBranch(last)
+		return last.Seq > j.fork && j.isUnmadeInBranch(last)
 	})
 }
 
-func (j judging) isUnmadeInBranch(p itemPlace) (unmade bool) {
+func (j judging) isUnmadeInBranch(p keyspace.WritePlace) (unmade bool) {
 	tenant := j.item.Write.Tenant
-	start, end := j.keys.item(itemPrefix(tenant, p.epoch, p.seq)), j.keys.item(itemPrefix(tenant, p.epoch, p.seq+1))
-	j.scan(start, end, func(_, value []byte) bool {
+	start := j.Item(ledger.Prefix(tenant, p.Epoch, p.Seq))
+	end := j.Item(ledger.Prefix(tenant, p.Epoch, p.Seq+1))
+	j.Scan(start, end, func(_, value []byte) bool {
 		other := &shardpb.Item{}
-		j.check(other.UnmarshalVTUnsafe(value))
-		unmade = j.err == nil && j.earlierInBranch(other) && (other.State == open || other.State == discarded)
+		j.Check(other.UnmarshalVTUnsafe(value))
+		unmade = j.Err == nil && j.earlierInBranch(other) && (other.State == ledger.Open || other.State == ledger.Discarded)
 		return !unmade
 	})
 	return unmade

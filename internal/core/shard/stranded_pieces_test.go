@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -91,10 +92,10 @@ func TestAWriteThatWasRescuedAndThenStrandedDoesNotWriteAForcedPieceAgain(t *tes
 	at := east.ShardState().Position(pb.East, east.ShardState().Outbox.End)
 	salvage, _ := east.ReadSalvage(pb.East, at.Offset, nil, nil)
 	w := salvage.Entries[0]
-	piece := placedItem(at, &shardpb.Entry{Tenant: w.Tenant, Epoch: w.Epoch, Ops: []*pb.Op{w.Ops[0].CloneVT()}, Fingerprint: 1, Incomplete: true})
+	piece := ledger.PlacedItem(at, &shardpb.Entry{Tenant: w.Tenant, Epoch: w.Epoch, Ops: []*pb.Op{w.Ops[0].CloneVT()}, Fingerprint: 1, Incomplete: true})
 	piece.Offset = piece.Write.Fingerprint
 	west.takeOver()
-	west.fileRescued(piece, placedItem(at, w))
+	west.fileRescued(piece, ledger.PlacedItem(at, w))
 	west.resolve(&pb.ResolveRequest{Id: west.ledger()[0].Id, Force: true})
 	west.put("a", "2")
 	east.rejoin(west)
@@ -154,7 +155,7 @@ func TestARescuedRetryDoesNotWriteAForcedPieceAgain(t *testing.T) {
 	_, pieces, whole := aWriteAndItsPieces(t)
 	retry := whole.Write.CloneVT()
 	retry.UnixMs++
-	east.fileRescued(append(pieces, whole, placedItem(ownership.Position{Origin: pb.East, Incarnation: 10, Offset: 200}, retry))...)
+	east.fileRescued(append(pieces, whole, ledger.PlacedItem(ownership.Position{Origin: pb.East, Incarnation: 10, Offset: 200}, retry))...)
 	items := east.ledger()
 	if len(items) != 4 {
 		t.Fatalf("the ledger is %v", items)

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -18,9 +20,9 @@ const writesTriedPerPage = 20_000
 const trialOrder = 2
 
 func (r *reading) summarizeStranded(q *pb.SummarizeStrandedRequest, scope *pb.TenantScope) *pb.Response {
-	_, end := r.table(schema.Watches)
+	_, end := r.Table(schema.Watches)
 	if q.Tenant != "" {
-		end = r.named(schema.Watches, q.Tenant+"\x00")
+		end = r.Named(schema.Watches, q.Tenant+"\x00")
 	}
 	list := &pb.SummarizeStrandedResponse{Complete: r.view.leading && r.view.LedgerComplete() && !r.lacksItems(q.Tenant)}
 	response := &pb.Response{Body: &pb.Response_SummarizeStranded{SummarizeStranded: list}}
@@ -31,7 +33,7 @@ func (r *reading) summarizeStranded(q *pb.SummarizeStrandedRequest, scope *pb.Te
 			return
 		}
 		room := page{limits.Page(q.Limit), writesTriedPerPage}
-		for _, tenant := range r.tenantsWithOpenItems(r.named(schema.Watches, max(q.Tenant, q.Cursor)), end, room.items+1) {
+		for _, tenant := range r.tenantsWithOpenItems(r.Named(schema.Watches, max(q.Tenant, q.Cursor)), end, room.items+1) {
 			if room.full() {
 				list.Next = tenant
 				return
@@ -46,15 +48,15 @@ func (r *reading) summarizeStranded(q *pb.SummarizeStrandedRequest, scope *pb.Te
 
 // hasForeignItems reports whether a tenant's own token may not know of some open item under its name (scope.go).
 func (r *reading) hasForeignItems(scope *pb.TenantScope, tenant string) bool {
-	if scope == nil || r.watchOf(tenant).Open == 0 {
+	if scope == nil || r.WatchOf(tenant).Open == 0 {
 		return false
 	}
 	found, foreign := r.lacksCreation(tenant), r.foreignItems(scope, tenant, r.storedRow(tenant))
-	start, end := r.ledgerOf(tenant)
-	r.scan(start, end, func(_, value []byte) bool {
+	start, end := r.LedgerOf(tenant)
+	r.Scan(start, end, func(_, value []byte) bool {
 		item := &shardpb.Item{}
-		r.check(item.UnmarshalVTUnsafe(value))
-		found = found || r.err == nil && item.State == open && foreign(item)
+		r.Check(item.UnmarshalVTUnsafe(value))
+		found = found || r.Err == nil && item.State == ledger.Open && foreign(item)
 		return !found
 	})
 	return found
@@ -62,11 +64,11 @@ func (r *reading) hasForeignItems(scope *pb.TenantScope, tenant string) bool {
 
 // tenantsWithOpenItems returns the first few in a span of the watches.
 func (r *reading) tenantsWithOpenItems(start, end []byte, most int) (tenants []string) {
-	r.scan(start, end, func(key, value []byte) bool {
+	r.Scan(start, end, func(key, value []byte) bool {
 		var watch shardpb.Watch
-		r.check(watch.UnmarshalVTUnsafe(value))
+		r.Check(watch.UnmarshalVTUnsafe(value))
 		if watch.Open > 0 {
-			tenants = append(tenants, string(r.rest(key)))
+			tenants = append(tenants, string(r.Rest(key)))
 		}
 		return len(tenants) < most
 	})
@@ -80,14 +82,14 @@ func (r *reading) summarize(tenant string) *pb.StrandedSummary {
 	if c == nil {
 		return summary
 	}
-	c.edit(tenant).owner = c.here
-	c.edit(uncreated).owner = c.here
+	c.edit(tenant).Owner = c.here
+	c.edit(keyspace.Uncreated).Owner = c.here
 	summary.Open = c.openItems(tenant)
 	replay := &shardpb.ReplayClean{Step: &pb.ReplayStep{Tenant: tenant, Order: trialOrder}, Items: itemsScannedPerStep}
 	for more := true; more && c.trial.bytes < r.shard.TrialBytes; {
 		made := ap.resolver.replayClean(c, replay)
 		left := c.openItems(tenant)
-		if c.err != nil {
+		if c.Err != nil {
 			break
 		}
 		replay.Step.From, more = made.Next, made.Next != nil
@@ -95,8 +97,8 @@ func (r *reading) summarize(tenant string) *pb.StrandedSummary {
 		summary.Superseded = summary.Open - left - summary.Clean
 		summary.Conflicting = min(summary.Conflicting+made.Conflicting, left) // A replay may close an earlier item too.
 	}
-	if !isDamage(c.err) {
-		r.check(c.err)
+	if !isDamage(c.Err) {
+		r.Check(c.Err)
 	}
 	summary.Unjudged = summary.Open - summary.Clean - summary.Superseded - summary.Conflicting
 	return summary
@@ -106,13 +108,13 @@ func (r *reading) summarize(tenant string) *pb.StrandedSummary {
 // it. It returns nil if the reading has failed.
 func (r *reading) beginTrial() (*change, *applier) {
 	state := &shardpb.State{}
-	if !r.load(r.stateKey(), state) || r.err != nil {
+	if !r.Load(r.StateKey(), state) || r.Err != nil {
 		return nil, nil
 	}
-	tried := &trial{beneath: r.from}
+	tried := &trial{beneath: r.From}
 	c := &change{
-		source:    source{keys: r.keys, from: tried, dictionaries: r.dictionaries, applying: state},
-		workspace: &workspace{state: state, tenants: newTenantCache(r.keys, &TenantMemory{}, 0)},
+		source:    sourceOf(keyspace.Source{Keys: r.Keys, From: tried, Dictionaries: r.Dictionaries, Applying: state}),
+		workspace: &workspace{state: state, tenants: newTenantCache(r.Keys, &TenantMemory{}, 0)},
 		shard:     r.shard, trial: tried, shardState: state.ShardState, here: r.shard.region,
 
 		afterFirstRelease: true, defaultMaxBytes: r.defaultQuota(),

@@ -30,7 +30,7 @@ func TestASummaryLeavesUnjudgedWhatItHasNoMemoryToTry(t *testing.T) {
 func TestATrialReadsAsAMapWithItsChangesWould(t *testing.T) {
 	east, _ := peerShards(t)
 	random := rand.New(rand.NewPCG(1, 1))
-	key := func() []byte { return east.keys.record("tried", fmt.Sprint(random.IntN(40))) }
+	key := func() []byte { return east.keys.Record("tried", fmt.Sprint(random.IntN(40))) }
 	model, tried := map[string]string{}, &trial{beneath: east.group.Store()}
 	for step := range 2000 {
 		start, end := key(), key()

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 )
@@ -14,41 +16,57 @@ import (
 // reaches it, no client is shown the item or can replay it.
 
 // doomedUnder returns a test for the items under a name that are of a condemned tenant.
-func (s *source) doomedUnder(name string, tenant *row) func(*shardpb.Item) bool {
+func (s *source) doomedUnder(name string, tenant *keyspace.Row) func(*shardpb.Item) bool {
 	if !s.hasCondemned(name) {
 		return func(*shardpb.Item) bool { return false }
 	}
 	var creations []*shardpb.Item
 	s.creationsOf(name, func(creation *shardpb.Item) { creations = append(creations, creation) })
-	lastEpoch := s.deletionOf(name).GetEpoch()
+	lastEpoch := s.DeletionOf(name).GetEpoch()
 	return func(item *shardpb.Item) bool {
-		if of := tenantAmong(creations, item); of != (identity{}) {
+		if of := tenantAmong(creations, item); of.Known() {
 			return s.isCondemned(name, of)
 		}
+		ofTombstone := tenant.Deleted && tenant.FirstEpoch <= madeUnder(item)
+		if !ofTombstone && s.mayBeOfSpared(creations, item) {
+			return false
+		}
 		// Its tenant's creation was in force, so the epochs tell which tenant that was.
-		return tenant.deleted || madeUnder(item) != 0 && madeUnder(item) <= lastEpoch
+		return tenant.Deleted || madeUnder(item) != 0 && madeUnder(item) <= lastEpoch
 	}
+}
+
+// mayBeOfSpared reports whether a write that does not say whose it is may be of one of the ledger's creations whose
+// tenant is not condemned. It is then left for an operator to discard, since nothing could bring it back.
+func (s *source) mayBeOfSpared(creations []*shardpb.Item, write *shardpb.Item) bool {
+	return slices.ContainsFunc(creations, func(creation *shardpb.Item) bool {
+		return mayPrecede(creation, write) && !s.isCondemned(write.Write.Tenant, keyspace.IdentityOf(creation.Write))
+	})
+}
+
+func mayPrecede(creation, write *shardpb.Item) bool {
+	return madeUnder(write) == 0 || beganAt(creation) <= madeUnder(write)
 }
 
 // madeUnder returns the epoch in which a write was made, or zero if that is unknown.
 func madeUnder(item *shardpb.Item) uint64 {
-	if isRescued(item) {
+	if ledger.IsRescued(item) {
 		return item.WrittenEpoch
 	}
 	return item.Write.Epoch
 }
 
 // tenantAmong returns an item's tenant, if the item or one of the ledger's creations says which that is.
-func tenantAmong(creations []*shardpb.Item, item *shardpb.Item) identity {
-	if isCreation(item) {
-		return identityOf(item.Write)
+func tenantAmong(creations []*shardpb.Item, item *shardpb.Item) keyspace.Identity {
+	if ledger.IsCreation(item) {
+		return keyspace.IdentityOf(item.Write)
 	}
 	for _, creation := range slices.Backward(creations) {
-		if follows(item, creation) && (madeUnder(item) == 0 || beganAt(creation) <= madeUnder(item)) {
-			return identityOf(creation.Write)
+		if ledger.Follows(item, creation) && mayPrecede(creation, item) {
+			return keyspace.IdentityOf(creation.Write)
 		}
 	}
-	return writtenTo(item)
+	return ledger.WrittenTo(item)
 }
 
 func (c *change) isDoomed(item *shardpb.Item) bool {
@@ -75,46 +93,46 @@ func (rs *resolver) sweep(c *change, p *shardpb.Purge, room page) {
 	var creations []*shardpb.Item
 	c.creationsOf(p.Tenant, func(creation *shardpb.Item) { creations = append(creations, creation) })
 	for _, creation := range creations {
-		if tenant.deleted && creation.State == replayed { // To force it was to say that the two tenants are one.
-			rs.condemn(c, p.Tenant, identityOf(creation.Write))
+		if tenant.Deleted && creation.State == ledger.Replayed { // To force it was to say that the two tenants are one.
+			rs.condemn(c, p.Tenant, keyspace.Condemnation{Tenant: keyspace.IdentityOf(creation.Write)})
 		}
 	}
 	doomed := c.doomedUnder(p.Tenant, tenant)
 	names := c.nextDoomedWrites(p, doomed, room)
 	for _, creation := range creations {
 		if p.Swept && doomed(creation) {
-			names = append(names, nameOf(creation))
+			names = append(names, ledger.NameOf(creation))
 		}
 	}
-	if len(names) > 0 && c.err == nil {
-		rs.outbox.append(c, erasure(p.Tenant, &shardpb.Removal{Items: names}))
+	if len(names) > 0 && c.Err == nil {
+		rs.outbox.append(c, keyspace.Erasure(p.Tenant, &shardpb.Removal{Items: names}))
 	}
 }
 
 // nextDoomedWrites names those among the next items, and moves the sweep past all of them.
 func (c *change) nextDoomedWrites(p *shardpb.Purge, doomed func(*shardpb.Item) bool, room page) (names [][]byte) {
-	start, end := c.ledgerOf(p.Tenant)
+	start, end := c.LedgerOf(p.Tenant)
 	if len(p.From) > 0 {
-		start = c.item(p.From)
+		start = c.Item(p.From)
 	}
 	p.From = nil
-	c.scan(start, end, func(key, value []byte) bool {
+	c.Scan(start, end, func(key, value []byte) bool {
 		if !room.take(len(value)) {
-			p.From = bytes.Clone(c.rest(key))
+			p.From = bytes.Clone(c.Rest(key))
 			return false
 		}
 		item := &shardpb.Item{}
-		c.check(item.UnmarshalVTUnsafe(value))
+		c.Check(item.UnmarshalVTUnsafe(value))
 		switch {
-		case c.err != nil || isCreation(item):
+		case c.Err != nil || ledger.IsCreation(item):
 		case doomed(item):
-			names = append(names, bytes.Clone(c.rest(key)))
+			names = append(names, bytes.Clone(c.Rest(key)))
 		default:
-			c.loadParts(item)
+			c.LoadParts(item)
 			room.bytes -= item.SizeVT() - len(value)
 			keepDictionariesOf(p, item.Write)
 		}
-		return c.err == nil
+		return c.Err == nil
 	})
 	p.Swept = p.From == nil
 	return names
@@ -130,8 +148,8 @@ func keepDictionariesOf(p *shardpb.Purge, write *shardpb.Entry) {
 		keep(op.Value)
 	}
 	for _, stored := range write.Undo.GetBefore() {
-		if !isStandIn(stored) {
-			keep(parseRecord(stored).compressed)
+		if !keyspace.IsStandIn(stored) {
+			keep(keyspace.ParseRecord(stored).Compressed)
 		}
 	}
 }

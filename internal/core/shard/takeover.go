@@ -20,7 +20,7 @@ const reasonReseed = "reseed"
 type recovery struct {
 	logs     *logStore
 	undos    *undoLog
-	ledger   *ledger
+	ledger   *ledgerWriter
 	losses   *lossLog
 	banks    *banks
 	effects  *effects
@@ -239,7 +239,7 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 	forgotten := c.missedTerms(term) * epochsPerTerm
 	mayLackMoves := t.OldRecords || awaitsBumpForBoth(a) || a.Outbox.EpochBumps < a.MarginUntilBumps
 	a.MarginUntilBumps = 0
-	if t.OnOneScale && (forgotten > 0 || mayLackMoves || a.NeedsEpochBump) {
+	if forgotten > 0 || mayLackMoves || a.NeedsEpochBump {
 		forgotten = max(forgotten, c.marginToLevel(term))
 	}
 	if mayLackMoves {
@@ -286,6 +286,9 @@ func (c *change) limitRise(r rise) rise {
 // at this moment; the new term closes the inbox until the other region has marked what lies past it.
 func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss *pb.LossWindow, r rise) {
 	a := c.shardState
+	if !a.ForkOpen() && c.afterFirstRelease {
+		c.state.DeliveredBeforeTakeover = knownDelivered(c.state)
+	}
 	// A shard that was itself deposed cannot know what the other region did with its tenants
 	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
 	// It goes past all that the takeovers which its records lack may have used, and past as many moves as they may have forgotten.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 )
 
@@ -32,9 +33,9 @@ func (m *TenantMemory) exceedsShare(bytes int64) bool {
 // and again once the entry is evicted, so a reader that still holds the entry sees that it has changed.
 type tenant struct {
 	name          string
-	behind, ahead atomic.Pointer[row]
+	behind, ahead atomic.Pointer[keyspace.Row]
 	// draft is the row as the batch being applied has changed it. The entry is pinned for as long as it has one.
-	draft        *row
+	draft        *keyspace.Row
 	pinned, used atomic.Bool
 	evicted      bool // under the cache's lock
 }
@@ -42,7 +43,7 @@ type tenant struct {
 // cachedBytes is the memory that a cached tenant takes: its name, its entry, its row and its slots.
 func cachedBytes(name string) int64 { return int64(len(name)) + 224 }
 
-func (t *tenant) setRow(r *row) {
+func (t *tenant) setRow(r *keyspace.Row) {
 	t.ahead.Store(r)
 	t.behind.Store(r)
 }
@@ -50,7 +51,7 @@ func (t *tenant) setRow(r *row) {
 // tenantCache holds rows of one bank of a shard. Finding one takes no lock. It is an open hash table, which
 // costs a miss of the processor's cache where a sync.Map costs five.
 type tenantCache struct {
-	keys   keys
+	keys   keyspace.Keys
 	memory *TenantMemory
 	seed   uint64 // random, so that nobody can choose names that collide
 
@@ -61,12 +62,13 @@ type tenantCache struct {
 	// bytes leaves out the entries that are pinned, which count as part of their batch.
 	bytes atomic.Int64
 
-	// mu is held to add, fill, pin or evict an entry. The loop never takes it, and nobody holds it while reading the store.
+	// mu is held to add, fill, pin or evict an entry. The loop never takes it, and nobody holds it while reading the
+	// store.
 	mu    sync.Mutex
 	count int
 }
 
-func newTenantCache(k keys, memory *TenantMemory, seed uint64) *tenantCache {
+func newTenantCache(k keyspace.Keys, memory *TenantMemory, seed uint64) *tenantCache {
 	x := &tenantCache{keys: k, memory: memory, seed: seed}
 	x.slots.Store(new(make(slots, 8)))
 	return x
@@ -74,7 +76,7 @@ func newTenantCache(k keys, memory *TenantMemory, seed uint64) *tenantCache {
 
 // cached returns a row that the store has reached, or nil if that is not in memory. The entry is nil
 // for a tenant that does not exist, unless that had to be fetched.
-func (x *tenantCache) cached(name string) (*tenant, *row) {
+func (x *tenantCache) cached(name string) (*tenant, *keyspace.Row) {
 	switch t := x.find(name); {
 	case t != nil:
 		if !t.used.Load() {
@@ -90,10 +92,10 @@ func (x *tenantCache) cached(name string) (*tenant, *row) {
 
 // fetch is like cached, but reads the store if it must. If that fails, the source has the error.
 //
-// The entry is added before the store is read. Say it were added afterwards: a reader reads acme's row at seq 4, a batch
-// then writes seq 5, its entry is evicted, and the reader caches seq 4 for good. As it is, that batch finds the reader's
-// entry and fills it first, or else the entry has been evicted and stays empty.
-func (x *tenantCache) fetch(src *source, name string) (*tenant, *row) {
+// The entry is added before the store is read. Say it were added afterwards: a reader reads acme's row at seq 4, a
+// batch then writes seq 5, its entry is evicted, and the reader caches seq 4 for good. As it is, that batch finds the
+// reader's entry and fills it first, or else the entry has been evicted and stays empty.
+func (x *tenantCache) fetch(src *keyspace.Source, name string) (*tenant, *keyspace.Row) {
 	t, r := x.cached(name)
 	if r != nil {
 		return t, r
@@ -104,10 +106,12 @@ func (x *tenantCache) fetch(src *source, name string) (*tenant, *row) {
 	return t, x.fill(src, t)
 }
 
-// fill reads an entry's row from the store. That does not count in source.fetched, which must be the same on every replica.
-func (x *tenantCache) fill(src *source, t *tenant) *row {
-	stored, err := src.from.Get(x.keys.named(schema.Tenants, t.name))
-	if src.check(err); err != nil {
+// fill reads an entry's row from the store. That does not count in source.fetched, which must be the same on every
+// replica.
+func (x *tenantCache) fill(src *keyspace.Source, t *tenant) *keyspace.Row {
+	stored, err := src.From.Get(x.keys.Named(schema.Tenants, t.name))
+	src.Check(err)
+	if err != nil {
 		return absent
 	}
 	x.mu.Lock()
@@ -115,7 +119,7 @@ func (x *tenantCache) fill(src *source, t *tenant) *row {
 	if r := t.behind.Load(); r != nil {
 		return r
 	}
-	r := parseRow(stored)
+	r := keyspace.ParseRow(stored)
 	if !t.evicted {
 		t.setRow(r)
 	}
@@ -123,7 +127,7 @@ func (x *tenantCache) fill(src *source, t *tenant) *row {
 }
 
 // pin is like fetch, but always returns an entry, and keeps it cached until unpin.
-func (x *tenantCache) pin(src *source, name string) (*tenant, *row) {
+func (x *tenantCache) pin(src *keyspace.Source, name string) (*tenant, *keyspace.Row) {
 	x.mu.Lock()
 	t := x.entry(name)
 	t.pinned.Store(true)
@@ -141,8 +145,8 @@ func (x *tenantCache) unpin(t *tenant) {
 }
 
 // offer caches a row if there is room. It is for loading, when nobody else has the cache yet.
-func (x *tenantCache) offer(name string, r *row) {
-	if name != uncreated && x.memory.exceedsShare(x.bytes.Load()+cachedBytes(name)) {
+func (x *tenantCache) offer(name string, r *keyspace.Row) {
+	if name != keyspace.Uncreated && x.memory.exceedsShare(x.bytes.Load()+cachedBytes(name)) {
 		x.partial.Store(true)
 	} else {
 		x.add(name, r)
@@ -154,14 +158,16 @@ func (x *tenantCache) entry(name string) *tenant {
 	if t := x.find(name); t != nil {
 		return t
 	}
-	if x.evictExcess(); x.partial.Load() {
+	x.evictExcess()
+	if x.partial.Load() {
 		return x.add(name, nil)
 	}
 	return x.add(name, absent)
 }
 
-func (x *tenantCache) add(name string, r *row) *tenant {
-	if x.count++; 2*x.count > len(*x.slots.Load()) {
+func (x *tenantCache) add(name string, r *keyspace.Row) *tenant {
+	x.count++
+	if 2*x.count > len(*x.slots.Load()) {
 		x.rebuild()
 	}
 	t := &tenant{name: strings.Clone(name)}
@@ -173,7 +179,7 @@ func (x *tenantCache) add(name string, r *row) *tenant {
 
 // overfull reports whether there is anything for trim to do.
 func (x *tenantCache) overfull() bool {
-	return x.memory.exceedsShare(x.bytes.Load() - cachedBytes(uncreated))
+	return x.memory.exceedsShare(x.bytes.Load() - cachedBytes(keyspace.Uncreated))
 }
 
 func (x *tenantCache) trim() {
@@ -191,7 +197,7 @@ func (x *tenantCache) evictExcess() {
 	x.partial.Store(true)
 	for range 2 {
 		for t := range x.slots.Load().each() {
-			idle := !t.used.Swap(false) && !t.pinned.Load() && t.name != uncreated
+			idle := !t.used.Swap(false) && !t.pinned.Load() && t.name != keyspace.Uncreated
 			if idle && !t.evicted && x.memory.exceedsShare(x.bytes.Load()*4/3) {
 				t.setRow(nil)
 				t.evicted, x.count = true, x.count-1

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -26,7 +27,7 @@ type rows struct {
 }
 
 func (r *rows) Get(key []byte) ([]byte, error) {
-	value, _ := r.stored.Load(string(keys{}.rest(key)))
+	value, _ := r.stored.Load(string(keyspace.Keys{}.Rest(key)))
 	if f := r.afterGet; f != nil {
 		r.afterGet = nil
 		f()
@@ -37,17 +38,17 @@ func (r *rows) Get(key []byte) ([]byte, error) {
 
 // write raises a tenant's seq, in the steps that a batch takes.
 func (r *rows) write(x *tenantCache, name string) {
-	t, was := x.pin(&source{from: r}, name)
-	now := &row{epoch: 1, seq: was.seq + 1}
+	t, was := x.pin(&keyspace.Source{From: r}, name)
+	now := &keyspace.Row{Epoch: 1, Seq: was.Seq + 1}
 	t.ahead.Store(now)
-	r.stored.Store(name, now.appendTo(nil))
+	r.stored.Store(name, now.AppendTo(nil))
 	t.behind.Store(now)
 	x.unpin(t)
 }
 
 func TestASlowFetchDoesNotCacheAnOldRow(t *testing.T) {
 	for _, evictAgain := range []bool{false, true} {
-		store, x := &rows{}, newTenantCache(keys{}, memoryFor(2), 0)
+		store, x := &rows{}, newTenantCache(keyspace.Keys{}, memoryFor(2), 0)
 		crowdOut := func() {
 			for i := range 20 {
 				store.write(x, strconv.Itoa(i))
@@ -60,18 +61,18 @@ func TestASlowFetchDoesNotCacheAnOldRow(t *testing.T) {
 				crowdOut()
 			}
 		}
-		slow, shown := x.fetch(&source{from: store}, "acme")
-		if _, r := x.fetch(&source{from: store}, "acme"); r.seq != 2 {
-			t.Errorf("after two writes, the cache has seq %d", r.seq)
+		slow, shown := x.fetch(&keyspace.Source{From: store}, "acme")
+		if _, r := x.fetch(&keyspace.Source{From: store}, "acme"); r.Seq != 2 {
+			t.Errorf("after two writes, the cache has seq %d", r.Seq)
 		}
-		if shown.seq != 2 && slow.ahead.Load() == shown {
+		if shown.Seq != 2 && slow.ahead.Load() == shown {
 			t.Error("the slow reader cannot tell that its row is old")
 		}
 	}
 }
 
 func TestARowThatABatchIsChangingStaysCached(t *testing.T) {
-	src, x := &source{from: &rows{}}, newTenantCache(keys{}, memoryFor(2), 0)
+	src, x := &keyspace.Source{From: &rows{}}, newTenantCache(keyspace.Keys{}, memoryFor(2), 0)
 	x.partial.Store(true)
 	pinned, _ := x.pin(src, "acme")
 	for i := range 20 {
@@ -84,7 +85,7 @@ func TestARowThatABatchIsChangingStaysCached(t *testing.T) {
 
 func TestReadersSeeEveryWriteWhileTheCacheGrowsAndEvicts(t *testing.T) {
 	const tenants, writes = 500, 20_000
-	store, x := &rows{}, newTenantCache(keys{}, memoryFor(tenants/5), 0)
+	store, x := &rows{}, newTenantCache(keyspace.Keys{}, memoryFor(tenants/5), 0)
 	var written atomic.Int64
 	var readers sync.WaitGroup
 	for range 2 {
@@ -92,8 +93,8 @@ func TestReadersSeeEveryWriteWhileTheCacheGrowsAndEvicts(t *testing.T) {
 			for n := 0; n < writes && !t.Failed(); {
 				n = int(written.Load())
 				for _, i := range []int{n, n - 1, n / 2} { // the first may be half written
-					if _, r := x.fetch(&source{from: store}, strconv.Itoa(i%tenants)); i >= 0 && i < n && int(r.seq) <= i/tenants {
-						t.Errorf("after write %d, its tenant is at seq %d", i, r.seq)
+					if _, r := x.fetch(&keyspace.Source{From: store}, strconv.Itoa(i%tenants)); i >= 0 && i < n && int(r.Seq) <= i/tenants {
+						t.Errorf("after write %d, its tenant is at seq %d", i, r.Seq)
 					}
 				}
 			}
@@ -105,8 +106,8 @@ func TestReadersSeeEveryWriteWhileTheCacheGrowsAndEvicts(t *testing.T) {
 	}
 	readers.Wait()
 	for i := range tenants {
-		if _, r := x.fetch(&source{from: store}, strconv.Itoa(i)); r.seq != writes/tenants {
-			t.Fatalf("tenant %d ends at seq %d", i, r.seq)
+		if _, r := x.fetch(&keyspace.Source{From: store}, strconv.Itoa(i)); r.Seq != writes/tenants {
+			t.Fatalf("tenant %d ends at seq %d", i, r.Seq)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -35,11 +36,11 @@ func (c *change) noteReview(e *shardpb.Entry) {
 		return
 	}
 	t := c.current(e.Tenant)
-	tooSmall := t.size.records < compression.FewestSamples || t.size.bytes < compression.FewestSampleBytes
-	if tooSmall || !t.mayRenewDictionary() {
+	tooSmall := t.Size.Records < compression.FewestSamples || t.Size.Bytes < compression.FewestSampleBytes
+	if tooSmall || !t.MayRenewDictionary() {
 		return
 	}
-	if id := t.dictionary.id; id == 0 || e.Seq >= firstRenewal && !suits(c.dictionaries.cached(e.Tenant, id), e.Ops) {
+	if id := t.Dictionary.Id; id == 0 || e.Seq >= firstRenewal && !suits(c.Dictionaries.Cached(e.Tenant, id), e.Ops) {
 		c.reviews = append(c.reviews, review{strings.Clone(e.Tenant), strings.Clone(e.Ops[0].Key)})
 	}
 }
@@ -93,25 +94,25 @@ func (s *Shard) holdReview() {
 }
 
 func (r *reading) betterDictionary(of review) *compression.Dictionary {
-	_, t := r.shard.tenants.Load().fetch(&r.source, of.tenant)
-	first, end := r.ofTenant(schema.Records, of.tenant)
-	middle := r.record(of.tenant, of.key)
-	records := slices.Concat(r.smallRecords(r.from.Scan, middle, end), r.smallRecords(r.from.ScanBackward, first, middle))
-	slices.SortStableFunc(records, func(a, b record) int { return cmp.Compare(b.seq, a.seq) })
+	_, t := r.shard.tenants.Load().fetch(&r.Source, of.tenant)
+	first, end := r.OfTenant(schema.Records, of.tenant)
+	middle := r.Record(of.tenant, of.key)
+	records := slices.Concat(r.smallRecords(r.From.Scan, middle, end), r.smallRecords(r.From.ScanBackward, first, middle))
+	slices.SortStableFunc(records, func(a, b keyspace.Record) int { return cmp.Compare(b.Seq, a.Seq) })
 	var documents [][]byte
 	for _, rec := range records[:min(len(records), compression.MostSamples)] {
-		documents = append(documents, r.decompress(of.tenant, rec.compressed))
+		documents = append(documents, r.Decompress(of.tenant, rec.Compressed))
 	}
-	return compression.Improve(r.dictionary(of.tenant, t.dictionary.id), documents, r.shard.nameDictionary)
+	return compression.Improve(r.Dictionary(of.tenant, t.Dictionary.Id), documents, r.shard.nameDictionary)
 }
 
 // smallRecords returns the first few that a scan comes to.
-func (r *reading) smallRecords(scan func(_, _ []byte, _ func(_, _ []byte) bool) error, start, end []byte) []record {
-	var records []record
+func (r *reading) smallRecords(scan func(_, _ []byte, _ func(_, _ []byte) bool) error, start, end []byte) []keyspace.Record {
+	var records []keyspace.Record
 	size := 0
-	r.check(scan(start, end, func(_, stored []byte) bool {
-		if !isStandIn(stored) && compression.Size(parseRecord(stored).compressed) < compression.LargeBytes {
-			records = append(records, parseRecord(slices.Clone(stored)))
+	r.Check(scan(start, end, func(_, stored []byte) bool {
+		if !keyspace.IsStandIn(stored) && compression.Size(keyspace.ParseRecord(stored).Compressed) < compression.LargeBytes {
+			records = append(records, keyspace.ParseRecord(slices.Clone(stored)))
 		}
 		size += len(stored)
 		return len(records) < compression.MostSamples && size < reviewBytes

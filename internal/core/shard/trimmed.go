@@ -5,12 +5,14 @@ import (
 	"fmt"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
 // A shard that gives way may have trimmed entries that the survivor lacks. Its records are then the only copy of those writes, and a salvage
-// cannot hand them over. So it sets aside all that the survivor lacks, as a returning replica does (owed.go), and files that once it is re-seeded.
+// cannot hand them over. So it sets aside all that the survivor lacks, as a returning replica does (package salvage), and files that once it is re-seeded.
 //
 // It does not salvage the entries that it still has. They would pass for a whole branch: their tenant's creation may be among the trimmed
 // ones, and a replay would overlook what the survivor wrote before the first of them.
@@ -26,7 +28,7 @@ func (s *Shard) SetAsideTrimmed(piece *shardpb.Seed) func() error {
 	if survivor == nil || own.LetDownBy(survivor) || !own.TrimmedPast(survivor) {
 		return nil
 	}
-	own, view, from := own.CloneVT(), s.ahead.Load(), *s.source(s.group.Store())
+	own, view, from := own.CloneVT(), s.ahead.Load(), s.source(s.group.Store()).Source
 	return func() error {
 		return s.setAsideTrimmed(from, own, piece, func() bool { return view.ready && s.ahead.Load() == view })
 	}
@@ -35,24 +37,24 @@ func (s *Shard) SetAsideTrimmed(piece *shardpb.Seed) func() error {
 // setAsideTrimmed runs just before the switch of banks. A replay on reassembled keys cannot tell a hole from a delete, and leaves it to the first time.
 func (rc *recovery) setAsideTrimmed(c *change, last *shardpb.Seed) {
 	rc.logs.storeRuns(c)
-	if c.storeRows(); c.holes != nil || c.err != nil {
+	if c.storeRows(); c.holes != nil || c.Err != nil {
 		return
 	}
-	from := c.apart()
+	from := c.Apart()
 	if err := c.shard.setAsideTrimmed(from, c.shardState.CloneVT(), last, func() bool { return true }); err != nil {
 		c.shard.m.Log().Error("could not set aside the writes that a re-seed replaces; the replica that led it has done so", "shard", c.shard.ID, "error", err)
 	}
 }
 
-func (s *Shard) setAsideTrimmed(from source, own *ownership.ShardState, last *shardpb.Seed, unchanged func() bool) error {
+func (s *Shard) setAsideTrimmed(from keyspace.Source, own *ownership.ShardState, last *shardpb.Seed, unchanged func() bool) error {
 	survivor := last.State.ShardState
 	return s.group.SetAsideIfRoom(fmt.Sprintf("reseed-%x", last.Snapshot), func(yield func([]byte)) error {
 		old := replica.OldKeys{Unindexed: func() bool { return false }, KeepFiles: func() {}}
-		a := newAudit(from, old, &ownership.ShardState{Region: s.region, Outbox: survivor.Inbox, Inbox: survivor.Outbox}, func(_ uint64, write []byte) { yield(write) })
-		a.own = own
-		if a.auditAll(); !unchanged() {
+		group := &ownership.ShardState{Region: s.region, Outbox: survivor.Inbox, Inbox: survivor.Outbox}
+		err := salvage.NewAudit(from, everyKind{}, old, group, func(_ uint64, write []byte) { yield(write) }).OfLive(own)
+		if !unchanged() {
 			return errChanged
 		}
-		return a.failure
+		return err
 	})
 }

@@ -5,23 +5,26 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A quota bounds a tenant's records. But each write also stays in the outbox until the other region has it, so during a cut a tenant
-// could fill the disks by overwriting one record. So a leader counts what each tenant has written since the
-// oldest write that it knows to be undelivered, and refuses a tenant that is over a bound.
+// A quota bounds a tenant's records. But each write also stays in the outbox until the other region has it, so during a
+// cut a tenant could fill the disks by overwriting one record. So a leader counts what each tenant has written since
+// the oldest write that it knows to be undelivered, and refuses a tenant that is over a bound.
 //
-// The bound cannot be a multiple of the quota: the busiest shop of the benchmark holds under 1 MB, and writes a gigabyte in a
-// cut of 20 minutes. It grows with time instead, for as long as the disk has room for the others too. A tenant with no quota may be
-// loaded at any speed, so only the room bounds it. Its records could take that room just as well, so the end of it is kept from them.
+// The bound cannot be a multiple of the quota: the busiest shop of the benchmark holds under 1 MB, and writes a
+// gigabyte in a cut of 20 minutes. It grows with time instead, for as long as the disk has room for the others too. A
+// tenant with no quota may be loaded at any speed, so only the room bounds it. Its records could take that room just as
+// well, so the end of it is kept from them.
 //
-// Many tenants together could still take all the room, and leave none for the other region's backlog when the cut heals. Nobody knows
-// how much that will add to the records, so each region keeps as much room as its own backlog has added. The one that has added more then
-// has room for all of the other's, whose outbox is freed in turn. Once that room and Space.Kept are all that is left, backlogs may take
-// only a part of Space.Kept more. A tenant may write while its own is less than the rest of that, so the largest stop first.
+// Many tenants together could still take all the room, and leave none for the other region's backlog when the cut
+// heals. Nobody knows how much that will add to the records, so each region keeps as much room as its own backlog has
+// added. The one that has added more then has room for all of the other's, whose outbox is freed in turn. Once that
+// room and Space.Kept are all that is left, backlogs may take only a part of Space.Kept more. A tenant may write while
+// its own is less than the rest of that, so the largest stop first.
 //
 // The count is not replicated, and a new leader starts its own. That leader has less room, and so allows less.
 
@@ -65,7 +68,7 @@ func (s *Shard) NoteWritten(tenant string, result Result) {
 	u := w.byTenant[tenant]
 	size := u.size
 	if _, t := s.tenants.Load().cached(tenant); t != nil {
-		size = t.size.bytes
+		size = t.Size.Bytes
 	}
 	if !s.stillUndelivered(u) {
 		u = undelivered{first: result.Offset, since: s.m.Now(), size: size}
@@ -77,7 +80,8 @@ func (s *Shard) NoteWritten(tenant string, result Result) {
 	w.sinceShort += int64(result.WrittenBytes)
 	w.growth.bytes -= u.growth
 	u.bytes += int64(result.WrittenBytes)
-	u.growth = min(max(size-u.size, 0), u.bytes/2) // A size is counted before compression, and half of what is written is records.
+	// A size is counted before compression, and half of what is written is records.
+	u.growth = min(max(size-u.size, 0), u.bytes/2)
 	w.growth.bytes = max(w.growth.bytes+u.growth, 0)
 	if len(w.byTenant) >= w.sweepAt {
 		maps.DeleteFunc(w.byTenant, func(_ string, u undelivered) bool { return !s.stillUndelivered(u) })
@@ -122,15 +126,16 @@ func (s *Shard) OverItsShare(commit *pb.CommitRequest, space replica.Space) *pb.
 	if t == nil { // One that is being written is cached.
 		return nil
 	}
-	q := t.quota.orDefault(s.DefaultMaxBytes)
+	q := t.Quota.OrDefault(s.DefaultMaxBytes)
 	room, kept := space.Room.Writes, space.Kept
-	if q == 0 && !commit.OnlyDeletes() && room < min(t.size.bytes/2, kept) {
+	if q == 0 && !commit.OnlyDeletes() && room < min(t.Size.Bytes/2, kept) {
 		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the tenant has no quota and holds %d MiB, so the last %d MiB of the disks are kept for smaller ones; "+
-			"delete records, or have an operator make room or give it a quota", t.size.bytes>>20, max(room, 0)>>20)
+			"delete records, or have an operator make room or give it a quota", t.Size.Bytes>>20, max(room, 0)>>20)
 	}
 	u := s.undelivered.byTenant[commit.Tenant]
-	// However full the disk is, a tenant may delete what it has: it may write as much as its quota, and without one its deletes have only their own floor.
-	if !s.stillUndelivered(u) || quota(u.bytes) < q || q == 0 && space.Full {
+	// However full the disk is, a tenant may delete what it has: it may write as much as its quota, and without one its
+	// deletes have only their own floor.
+	if !s.stillUndelivered(u) || keyspace.Quota(u.bytes) < q || q == 0 && space.Full {
 		return nil
 	}
 	earned := limits.UndeliveredBytes + limits.UndeliveredBytesPerSecond*int64(s.m.Now().Sub(u.since)/time.Second)

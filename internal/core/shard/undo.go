@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -32,16 +33,16 @@ const (
 )
 
 // reference reports whether a record of an undo has been kept without its document.
-func reference(stored []byte) (record, bool) {
-	r := parseRecord(stored)
-	return r, len(stored) > 0 && len(r.compressed) == 0
+func reference(stored []byte) (keyspace.Record, bool) {
+	r := keyspace.ParseRecord(stored)
+	return r, len(stored) > 0 && len(r.Compressed) == 0
 }
 
 // abridge returns an overwritten record as the undo keeps it: as a reference, if it may be one.
 func (u *waitingUndo) abridge(here pb.Region, stored []byte) []byte {
-	r := parseRecord(stored)
-	if r.origin == here && r.offset > u.floor && u.offset-r.offset <= farthestReference && len(u.before) <= mostReferences {
-		return stored[:len(stored)-len(r.compressed)]
+	r := keyspace.ParseRecord(stored)
+	if r.Origin == here && r.Offset > u.floor && u.offset-r.Offset <= farthestReference && len(u.before) <= mostReferences {
+		return stored[:len(stored)-len(r.Compressed)]
 	}
 	return stored
 }
@@ -50,7 +51,7 @@ func (u *waitingUndo) abridge(here pb.Region, stored []byte) []byte {
 func (ul *undoLog) dropUndos(c *change) {
 	a, state := c.shardState, c.state
 	if a.UndoFloor > state.UndosDropped {
-		ul.logs.drop(c, c.undos(), state.UndosDropped, a.UndoFloor)
+		ul.logs.drop(c, c.Undos(), state.UndosDropped, a.UndoFloor)
 		state.UndosDropped = a.UndoFloor
 	}
 	// An undo refers only above the floor at its write. So once all that were made before some
@@ -69,8 +70,8 @@ func (ul *undoLog) dropUndos(c *change) {
 func (s *source) forLedger(tenant string, undo *shardpb.Undo) *shardpb.Undo {
 	size := 0
 	for _, stored := range undo.GetBefore() {
-		if !isStandIn(stored) {
-			size += compression.Size(parseRecord(stored).compressed)
+		if !keyspace.IsStandIn(stored) {
+			size += compression.Size(keyspace.ParseRecord(stored).Compressed)
 		}
 	}
 	if size <= limits.StrandedContextBytes {
@@ -79,9 +80,9 @@ func (s *source) forLedger(tenant string, undo *shardpb.Undo) *shardpb.Undo {
 	short := &shardpb.Undo{LastOrigin: undo.LastOrigin, LastOffset: undo.LastOffset, DocumentHashes: make([]uint64, len(undo.Before))}
 	var document []byte
 	for i, stored := range undo.Before {
-		compressed := parseRecord(stored).compressed
-		if len(compressed) > 0 && !isStandIn(stored) && !s.lacksDictionary(tenant, compressed) {
-			document = s.appendDecompressed(document[:0], tenant, compressed)
+		compressed := keyspace.ParseRecord(stored).Compressed
+		if len(compressed) > 0 && !keyspace.IsStandIn(stored) && !s.LacksDictionary(tenant, compressed) {
+			document = s.AppendDecompressed(document[:0], tenant, compressed)
 			short.DocumentHashes[i], stored = hashDocument(document), stored[:len(stored)-len(compressed)]
 		}
 		short.Before = append(short.Before, bytes.Clone(stored))
@@ -103,19 +104,19 @@ func hashBefore(w *shardpb.Entry, op int) uint64 {
 // undoReader reads what undoes the entries of an outbox.
 type undoReader struct {
 	*source
-	undo, referred cursor
+	undo, referred keyspace.Cursor
 	followed       int // bytes of the entries that were referred to
 }
 
 func (s *source) undoReader(here pb.Region) undoReader {
-	return undoReader{source: s, undo: cursor{series: s.undos()}, referred: cursor{series: s.log(here)}}
+	return undoReader{source: s, undo: keyspace.Cursor{Series: s.Undos()}, referred: keyspace.Cursor{Series: s.Log(here)}}
 }
 
 // undoOf returns what undoes the write at an offset, or nil if that is gone. It follows the
 // references to entries before the first that is stranded with it.
 func (r *undoReader) undoOf(offset uint64, write *shardpb.Entry, firstStranded uint64) *shardpb.Undo {
 	undo := &shardpb.Undo{}
-	if r.check(undo.UnmarshalVTUnsafe(r.itemAt(&r.undo, offset))); len(undo.Before) != len(write.Ops) {
+	if r.Check(undo.UnmarshalVTUnsafe(r.ItemAt(&r.undo, offset))); len(undo.Before) != len(write.Ops) {
 		return nil
 	}
 	return r.follow(undo, write, firstStranded)
@@ -124,11 +125,11 @@ func (r *undoReader) undoOf(offset uint64, write *shardpb.Entry, firstStranded u
 // follow gives an undo the documents that it refers to in entries before an offset, and returns it, or nil if one is gone.
 func (r *undoReader) follow(undo *shardpb.Undo, write *shardpb.Entry, firstStranded uint64) *shardpb.Undo {
 	for i, stored := range undo.Before {
-		if before, refers := reference(stored); refers && hashBefore(write, i) == 0 && before.offset < firstStranded {
-			if before.compressed = r.written(before.offset, write.Ops[i].Key); before.compressed == nil {
+		if before, refers := reference(stored); refers && hashBefore(write, i) == 0 && before.Offset < firstStranded {
+			if before.Compressed = r.written(before.Offset, write.Ops[i].Key); before.Compressed == nil {
 				return nil
 			}
-			undo.Before[i] = slices.Concat(stored, before.compressed)
+			undo.Before[i] = slices.Concat(stored, before.Compressed)
 		}
 	}
 	return undo
@@ -136,8 +137,8 @@ func (r *undoReader) follow(undo *shardpb.Undo, write *shardpb.Entry, firstStran
 
 // written returns the document that an entry of the outbox left under a key.
 func (r *undoReader) written(offset uint64, key string) []byte {
-	e, raw := &shardpb.Entry{}, r.itemAt(&r.referred, offset)
-	r.check(e.UnmarshalVTUnsafe(raw))
+	e, raw := &shardpb.Entry{}, r.ItemAt(&r.referred, offset)
+	r.Check(e.UnmarshalVTUnsafe(raw))
 	r.followed += len(raw)
 	return documentLeft(e, key)
 }
@@ -151,33 +152,36 @@ func documentLeft(e *shardpb.Entry, key string) []byte {
 	return nil
 }
 
-// unwinding goes back through the outbox, and leaves each write carrying what it overwrote, for the
+// unwinding goes back through the outbox, and leaves each write carrying its tenant and what it overwrote, for the
 // other region's ledger. It must be closed before the outbox is added to.
 type unwinding struct {
 	undoReader
 	c      *change
 	logs   *logStore
-	outbox cursor
+	outbox keyspace.Cursor
 }
 
 func (ul *undoLog) unwind(c *change) *unwinding {
 	ul.logs.storeRuns(c)
-	u := &unwinding{undoReader: c.undoReader(c.here), c: c, logs: ul.logs, outbox: cursor{series: c.log(c.here), backward: true}}
-	u.undo.backward = true
+	u := &unwinding{undoReader: c.undoReader(c.here), c: c, logs: ul.logs, outbox: keyspace.Cursor{Series: c.Log(c.here), Backward: true}}
+	u.undo.Backward = true
 	return u
 }
 
 // take returns an entry with its undo, what the ledger is to keep of that, and how many bytes it took. If it fails, so has the change.
 func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Entry, kept *shardpb.Undo, size int) {
-	if !u.outbox.holds(offset) {
+	if !u.outbox.Holds(offset) {
 		u.close()
 	}
-	e, raw := &shardpb.Entry{}, u.itemAt(&u.outbox, offset)
-	u.check(e.UnmarshalVTUnsafe(raw))
-	if u.hasSeq(e) {
+	e, raw := &shardpb.Entry{}, u.ItemAt(&u.outbox, offset)
+	u.Check(e.UnmarshalVTUnsafe(raw))
+	if u.HasSeq(e) {
 		if e.Undo = u.undoOf(offset, e, in.First); raw == nil || e.Undo == nil {
-			u.check(fmt.Errorf("entry %d is above the undo floor, %d, and cannot be undone", offset, u.c.shardState.UndoFloor))
+			u.Check(fmt.Errorf("entry %d is above the undo floor, %d, and cannot be undone", offset, u.c.shardState.UndoFloor))
 			return nil, nil, 0
+		}
+		if u.c.afterFirstRelease {
+			u.c.current(e.Tenant).Identify(e)
 		}
 		whole := e.Undo
 		if kept = u.forLedger(e.Tenant, whole); kept != whole {
@@ -185,7 +189,7 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 		}
 		e.Undo = kept
 		raw, e.Undo = codec.Encode(e), whole
-		u.outbox.from(offset)[0] = raw
+		u.outbox.From(offset)[0] = raw
 	}
 	size, u.followed = len(raw)+u.followed, 0
 	return e, kept, size
@@ -194,8 +198,8 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 // close stores the run that was being gone through. It has grown, and may now make several.
 func (u *unwinding) close() {
 	t := &u.logs.tails.outbox
-	first := max(u.outbox.first, u.c.shardState.Outbox.Trimmed+1)
-	for i, raw := range u.outbox.from(first) {
+	first := max(u.outbox.First, u.c.shardState.Outbox.Trimmed+1)
+	for i, raw := range u.outbox.From(first) {
 		u.logs.add(u.c, t, first+uint64(i), raw)
 	}
 	u.logs.storeRun(u.c, t)

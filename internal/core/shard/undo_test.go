@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -142,7 +143,7 @@ func TestStrandedWritesReferToEachOtherButAreSalvagedWhole(t *testing.T) {
 	}
 	for _, l := range []*lone{east, west} {
 		salvage, _ := l.ReadSalvage(pb.East, forkOffset+writes, nil, nil)
-		before, _ := compression.Decompress(nil, nil, parseRecord(salvage.Entries[0].Undo.Before[0]).compressed)
+		before, _ := compression.Decompress(nil, nil, keyspace.ParseRecord(salvage.Entries[0].Undo.Before[0]).Compressed)
 		if string(before) != fmt.Sprint(writes-2) {
 			t.Errorf("%v salvages the last write as having overwritten %q", l.region, before)
 		}
@@ -154,7 +155,7 @@ func TestLargeWritesAreUndoneAfterSmallOnes(t *testing.T) {
 	east, west := peerShards(t)
 	random := rand.NewChaCha8([32]byte{})
 	for i := range 12 {
-		document := make([]byte, readBackBytes)
+		document := make([]byte, keyspace.ReadBackBytes)
 		_, _ = random.Read(document)
 		east.put(fmt.Sprint(i), fmt.Sprintf(`"%x"`, document))
 	}

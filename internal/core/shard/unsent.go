@@ -5,6 +5,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -12,7 +13,8 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Summary implements replica.Summarizer. A reassembled state may not know how far its logs went, so it leaves the last one in force.
+// Summary implements replica.Summarizer. A reassembled state may not know how far its logs went, so it leaves the last
+// one in force.
 func (s *Shard) Summary() []byte {
 	if s.state.Replay != nil || s.ShardState().Damaged {
 		return nil
@@ -27,7 +29,7 @@ type offsetRange struct{ first, last uint64 }
 // unsentEntries looks through a reassembled replica for the entries that the other region lacks.
 // It need not find their dictionaries (dictionaries.go).
 type unsentEntries struct {
-	keys
+	keyspace.Keys
 	// missing has, for each log, the offsets that are yet to be seen.
 	missing map[schema.Table]*offsetRange
 	// kept is the bank that a re-seed has left, if any. Its runs may have the same offsets, and are of another branch.
@@ -36,9 +38,10 @@ type unsentEntries struct {
 	holdings  []byte
 }
 
-// Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. Each summary is the shard state of one checkpoint.
+// Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. Each summary is the shard
+// state of one checkpoint.
 func Unsent(id replica.GroupID, peer *ownership.ShardState, summaries []*ownership.ShardState) replica.Checklist {
-	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[schema.Table]*offsetRange{}}
+	u := &unsentEntries{Keys: keyspace.Keys{Prefix: id.Prefix()}, missing: map[schema.Table]*offsetRange{}}
 	u.entrusted = codec.Encode(ownership.Entrust(peer, summaries))
 	u.holdings = codec.Encode(&ownership.ShardState{Region: peer.Region.Other(), Outbox: peer.Inbox, Inbox: peer.Outbox})
 	for t, origin := range map[schema.Table]pb.Region{schema.EastLog: pb.East, schema.WestLog: pb.West} {
@@ -54,26 +57,28 @@ func Unsent(id replica.GroupID, peer *ownership.ShardState, summaries []*ownersh
 	return u
 }
 
-// See counts a value that is damaged on every replica as seen. Waiting would not bring it back, and the salvage makes up for it.
+// See counts a value that is damaged on every replica as seen. Waiting would not bring it back, and the salvage makes
+// up for it.
 func (u *unsentEntries) See(key, value []byte) {
-	portable := u.portable(key)
-	if state := (&shardpb.State{}); bytes.Equal(key, u.stateKey()) && state.UnmarshalVT(value) == nil && state.OldBankKept {
-		old := keys{u.prefix, secondBank}
+	portable := u.Portable(key)
+	if state := (&shardpb.State{}); bytes.Equal(key, u.StateKey()) && state.UnmarshalVT(value) == nil && state.OldBankKept {
+		old := keyspace.Keys{Prefix: u.Prefix, Bank: keyspace.SecondBank}
 		if state.SecondBank {
-			old = old.otherBank()
+			old = old.OtherBank()
 		}
-		u.kept.Start, u.kept.End = old.span()
+		u.kept.Start, u.kept.End = old.Span()
 	}
-	m := u.missing[tableOf(portable)]
-	if m == nil || offsetOf(key) < m.first || u.kept.Contains(key) {
+	m := u.missing[keyspace.TableOf(portable)]
+	if m == nil || keyspace.OffsetOf(key) < m.first || u.kept.Contains(key) {
 		return
 	}
-	items := parseRun(offsetOf(key), value).from(m.first)
+	items := keyspace.ParseRun(keyspace.OffsetOf(key), value).From(m.first)
 	if value != nil && items == nil {
 		return
 	}
-	if m.first = offsetOf(key) + 1; m.first > m.last {
-		delete(u.missing, tableOf(portable))
+	m.first = keyspace.OffsetOf(key) + 1
+	if m.first > m.last {
+		delete(u.missing, keyspace.TableOf(portable))
 	}
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -11,8 +12,8 @@ import (
 // view is what readers off the loop know of a shard. It is never changed once published.
 type view struct {
 	*ownership.ShardState
-	keys           keys
-	dictionaries   *dictionaries // of the same bank
+	keys           keyspace.Keys
+	dictionaries   *keyspace.Dictionaries // of the same bank
 	ready, leading bool
 	history        uint64
 	takeovers      []*takeoverRecord

@@ -5,7 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -28,42 +29,35 @@ import (
 // stranded write that needs to know of deletes is in doubt, and must be forced.
 const mostTombstones = 100_000
 
-// watchOf returns a tenant's watch, which is empty if it has none.
-func (s *source) watchOf(tenant string) *shardpb.Watch {
-	w := &shardpb.Watch{}
-	s.load(s.named(schema.Watches, tenant), w)
-	return w
-}
-
-func (l *ledger) editWatch(c *change, tenant string, edit func(*shardpb.Watch)) {
-	w := c.watchOf(tenant)
+func (l *ledgerWriter) editWatch(c *change, tenant string, edit func(*shardpb.Watch)) {
+	w := c.WatchOf(tenant)
 	edit(w)
-	c.set(c.named(schema.Watches, tenant), codec.Encode(w))
+	c.store(c.Named(schema.Watches, tenant), w)
 	if w.Open == 0 || !c.state.Watching {
 		l.reviewWatches(c)
 	}
 }
 
 // reviewWatches has a later tick end the watches that are no longer needed.
-func (l *ledger) reviewWatches(c *change) {
+func (l *ledgerWriter) reviewWatches(c *change) {
 	c.state.Watching, c.state.ReviewWatchesAt, c.restated = true, new(c.shardState.Outbox.End), true
 }
 
 // watchTenants is a takeover's part. It includes the survivor's own tenants, which a rival may have taken.
-func (l *ledger) watchTenants(c *change, tenants []namedRow, term uint64) {
+func (l *ledgerWriter) watchTenants(c *change, tenants []keyspace.NamedRow, term uint64) {
 	l.reviewWatches(c)
 	for _, t := range tenants {
-		l.editWatch(c, t.name, func(w *shardpb.Watch) {
-			w.Periods = append(w.Periods, &shardpb.WatchPeriod{Term: term, AfterSeq: t.seq})
+		l.editWatch(c, t.Name, func(w *shardpb.Watch) {
+			w.Periods = append(w.Periods, &shardpb.WatchPeriod{Term: term, AfterSeq: t.Seq})
 		})
 	}
 }
 
 // unwatchTenants is the inverse of watchTenants.
-func (l *ledger) unwatchTenants(c *change, tenants []namedRow, term uint64) {
+func (l *ledgerWriter) unwatchTenants(c *change, tenants []keyspace.NamedRow, term uint64) {
 	l.reviewWatches(c)
 	for _, t := range tenants {
-		l.editWatch(c, t.name, func(w *shardpb.Watch) {
+		l.editWatch(c, t.Name, func(w *shardpb.Watch) {
 			w.Periods = slices.DeleteFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term == term })
 		})
 	}
@@ -71,7 +65,7 @@ func (l *ledger) unwatchTenants(c *change, tenants []namedRow, term uint64) {
 
 // watchItem counts a new item of the ledger. The result does not depend on the order of filing, which
 // is newest first in the deposed region and oldest first in the survivor.
-func (l *ledger) watchItem(c *change, item *shardpb.Item, note func(*shardpb.Watch)) {
+func (l *ledgerWriter) watchItem(c *change, item *shardpb.Item, note func(*shardpb.Watch)) {
 	l.editWatch(c, item.Write.Tenant, func(w *shardpb.Watch) {
 		w.Open++
 		note(w)
@@ -79,49 +73,50 @@ func (l *ledger) watchItem(c *change, item *shardpb.Item, note func(*shardpb.Wat
 }
 
 func addToFork(w *shardpb.Watch, write *shardpb.Item) {
-	if isRescued(write) {
+	if ledger.IsRescued(write) {
 		return // it had no place in its tenant's order
 	}
 	e := write.Write
 	if f := findFork(w, write); f != nil {
 		f.Term, f.AfterSeq = min(f.Term, e.Term), min(f.AfterSeq, e.Seq-1)
 	} else {
-		w.Forks = append(w.Forks, &shardpb.Fork{Branch: branchOf(write), Term: e.Term, AfterSeq: e.Seq - 1})
+		w.Forks = append(w.Forks, &shardpb.Fork{Branch: ledger.BranchOf(write), Term: e.Term, AfterSeq: e.Seq - 1})
 	}
 }
 
 // watchCreated watches a new tenant if the ledger has, or may yet get, writes to an earlier one of its name.
-func (l *ledger) watchCreated(c *change, tenant string, term ownership.Term) {
-	if c.state.Watching && (c.shardState.ForkOpen() || c.shardState.Claimant.Valid() || c.watchOf(tenant).Open > 0) {
+func (l *ledgerWriter) watchCreated(c *change, tenant string, term ownership.Term) {
+	if c.state.Watching && (c.shardState.ForkOpen() || c.shardState.Claimant.Valid() || c.WatchOf(tenant).Open > 0) {
 		l.editWatch(c, tenant, func(w *shardpb.Watch) { w.Periods = []*shardpb.WatchPeriod{{Term: uint64(term)}} })
 	}
 }
 
 // unwatchCreated is the inverse of watchCreated.
-func (l *ledger) unwatchCreated(c *change, tenant string) {
+func (l *ledgerWriter) unwatchCreated(c *change, tenant string) {
 	l.editWatch(c, tenant, func(w *shardpb.Watch) { w.Periods = nil })
 }
 
 // keepTombstones records a write's deletes, if its tenant is watched.
-func (l *ledger) keepTombstones(c *change, e *shardpb.Entry) {
-	if keys, period := l.countDeletes(c, e, 1); period != nil && (period.Deletes <= mostTombstones || isReplay(e)) {
+func (l *ledgerWriter) keepTombstones(c *change, e *shardpb.Entry) {
+	if keys, period := l.countDeletes(c, e, 1); period != nil && (period.Deletes <= mostTombstones || ledger.IsReplay(e)) {
 		for _, key := range keys {
-			c.set(c.tombstone(e.Tenant, key, e.Seq), nil)
+			c.set(c.Tombstone(e.Tenant, key, e.Seq), nil)
 		}
+		c.memo.noteTombstone()
 	}
 }
 
 // dropTombstones is the inverse of keepTombstones.
-func (l *ledger) dropTombstones(c *change, e *shardpb.Entry) {
+func (l *ledgerWriter) dropTombstones(c *change, e *shardpb.Entry) {
 	keys, _ := l.countDeletes(c, e, -1)
 	for _, key := range keys {
-		c.delete(c.tombstone(e.Tenant, key, e.Seq))
+		c.delete(c.Tombstone(e.Tenant, key, e.Seq))
 	}
 }
 
 // countDeletes adds a write's deletes to its tenant's current period, or with a sign of -1 takes them
 // off. It returns no period if the write deletes nothing or the tenant has none.
-func (l *ledger) countDeletes(c *change, e *shardpb.Entry, sign int64) (keys []string, period *shardpb.WatchPeriod) {
+func (l *ledgerWriter) countDeletes(c *change, e *shardpb.Entry, sign int64) (keys []string, period *shardpb.WatchPeriod) {
 	if !c.state.Watching {
 		return nil, nil
 	}
@@ -133,24 +128,20 @@ func (l *ledger) countDeletes(c *change, e *shardpb.Entry, sign int64) (keys []s
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	w := c.watchOf(e.Tenant)
+	w := c.WatchOf(e.Tenant)
 	if len(w.Periods) == 0 {
 		return keys, nil
 	}
 	period = w.Periods[len(w.Periods)-1]
-	if !isReplay(e) { // The ledger bounds what replays can delete, and they must not leave the items after them in doubt.
+	if !ledger.IsReplay(e) { // The ledger bounds what replays can delete, and they must not leave the items after them in doubt.
 		period.Deletes += sign * int64(len(keys))
-		c.set(c.named(schema.Watches, e.Tenant), codec.Encode(w))
+		c.store(c.Named(schema.Watches, e.Tenant), w)
 	}
 	return keys, period
 }
 
-func isReplay(e *shardpb.Entry) bool {
-	return slices.ContainsFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return r.State == replayed })
-}
-
 func (s *source) scanTombstones(tenant, key string) (seq uint64) {
-	s.scan(s.tombstone(tenant, key, ^uint64(0)), s.tombstone(tenant, key, 0), func(key, _ []byte) bool {
+	s.Scan(s.Tombstone(tenant, key, ^uint64(0)), s.Tombstone(tenant, key, 0), func(key, _ []byte) bool {
 		seq = ^binary.BigEndian.Uint64(key[len(key)-8:])
 		return false
 	})
@@ -163,8 +154,8 @@ func (s *source) remadeBy(tenant string, seq uint64) []*shardpb.Item {
 }
 
 func (s *source) scanRemakes(tenant string, seq uint64) (names [][]byte) {
-	start := s.remake(tenant, seq, nil)
-	s.scan(start, s.remake(tenant, seq+1, nil), func(key, _ []byte) bool {
+	start := s.Remake(tenant, seq, nil)
+	s.Scan(start, s.Remake(tenant, seq+1, nil), func(key, _ []byte) bool {
 		names = append(names, bytes.Clone(key[len(start):]))
 		return true
 	})
@@ -172,7 +163,7 @@ func (s *source) scanRemakes(tenant string, seq uint64) (names [][]byte) {
 }
 
 func findFork(w *shardpb.Watch, item *shardpb.Item) *shardpb.Fork {
-	branch := branchOf(item)
+	branch := ledger.BranchOf(item)
 	if i := slices.IndexFunc(w.Forks, func(f *shardpb.Fork) bool { return bytes.Equal(f.Branch, branch) }); i >= 0 {
 		return w.Forks[i]
 	}
@@ -197,7 +188,7 @@ func forkOf(w *shardpb.Watch, item *shardpb.Item) (afterSeq uint64, complete boo
 	began := w.Periods[first]
 	afterSeq = began.AfterSeq
 	for _, f := range w.Forks { // a re-seed that interrupts a rejoin files the rest of a branch as another
-		cutOffEarlier := strandedBy(f.Branch) < min(began.Term, item.StrandedBy)
+		cutOffEarlier := ledger.StrandedBy(f.Branch) < min(began.Term, item.StrandedBy)
 		if !cutOffEarlier && f.Term < began.Term && (first == 0 || f.Term >= w.Periods[first-1].Term) {
 			afterSeq = min(afterSeq, f.AfterSeq)
 		}
@@ -213,7 +204,7 @@ func overflowed(periods []*shardpb.WatchPeriod) bool {
 // endWatches drops all that is kept for tenants with no open item. It waits until the other region has
 // the entries that closed their items. Otherwise a takeover could strand a discard, the item would be
 // open again, and only the other region would still know what was deleted.
-func (l *ledger) endWatches(c *change) {
+func (l *ledgerWriter) endWatches(c *change) {
 	a, state := c.shardState, c.state
 	if state.ReviewWatchesAt == nil || *state.ReviewWatchesAt > a.UndoFloor || a.ForkOpen() || a.CatchingUp() {
 		return
@@ -224,14 +215,14 @@ func (l *ledger) endWatches(c *change) {
 	type stretch struct{ first, last string }
 	var stretches []stretch
 	stretching := false
-	start, end := c.table(schema.Watches)
-	c.scan(start, end, func(key, value []byte) bool {
+	start, end := c.Table(schema.Watches)
+	c.Scan(start, end, func(key, value []byte) bool {
 		var w shardpb.Watch
-		if c.check(w.UnmarshalVTUnsafe(value)); w.Open > 0 {
+		if c.Check(w.UnmarshalVTUnsafe(value)); w.Open > 0 {
 			state.Watching, stretching = true, false
 			return true
 		}
-		tenant := string(c.rest(key))
+		tenant := string(c.Rest(key))
 		if !stretching {
 			stretches, stretching = append(stretches, stretch{first: tenant}), true
 		}
@@ -240,8 +231,8 @@ func (l *ledger) endWatches(c *change) {
 	})
 	for _, s := range stretches {
 		for _, table := range []schema.Table{schema.Watches, schema.Watched} {
-			_, end := c.ofTenant(table, s.last)
-			c.deleteRange(c.named(table, s.first), end)
+			_, end := c.OfTenant(table, s.last)
+			c.deleteRange(c.Named(table, s.first), end)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -29,8 +31,8 @@ func (l *lone) resolve(request *pb.ResolveRequest) {
 func (l *lone) kept() (n int) {
 	src := l.source(l.group.Store())
 	for _, t := range []schema.Table{schema.Watches, schema.Watched} {
-		start, end := src.table(t)
-		src.scan(start, end, func(_, _ []byte) bool { n++; return true })
+		start, end := src.Table(t)
+		src.Scan(start, end, func(_, _ []byte) bool { n++; return true })
 	}
 	return n
 }
@@ -279,7 +281,7 @@ func TestTheRetryOfARescuedWriteDoesNotPassForThatOfAnEarlierOne(t *testing.T) {
 	east, west := peerShards(t)
 	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: "later", Ops: []*pb.Op{{Key: "a", Value: []byte("2")}}}
 	rescued := &shardpb.Item{Origin: pb.East, Offset: 1, Write: &shardpb.Entry{
-		Tenant: commit.Tenant, IdempotencyKey: commit.IdempotencyKey, Ops: commit.CloneVT().Ops, Fingerprint: fingerprint(commit.Ops),
+		Tenant: commit.Tenant, IdempotencyKey: commit.IdempotencyKey, Ops: commit.CloneVT().Ops, Fingerprint: keyspace.Fingerprint(commit.Ops),
 	}}
 	east.put("a", "1")
 	west.takeOver()
@@ -294,7 +296,7 @@ func TestTheRetryOfARescuedWriteDoesNotPassForThatOfAnEarlierOne(t *testing.T) {
 func TestTheReplayOfARescuedWriteDoesNotPassForThatOfAnEarlierBranch(t *testing.T) {
 	east, west := peerShards(t)
 	ops := []*pb.Op{{Key: "a", Value: []byte("2")}}
-	rescued := &shardpb.Item{Origin: pb.East, Offset: 1, FirstHome: pb.East, Write: &shardpb.Entry{Tenant: "acme", Ops: ops, Fingerprint: fingerprint(ops)}}
+	rescued := &shardpb.Item{Origin: pb.East, Offset: 1, FirstHome: pb.East, Write: &shardpb.Entry{Tenant: "acme", Ops: ops, Fingerprint: keyspace.Fingerprint(ops)}}
 	east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{rescued}}}})
 	west.takeOver()
 	east.rejoin(west)
@@ -353,13 +355,13 @@ func TestARetryClosesAnItemThatIsRescuedJustBeforeATakeover(t *testing.T) {
 	east.write("once")
 	east.deliver(west, east.ShardState().Outbox.End)
 	ops := []*pb.Op{{Key: "a", Value: []byte("1")}}
-	rescued := &shardpb.Item{Origin: pb.West, Offset: 1, Write: &shardpb.Entry{Tenant: "acme", IdempotencyKey: "once", Ops: ops, Fingerprint: fingerprint(ops)}}
+	rescued := &shardpb.Item{Origin: pb.West, Offset: 1, Write: &shardpb.Entry{Tenant: "acme", IdempotencyKey: "once", Ops: ops, Fingerprint: keyspace.Fingerprint(ops)}}
 	west.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{rescued}}}})
 	west.takeOver()
 	for east.rejoin(west); west.State().MatchFrom != nil; {
 		west.do(MatchStep(0))
 	}
-	if state := west.ledger()[0].State; state != superseded {
+	if state := west.ledger()[0].State; state != ledger.Superseded {
 		t.Fatalf("the retry is in force, and the item is %s", state.Name())
 	}
 }

@@ -12,7 +12,7 @@ import (
 const datedTerm = 63_707_145
 
 func (l *lone) carryOut(term uint64, takeover *shardpb.Takeover) {
-	takeover.Term, takeover.OnOneScale = uint64(ownership.TermOf(term, l.region)), true
+	takeover.Term = uint64(ownership.TermOf(term, l.region))
 	l.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
 }
 
@@ -24,7 +24,7 @@ func wideHistory(t *testing.T, afterEpoch uint64) (east, west *lone, epochs []ui
 	east, west = peerShards(t)
 	note := func(l *lone) { epochs = append(epochs, l.epochOfNewco()) }
 	east.bumpEpochs(1)
-	east.createNewco(&shardpb.Create{AfterEpoch: afterEpoch, AboveStranded: true, OnOneScale: true})
+	east.createNewco(&shardpb.Create{AfterEpoch: afterEpoch})
 	note(east)
 	east.deliverAll(west)
 	west.bumpEpochs(2)

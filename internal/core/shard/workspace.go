@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -28,7 +29,7 @@ type workspace struct {
 
 	bloomFilter *bloomFilter // of idempotency records
 
-	bankDictionaries *dictionaries
+	bankDictionaries *keyspace.Dictionaries
 
 	holes *replica.Holes // see reassembled.go
 
@@ -43,27 +44,27 @@ func (s *Shard) Load() error {
 	s.work = workspace{state: &shardpb.State{}}
 	s.applier.reset()
 	c := s.change(storage.Batch{})
-	c.from = s.group.Store()
-	stored := c.load(c.stateKey(), c.state)
+	c.From = s.group.Store()
+	stored := c.Load(c.StateKey(), c.state)
 	if !stored {
 		c.state.ShardState = ownership.NewShardState(s.region)
 	}
 	c.shardState = c.state.ShardState
 	s.applier.banks.openBank(c)
 	holes, err := s.group.Holes()
-	c.check(err)
-	if c.holes = holes; holes != nil && c.err == nil {
+	c.Check(err)
+	if c.holes = holes; holes != nil && c.Err == nil {
 		s.applier.recovery.beginReplay(c, !stored)
 	}
 	c.findLogEnds()
-	if c.err == nil && c.state.PreservedLog != "" {
-		c.check(s.group.PreserveLog(c.state.PreservedLog))
+	if c.Err == nil && c.state.PreservedLog != "" {
+		c.Check(s.group.PreserveLog(c.state.PreservedLog))
 	}
 	for _, lost := range c.state.LostEntries {
 		c.setAsideCommands(lost)
 	}
-	if c.err != nil {
-		return fmt.Errorf("loading shard %d: %w", s.ID, c.err)
+	if c.Err != nil {
+		return fmt.Errorf("loading shard %d: %w", s.ID, c.Err)
 	}
 	return nil
 }
@@ -72,7 +73,7 @@ func (s *Shard) Load() error {
 func (c *change) findLogEnds() {
 	for _, origin := range []pb.Region{pb.East, pb.West} {
 		log := c.state.ShardState.Log(origin)
-		log.End = c.end(c.log(origin), log.End)
+		log.End = c.End(c.Log(origin), log.End)
 	}
 }
 
@@ -88,7 +89,7 @@ func (s *Shard) Loaded() {
 func (s *Shard) adoptState(restated bool) {
 	from := s.work.state
 	if restated {
-		s.state, s.keys = from.CloneVT(), s.bank(from)
+		s.state, s.keys = from.CloneVT(), keyspace.BankOf(s.prefix, from)
 		s.dictionaries = s.work.bankDictionaries
 		return
 	}
@@ -102,28 +103,19 @@ func (s *Shard) adoptState(restated bool) {
 	}
 }
 
-// bank returns the keys of the bank that a state names. Safe from any goroutine.
-func (s *Shard) bank(state *shardpb.State) keys {
-	k := keys{prefix: s.prefix}
-	if state.SecondBank {
-		k.bank = secondBank
-	}
-	return k
-}
-
 // openBank turns to the bank that the state names, and reads its tenants. The Bloom filters let every key through
 // until the loop has had them rebuilt.
 func (bs *banks) openBank(c *change) {
-	c.keys = c.shard.bank(c.state)
-	c.bankDictionaries = newDictionaries(c.shard.library)
-	c.dictionaries = c.bankDictionaries
+	c.Keys = keyspace.BankOf(c.shard.prefix, c.state)
+	c.bankDictionaries = keyspace.NewDictionaries(c.shard.library)
+	c.Dictionaries = c.bankDictionaries
 	bs.beginBank(c)
 	c.loadTenants()
 }
 
 // beginBank readies the parts of the applier for the change's keys, and reads nothing.
 func (bs *banks) beginBank(c *change) {
-	bs.logs.tails = tails{outbox: tail{series: c.log(c.here)}, inbox: tail{series: c.log(c.here.Other())}, undo: tail{series: c.undos()}}
+	bs.logs.tails = tails{outbox: tail{series: c.Log(c.here)}, inbox: tail{series: c.Log(c.here.Other())}, undo: tail{series: c.Undos()}}
 	c.bloomFilter, bs.ledger.filed = &bloomFilter{partial: true}, &bloomFilter{partial: true}
 }
 

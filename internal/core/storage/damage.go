@@ -16,10 +16,12 @@ func (s *Space) Damage() []*engine.Damage { return s.saved.Damage() }
 // DamageCount is the length of that list, and costs less.
 func (s *Space) DamageCount() int { return s.saved.DamageCount() }
 
-// Scrub has the saved keys checked in the background, so that Damage comes to list all that cannot be read. It does not block.
+// Scrub has the saved keys checked in the background, so that Damage comes to list all that cannot be read. It does not
+// block.
 func (s *Space) Scrub() { s.saved.Scrub() }
 
-// Unchecked reports whether that is under way, as it is after a start and after any new damage to the store. It does not block.
+// Unchecked reports whether that is under way, as it is after a start and after any new damage to the store. It does
+// not block.
 func (s *Space) Unchecked() bool { return s.saved.Unchecked() }
 
 // Repair is the engine's. It changes no key, so the memtables need not know of it. It blocks.

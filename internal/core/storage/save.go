@@ -100,7 +100,8 @@ func (s *Space) dropOldest() {
 // changes describes a sealed memtable.
 func (l *memtable) changes(keys []ref) engine.Changes {
 	pairs := func(yield func(key, value []byte) bool) {
-		// To find a pair is to miss the processor's cache twice. In a loop that does nothing else, those misses overlap.
+		// To find a pair is to miss the processor's cache twice. In a loop that does nothing else, those misses
+		// overlap.
 		var found [32]struct{ key, value []byte }
 		for some := range slices.Chunk(keys, len(found)) {
 			for i, k := range some {
@@ -131,7 +132,8 @@ func (s *Space) Replace(with *segments.Builder) error {
 	return nil
 }
 
-// DropUnsaved forgets all that the engine does not have, sealed or not, as a crash would. Nothing may write or Save meanwhile.
+// DropUnsaved forgets all that the engine does not have, sealed or not, as a crash would. Nothing may write or Save
+// meanwhile.
 func (s *Space) DropUnsaved() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

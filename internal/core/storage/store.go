@@ -36,8 +36,8 @@ func (s *Store) Engine() *segments.Store { return s.engine }
 // Unsaved returns about how many bytes of memory all the spaces' memtables take.
 func (s *Store) Unsaved() int { return int(s.unsaved.Load()) }
 
-// Extra returns about how many bytes more than their memory all changes since the start take on the disk, and how many of those are saved.
-// A small value takes several times its memory there.
+// Extra returns about how many bytes more than their memory all changes since the start take on the disk, and how many
+// of those are saved. A small value takes several times its memory there.
 func (s *Store) Extra() (all, saved int64) {
 	saved = s.savedExtra.Load()
 	return s.extra.Load(), saved

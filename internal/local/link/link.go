@@ -64,7 +64,8 @@ func Serve(ctx context.Context, listener net.Listener, planPath string) (err err
 	if err := l.reload(); err != nil {
 		return err
 	}
-	if l.remote, err = newDelay(l.plan.RTT / 2); err != nil {
+	l.remote, err = newDelay(l.plan.RTT / 2)
+	if err != nil {
 		return err
 	}
 	server := &http.Server{Handler: l, ReadHeaderTimeout: time.Minute}
@@ -111,7 +112,8 @@ func (l *link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not a process of this cluster", http.StatusForbidden)
 		return
 	}
-	l.connect(r.Context(), w, l.path(plan.Endpoints[from], plan.Endpoints[to]), l.path(plan.Endpoints[to], plan.Endpoints[from]))
+	l.connect(r.Context(), w, l.path(plan.Endpoints[from], plan.Endpoints[to]),
+		l.path(plan.Endpoints[to], plan.Endpoints[from]))
 }
 
 // connect takes a round trip, as TCP's handshake does, and then joins the two ends.

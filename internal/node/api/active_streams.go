@@ -39,6 +39,8 @@ type activeStreams struct {
 	// busy returns the share of the processors that has been taken since its last call.
 	busy func() float64
 	gap  atomic.Int64
+	// fullUntil is a machine.Instant, shortly after the machine last had no more than leastIdle to spare.
+	fullUntil atomic.Int64
 
 	mu    sync.Mutex
 	tally periodCount // of busy streams
@@ -83,6 +85,12 @@ func (c *activeStreams) noteBatch(stream *periodCount, now machine.Instant) {
 	c.load = (c.load + c.busy()) / 2
 	gap := float64(c.unit) * math.Sqrt(float64(streams)/float64(c.processors)) / max(1-c.load, leastIdle)
 	c.gap.Store(int64(min(gap, float64(longestGap))))
+	if 1-c.load <= leastIdle {
+		c.fullUntil.Store(int64(now.Add(4 * activeStreamsPeriod)))
+	}
 }
+
+// fillMachine reports whether there are busy streams, on a machine that has little time to spare.
+func (c *activeStreams) fillMachine(now machine.Instant) bool { return int64(now) < c.fullUntil.Load() }
 
 func (c *activeStreams) asked() time.Duration { return time.Duration(c.gap.Load()) }

@@ -55,7 +55,12 @@ func (e *exchange) enqueue(a answer) {
 
 // newParcel begins a message with the node's advice to its clients.
 func (e *exchange) newParcel() *parcel {
-	return newParcel(e.from).advise(e.server.readers.asked(), e.server.writers.asked(), e.server.config.Backend.Behind())
+	s := e.server
+	p := newParcel(e.from).advise(s.readers.asked(), s.writers.asked(), s.config.Backend.Behind())
+	if s.writers.fillMachine(s.now()) {
+		p.addNumber(busyField, 1)
+	}
+	return p
 }
 
 // endRound notes that the backend has given all the answers that it had together.

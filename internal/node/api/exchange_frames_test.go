@@ -227,6 +227,10 @@ func TestTheGapGrowsWithBusyStreamsAndNotWithBatches(t *testing.T) {
 		if c.asked() != test.gap {
 			t.Errorf("%d streams of %d batches are asked for %v, and not %v", test.streams, test.batches, c.asked(), test.gap)
 		}
+		soon, later := c.fillMachine(machine.Instant(time.Second)), c.fillMachine(machine.Instant(2*time.Second))
+		if soon != (test.load == 1) || later {
+			t.Errorf("at a load of %v the machine counts as full: %t, and after a silence: %t", test.load, soon, later)
+		}
 	}
 }
 

@@ -47,6 +47,7 @@ const (
 	clockField     = 4
 	regionField    = 5
 	writeGapField  = 6
+	busyField      = 7
 )
 
 func (p *parcel) advise(readGap, writeGap time.Duration, behind []uint32) *parcel {

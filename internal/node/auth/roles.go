@@ -35,8 +35,8 @@ func Authorize(credential *pb.Credential, request *pb.Request) *pb.Error {
 	return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this token is only for the data of tenant %q", credential.Tenant)
 }
 
-// ScopeOf returns what a credential's requests must carry to the tenant's shard. Only that can tell whether the tenant which has
-// the credential's name is the one that the credential was made for.
+// ScopeOf returns what a credential's requests must carry to the tenant's shard. Only that can tell whether the tenant
+// which has the credential's name is the one that the credential was made for.
 func ScopeOf(credential *pb.Credential) *pb.TenantScope {
 	if credential.Role != Tenant {
 		return nil

@@ -26,7 +26,8 @@ type heading struct {
 func seal(sum []byte) []byte { return fmt.Appendf(nil, `{"sha256":"%x"}`+"\n", sum) }
 
 // Backup saves the named tenants, or all, as Export reads them. After ErrLeftOut it has made a backup of the others,
-// which names those that it lacks. After any other error, what it has written has no checksum, and will not pass for one.
+// which names those that it lacks. After any other error, what it has written has no checksum, and will not pass for
+// one.
 func (c Cluster) Backup(ctx context.Context, to io.Writer, names []string) (totals Totals, err error) {
 	err = sealed(to, time.Now(), func(out *output) (err error) {
 		totals, err = c.export(ctx, out, names)

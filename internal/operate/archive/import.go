@@ -53,8 +53,8 @@ func (b *batch) join(next *batch) {
 	b.last = next.last
 }
 
-// Import creates the tenants and puts the records that the lines give, and deletes nothing. The lines
-// of one record take effect in their order. It streams, so after an error the lines before the one that it names have been imported.
+// Import creates the tenants and puts the records that the lines give, and deletes nothing. The lines of one record
+// take effect in their order. It streams, so after an error the lines before the one that it names have been imported.
 func (c Cluster) Import(ctx context.Context, r io.Reader) (Totals, error) {
 	im := &importer{writer: c.newWriter(), queues: map[string][]*batch{}}
 	im.working.SetLimit(tenantsAtOnce)
@@ -75,7 +75,8 @@ func (c Cluster) Import(ctx context.Context, r io.Reader) (Totals, error) {
 	})
 	_ = im.working.Wait() // Failures are noted in im.stop.
 	im.settleQuotas(ctx, quotas)
-	if err = cmp.Or(im.stop.err, err); err == nil {
+	err = cmp.Or(im.stop.err, err)
+	if err == nil {
 		err = errors.Join(c.confirm(ctx, &im.made)...)
 	}
 	return im.done.totals, err
@@ -309,7 +310,8 @@ func (c Cluster) ensure(ctx context.Context, l *line) error {
 	if !errors.Is(err, client.ErrTenantNotFound) {
 		return err
 	}
-	if err = l.creatable(); err == nil {
+	err = l.creatable()
+	if err == nil {
 		_, err = c.Client.Do(ctx, l.request())
 	}
 	return err

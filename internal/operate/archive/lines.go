@@ -70,13 +70,18 @@ func (l *line) member(name string) any {
 // request returns what a line asks of the cluster.
 func (l *line) request() *pb.Request {
 	if l.Key != "" {
-		return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: l.Tenant, Ops: []*pb.Op{{Key: l.Key, Value: l.Value}}}}}
+		return &pb.Request{
+			Body: &pb.Request_Commit{
+				Commit: &pb.CommitRequest{Tenant: l.Tenant, Ops: []*pb.Op{{Key: l.Key, Value: l.Value}}},
+			},
+		}
 	}
 	create := &pb.CreateTenantRequest{Tenant: l.Tenant, Home: l.home, AfterEpoch: min(l.Epoch, limits.AfterEpoch)}
 	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}}
 }
 
-// creatable says why a tenant cannot be created above its line's epoch. The line is still good for a tenant that exists.
+// creatable says why a tenant cannot be created above its line's epoch. The line is still good for a tenant that
+// exists.
 func (l *line) creatable() error {
 	if l.Epoch > limits.AfterEpoch {
 		return fmt.Errorf("no tenant can be created above epoch %d; if a lower one will do, create the tenant first", l.Epoch)
@@ -279,7 +284,8 @@ func lines(r io.Reader) iter.Seq2[*line, error] {
 				yield(nil, fmt.Errorf("line %d: %w", number, err))
 				return
 			}
-			if l.number = number; !yield(l, nil) {
+			l.number = number
+			if !yield(l, nil) {
 				return
 			}
 		}

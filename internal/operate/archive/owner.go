@@ -17,7 +17,8 @@ import (
 )
 
 // An ordinary read proves nothing about the present: its replica may be a moment behind, and its region any time behind
-// the tenant's owner. So whatever these tools report rests on a quorum read in a region that owns the tenant and holds its lease.
+// the tenant's owner. So whatever these tools report rests on a quorum read in a region that owns the tenant and holds
+// its lease.
 
 const (
 	// regionWait is how long one region is given before the other is asked.
@@ -29,14 +30,15 @@ func latestTenant(name, after string) *pb.Request {
 	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name, After: after, Latest: true}}}
 }
 
-// glance returns a tenant as some region has it. It waits for none of the client's writes, which atOwner is there to judge.
+// glance returns a tenant as some region has it. It waits for none of the client's writes, which atOwner is there to
+// judge.
 func (c Cluster) glance(ctx context.Context, name string) (*pb.Tenant, error) {
 	response, err := c.Client.Do(ctx, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name}}})
 	return response.GetTenant(), err
 }
 
-// atOwner returns a tenant as its owner has it now. It waits out a takeover or a move, as a write would. If after is a token,
-// it fails unless that write is in force.
+// atOwner returns a tenant as its owner has it now. It waits out a takeover or a move, as a write would. If after is a
+// token, it fails unless that write is in force.
 func (c Cluster) atOwner(ctx context.Context, name, after string) (*pb.Tenant, error) {
 	// The likely owner is asked first, since the other region may be dead.
 	known, _ := c.glance(ctx, name)
@@ -54,7 +56,8 @@ func (c Cluster) atOwner(ctx context.Context, name, after string) (*pb.Tenant, e
 		case err == nil && why == nil:
 			why = fmt.Errorf("%s does not hold the right to write it", region.Name())
 		case errors.Is(err, client.ErrTenantNotFound):
-			if absent[region] = err; len(absent) == 2 {
+			absent[region] = err
+			if len(absent) == 2 {
 				return nil, err
 			}
 		case err != nil && !client.Code(err).Passing():
@@ -64,11 +67,12 @@ func (c Cluster) atOwner(ctx context.Context, name, after string) (*pb.Tenant, e
 		}
 		time.Sleep(ownerPause)
 	}
-	return nil, fmt.Errorf("its owner cannot be asked what it holds: %w", errors.Join(append(slices.Collect(maps.Values(absent)), why, ctx.Err())...))
+	return nil, fmt.Errorf("its owner cannot be asked what it holds: %w",
+		errors.Join(append(slices.Collect(maps.Values(absent)), why, ctx.Err())...))
 }
 
-// askRegion reaches a region that may not be asked directly through the other one. Such a question cannot carry a token,
-// so the near region is then asked about that: if the write has crossed the link, no takeover can strand it.
+// askRegion reaches a region that may not be asked directly through the other one. Such a question cannot carry a
+// token, so the near region is then asked about that: if the write has crossed the link, no takeover can strand it.
 func (c Cluster) askRegion(ctx context.Context, region pb.Region, name, after string) (*pb.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, regionWait)
 	defer cancel()
@@ -86,10 +90,11 @@ func (c Cluster) askRegion(ctx context.Context, region pb.Region, name, after st
 	return near.Do(ctx, request)
 }
 
-// receipts remember what a restore or an import rests on: the tenants that it needs, the writes that it made, and those that it found made.
+// receipts remember what a restore or an import rests on: the tenants that it needs, the writes that it made, and those
+// that it found made.
 //
-// An acknowledgement is not enough. Say that East takes half of a restore during a cut, and dies. The client goes on in West,
-// every commit succeeds, and yet the first half is stranded.
+// An acknowledgement is not enough. Say that East takes half of a restore during a cut, and dies. The client goes on in
+// West, every commit succeeds, and yet the first half is stranded.
 type receipts struct {
 	mu      sync.Mutex
 	tenants map[string]map[span]*pb.CommitResponse
@@ -121,8 +126,9 @@ func (r *receipts) drop(tenant string) {
 
 const confirmationsAtOnce = 256
 
-// confirm returns an error for each tenant whose work is not seen to be in force. It runs after the last write, so that without
-// errors all of the work was in force at one moment. A takeover while it runs could undo what it has already seen, so it then looks again.
+// confirm returns an error for each tenant whose work is not seen to be in force. It runs after the last write, so that
+// without errors all of the work was in force at one moment. A takeover while it runs could undo what it has already
+// seen, so it then looks again.
 func (c Cluster) confirm(ctx context.Context, r *receipts) []error {
 	for len(r.tenants) > 0 {
 		before, err := c.Client.Status(ctx, &pb.StatusRequest{})
@@ -168,7 +174,8 @@ func (c Cluster) confirmTenant(ctx context.Context, name string, writes map[span
 		_, err = c.atOwner(ctx, name, "")
 	}
 	for _, write := range writes {
-		if _, err = c.atOwner(ctx, name, write.Token); err != nil {
+		_, err = c.atOwner(ctx, name, write.Token)
+		if err != nil {
 			break
 		}
 	}

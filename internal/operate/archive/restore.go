@@ -85,7 +85,9 @@ func (r *restorer) pass(ctx context.Context, b *Backup, as map[string]string) er
 			tenant = &restoration{restorer: r, own: *s.own}
 			tenant.own.Tenant = name
 		}
-		of, before, done := tenant, lastDone, make(chan struct{})
+		of := tenant
+		before := lastDone
+		done := make(chan struct{})
 		lastDone = done
 		working.Go(func() error {
 			defer close(done)

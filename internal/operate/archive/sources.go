@@ -29,7 +29,8 @@ func (c Cluster) sources(ctx context.Context, names []string) (map[string]source
 		for _, t := range tenants {
 			known := sources[t.Name].tenant
 			// A change of home raises neither number, and the owner has it first.
-			if order := cmp.Or(cmp.Compare(t.Epoch, known.GetEpoch()), cmp.Compare(t.Seq, known.GetSeq())); order > 0 || order == 0 && t.Owner == region {
+			if order := cmp.Or(cmp.Compare(t.Epoch, known.GetEpoch()), cmp.Compare(t.Seq, known.GetSeq())); order > 0 ||
+				order == 0 && t.Owner == region {
 				sources[t.Name] = source{t, reader}
 			}
 		}

@@ -83,9 +83,11 @@ func Find(ctx context.Context, c *client.Client, id string) (*pb.StrandedWrite, 
 	return nil, unknown(id)
 }
 
-// Inspect is Find at the tenant's owner, which alone knows what the write's records hold now. If that is not among the regions,
-// or cannot be asked, any region answers, and current is false.
-func Inspect(ctx context.Context, c *client.Client, regions []pb.Region, id string) (w *pb.StrandedWrite, current bool, err error) {
+// Inspect is Find at the tenant's owner, which alone knows what the write's records hold now. If that is not among the
+// regions, or cannot be asked, any region answers, and current is false.
+func Inspect(
+	ctx context.Context, c *client.Client, regions []pb.Region, id string,
+) (w *pb.StrandedWrite, current bool, err error) {
 	tenant, ok := shard.TenantOfStranded(id)
 	if !ok {
 		return nil, false, unknown(id)
@@ -93,7 +95,9 @@ func Inspect(ctx context.Context, c *client.Client, regions []pb.Region, id stri
 	absent := 0
 	for _, region := range regions {
 		soon, cancel := context.WithTimeout(ctx, ownerWait)
-		response, err := c.In(region).Do(soon, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: tenant, Latest: true}}})
+		response, err := c.In(region).Do(soon, &pb.Request{
+			Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: tenant, Latest: true}},
+		})
 		cancel()
 		if errors.Is(err, client.ErrTenantNotFound) {
 			absent++

@@ -102,7 +102,9 @@ func (c Choice) runs(action Action) iter.Seq2[string, []string] {
 	}
 }
 
-func resolve(ctx context.Context, cluster *client.Client, owner pb.Region, request *pb.ResolveRequest) (*pb.StrandedWrite, error) {
+func resolve(
+	ctx context.Context, cluster *client.Client, owner pb.Region, request *pb.ResolveRequest,
+) (*pb.StrandedWrite, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}

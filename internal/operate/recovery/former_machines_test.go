@@ -36,3 +36,14 @@ func TestTheOperatorIsAskedAboutTheFormerMachinesOfAPeerThatHasNoLease(t *testin
 		t.Errorf("got %v, %v; want the word for West", step, err)
 	}
 }
+
+// The machines that East would take over from are the very ones that answer the operator (bug 397).
+func TestNoTakeoverIsOfferedFromFormerMachinesThatServe(t *testing.T) {
+	east := &pb.StatusResponse{State: "serving", Waits: []*pb.Wait{{Code: pb.WaitRivalFounding}}}
+	for state, want := range map[string]int{"serving": 0, "fenced": 1} {
+		p := planner{Statuses: Statuses{pb.East: east, pb.West: {State: state}}}
+		if steps := p.steps(); len(steps) != want {
+			t.Errorf("while West is %s, the steps are %v", state, steps)
+		}
+	}
+}

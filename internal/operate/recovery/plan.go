@@ -109,7 +109,8 @@ func foresee(now Statuses) Statuses {
 			}
 		}
 		restarted := []string{
-			pb.WaitVotersMissing, pb.WaitRegionUnconfirmed, pb.WaitBothForgot, pb.WaitWitnessAwaited, pb.WaitPredecessorMayRun,
+			pb.WaitVotersMissing, pb.WaitRegionUnconfirmed, pb.WaitBothForgot, pb.WaitWitnessAwaited,
+			pb.WaitPredecessorMayRun,
 		}
 		forgot := append(restarted, pb.WaitShardUnconfirmed)
 		linked := now[region].GetLink().GetUp()

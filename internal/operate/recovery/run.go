@@ -11,7 +11,8 @@ import (
 const (
 	// steady is how long a step must have been called for. A cluster passes through waits that end by themselves.
 	steady = 3 * time.Second
-	// takesEffect is how long a step gets before another is tried. It may have to wait out a lease and raise the epochs.
+	// takesEffect is how long a step gets before another is tried. It may have to wait out a lease and raise the
+	// epochs.
 	takesEffect = 12 * time.Second
 	// mostTries bounds the repeats of a step, since each may cost a term or a raise of the epochs.
 	mostTries = 3

@@ -21,7 +21,7 @@ func (p planner) steps() []Step {
 		p.goOnFromWhatIsLeft(),
 		p.chooseFork(),
 		each(p.listing(pb.WaitDamaged), p.giveUpDamage),
-		each(p.listing(pb.WaitRivalFounding), p.takeOverFromEarlierFounding),
+		each(p.where(p.mustMakeWay), p.takeOverFromEarlierFounding),
 		each(p.where(p.mustTakeOver), p.takeOver),
 		each(p.where(p.isHeldBack), p.takeOverWithWhatIsLeft),
 		each(p.where(p.mustGoOnUnconfirmed), p.goOnUnconfirmed),
@@ -127,15 +127,23 @@ func (p planner) giveUpDamage(region pb.Region) Step {
 	}
 }
 
+// mustMakeWay reports whether the other region was founded again. If it serves, the operator has reached its earlier
+// machines, and would not count those among the ones that it has left.
+func (p planner) mustMakeWay(region pb.Region) bool {
+	return p.lists(region, pb.WaitRivalFounding) && p.Statuses[region.Other()].GetState() != "serving"
+}
+
 // takeOverFromEarlierFounding fences the other region's silent directory, so that the one which answers can rejoin.
 func (p planner) takeOverFromEarlierFounding(region pb.Region) Step {
 	step := p.takeOverOn(Assumption{FormerMachinesOff, region.Other()})
-	step.Does = about(region, "have %[1]s take over from %[2]s's former machines")
+	step.Does = about(region, "have %[1]s take over from %[2]s's former machines, "+
+		"which must be powered off even if %[2]s has gone back to them")
 	return step
 }
 
-// mustTakeOver reports whether the other region is gone, and this one has yet to take over, or must do so in a new term.
-// A word for the region would leave the other's tenants without a writer, and would be false if that had taken over.
+// mustTakeOver reports whether the other region is gone, and this one has yet to take over, or must do so in a new
+// term. A word for the region would leave the other's tenants without a writer, and would be false if that had taken
+// over.
 func (p planner) mustTakeOver(region pb.Region) bool {
 	unsure := p.lists(region, pb.WaitRegionUnconfirmed, pb.WaitLeaseLapsed, pb.WaitShardUnconfirmed)
 	return p.alone(region) && (p.Statuses[region].Deposed != region.Other() || unsure)
@@ -193,13 +201,14 @@ func (p planner) takeOverWithWhatIsLeft(region pb.Region) Step {
 	}
 }
 
-// mustGoOnUnconfirmed reports whether the region waits for another that runs, but cannot confirm it. While the link is up
-// and all the other's nodes run, that confirmation is on its way, unless the witness holds it up.
+// mustGoOnUnconfirmed reports whether the region waits for another that runs, but cannot confirm it. While the link is
+// up and all the other's nodes run, that confirmation is on its way, unless the witness holds it up.
 func (p planner) mustGoOnUnconfirmed(region pb.Region) bool {
 	if p.alone(region) || p.deposed(region) || p.Statuses[region].Deposed == region {
 		return false
 	}
-	// Regions that reach each other can be given words that are true of old disks too, so they are not offered this one.
+	// Regions that reach each other can be given words that are true of old disks too, so they are not offered this
+	// one.
 	meeting := p.listing(pb.WaitBothForgot, pb.WaitPredecessorMayRun, pb.WaitRivalFounding)
 	if p.Statuses[region].GetLink().GetUp() && len(meeting) > 0 && p.Statuses[region.Other()].GetShardsSilent() == 0 {
 		return false
@@ -218,7 +227,8 @@ func (p planner) goOnUnconfirmed(region pb.Region) Step {
 	})
 }
 
-// mustRelieve reports whether the other region has shards whose machines are gone, and this one could serve their tenants.
+// mustRelieve reports whether the other region has shards whose machines are gone, and this one could serve their
+// tenants.
 func (p planner) mustRelieve(region pb.Region) bool {
 	own, other := p.Statuses[region], p.Statuses[region.Other()]
 	crippled := other.GetShardsSilent() > 0 && len(other.GetNodesSilent()) > 1

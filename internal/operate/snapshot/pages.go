@@ -66,7 +66,8 @@ func send[T any](ctx context.Context, to chan<- T, value T) error {
 	}
 }
 
-// pager reads what follows a first page. A part is a range of keys, and its channel is closed only if all of it was read.
+// pager reads what follows a first page. A part is a range of keys, and its channel is closed only if all of it was
+// read.
 type pager[T any] struct {
 	*Snapshot
 	prepare func([]*pb.Op) T

@@ -23,7 +23,8 @@ func (c *comparison) compareRecords(ctx context.Context, tenant string) (what st
 		return err
 	})
 	// These are said of the tenant, and the comparison goes on. One that was deleted meanwhile passes the next look.
-	if errors.Is(err, snapshot.ErrPassedOn) || errors.Is(err, snapshot.ErrBroken) || errors.Is(err, client.ErrTenantNotFound) {
+	if errors.Is(err, snapshot.ErrPassedOn) || errors.Is(err, snapshot.ErrBroken) ||
+		errors.Is(err, client.ErrTenantNotFound) {
 		return "it could not be compared: " + err.Error(), nil
 	}
 	return what, err

@@ -59,7 +59,8 @@ func (c *comparison) compareTenant(ctx context.Context, tenant string, p pair) (
 // describe says how the digests differ.
 func (p pair) describe() string {
 	east, west := p.east.GetTenant(), p.west.GetTenant()
-	return cmp.Or(compareOwners(east, west), compareSeqs(east, west), compareQuotas(east, west), "its records or its stranded writes differ")
+	return cmp.Or(compareOwners(east, west), compareSeqs(east, west), compareQuotas(east, west),
+		"its records or its stranded writes differ")
 }
 
 func (c *comparison) lookAgain(ctx context.Context, tenant string, p pair) (string, error) {
@@ -136,8 +137,8 @@ func (c *comparison) compareLedgers(ctx context.Context, tenant string) (string,
 	})
 }
 
-// lastingDifferences names the items that differ at every look. The ledgers cannot be read at one point of the tenant's order,
-// so while an operator works through them, each look finds other decisions in flight.
+// lastingDifferences names the items that differ at every look. The ledgers cannot be read at one point of the tenant's
+// order, so while an operator works through them, each look finds other decisions in flight.
 func lastingDifferences(pause time.Duration, read func() (east, west ledgerHashes, _ error)) (string, error) {
 	var suspects map[string]bool
 	for look := 1; ; look++ {
@@ -153,7 +154,8 @@ func lastingDifferences(pause time.Duration, read func() (east, west ledgerHashe
 				}
 			}
 		}
-		if suspects = still; len(suspects) == 0 {
+		suspects = still
+		if len(suspects) == 0 {
 			return "", nil
 		}
 		if look == looks {
@@ -182,7 +184,10 @@ func (r region) ledger(ctx context.Context, tenant string) (ledgerHashes, error)
 
 // hashItem leaves out what an item shows of its records as they are now. That is theirs, and not the ledger's.
 func hashItem(w *pb.StrandedWrite) [sha256.Size]byte {
-	w.Conflict, w.ConflictKey, w.CurrentOmitted, w.CurrentDigest = 0, "", false, ""
+	w.Conflict = 0
+	w.ConflictKey = ""
+	w.CurrentOmitted = false
+	w.CurrentDigest = ""
 	for _, op := range w.Ops {
 		op.Current = nil
 		op.NullDocuments = slices.DeleteFunc(op.NullDocuments, func(which string) bool { return which == "current" })

@@ -63,10 +63,12 @@ type comparison struct {
 func Regions(ctx context.Context, cluster *client.Client, progress func(done, shards int)) (*Report, error) {
 	c := &comparison{report: Report{Differences: []Difference{}}}
 	var err error
-	if c.east, err = c.meet(ctx, cluster, pb.East); err != nil {
+	c.east, err = c.meet(ctx, cluster, pb.East)
+	if err != nil {
 		return nil, err
 	}
-	if c.west, err = c.meet(ctx, cluster, pb.West); err != nil {
+	c.west, err = c.meet(ctx, cluster, pb.West)
+	if err != nil {
 		return nil, err
 	}
 	working, ctx := errgroup.WithContext(ctx)

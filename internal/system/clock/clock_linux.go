@@ -56,7 +56,8 @@ func NewAlarm(ring func()) (*Alarm, error) {
 // Set replaces the instant at which the alarm rings. One that has passed makes it ring at once.
 func (a *Alarm) Set(at machine.Instant) {
 	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(at))}
-	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, unix.TFD_TIMER_ABSTIME,
+		uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 	if errno != 0 {
 		panic(fmt.Sprintf("clock: set an alarm for %d: %v", at, errno))
 	}

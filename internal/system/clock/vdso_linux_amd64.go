@@ -17,7 +17,8 @@ import (
 var clockGettime = findInVDSO("__vdso_clock_gettime")
 
 // stack is what that function runs on. It needs some tens of bytes, but a hardened kernel may touch a whole page below
-// its stack pointer (go.dev/issue/20427). Room for that on the caller's own stack would double the stack of every connection.
+// its stack pointer (go.dev/issue/20427). Room for that on the caller's own stack would double the stack of every
+// connection.
 type stack [4608]byte
 
 var stacks = sync.Pool{New: func() any { return new(stack) }}

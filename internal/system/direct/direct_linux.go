@@ -89,7 +89,9 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	fs.blocks, fs.last, fs.start = blocks, f, start
+	fs.blocks = blocks
+	fs.last = f
+	fs.start = start
 	return len(p), nil
 }
 

@@ -29,7 +29,8 @@ type Queue struct {
 func (q *Queue) Write(line []byte) (int, error) {
 	q.mu.Lock()
 	behind := q.writing
-	if q.writing = true; len(q.queued) < logQueueBytes {
+	q.writing = true
+	if len(q.queued) < logQueueBytes {
 		q.queued = append(q.queued, line...)
 	} else {
 		q.dropped++
@@ -51,7 +52,9 @@ func (q *Queue) drain(written chan<- struct{}) {
 	for {
 		q.mu.Lock()
 		lines, dropped := q.queued, q.dropped
-		q.queued, q.dropped, q.writing = nil, 0, len(lines) > 0
+		q.queued = nil
+		q.dropped = 0
+		q.writing = len(lines) > 0
 		q.mu.Unlock()
 		if len(lines) == 0 {
 			return

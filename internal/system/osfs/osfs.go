@@ -26,7 +26,8 @@ func open(name string, flags int) (vfs.File, error) {
 	return File{file}, nil
 }
 
-// Create implements vfs.FS, as do the methods below. It unlinks an old file, since truncating it would reach its readers.
+// Create implements vfs.FS, as do the methods below. It unlinks an old file, since truncating it would reach its
+// readers.
 func (FS) Create(name string) (vfs.File, error) {
 	const flags = os.O_RDWR | os.O_CREATE | os.O_EXCL
 	file, err := open(name, flags)

@@ -12,8 +12,8 @@ import (
 // a page for each, and later reclaim it. journal/decisions/reads-from-the-disk.md has the figures.
 
 const (
-	// Reads count as missing the cache while more than one in readsPerMiss does. To look for a batch's misses beforehand
-	// adds a third to each read, which is wasted unless a batch has several.
+	// Reads count as missing the cache while more than one in readsPerMiss does. To look for a batch's misses
+	// beforehand adds a third to each read, which is wasted unless a batch has several.
 	readsPerMiss = 16
 	// That is judged by a score, which each miss raises by readsPerMiss and each hit lowers by one.
 	missingScore, highestScore = 4 * readsPerMiss, 20 * readsPerMiss

@@ -11,8 +11,8 @@ import (
 // read whole in the background, one at a time.
 
 const (
-	// missesToWarm cost about as much CPU as warming does. Some hosts drop every page that is idle for a while, and there
-	// nearly every file has a miss now and then.
+	// missesToWarm cost about as much CPU as warming does. Some hosts drop every page that is idle for a while, and
+	// there nearly every file has a miss now and then.
 	missesToWarm = 100
 	// The warmer reads at most a stride in each pause, and rests longer if the disk is slower than that.
 	warmStrideBytes = 256 << 10

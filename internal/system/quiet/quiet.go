@@ -61,7 +61,10 @@ func (s *Stream) WriteWhatFits(p []byte) (int, error) {
 func (t *transfer) run(name string, poll func(func(uintptr) bool) error, p []byte, wait bool) (int, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.data, t.wait, t.moved, t.errno = p, wait, 0, 0
+	t.data = p
+	t.wait = wait
+	t.moved = 0
+	t.errno = 0
 	err := poll(t.step)
 	t.data = nil
 	// The errors are those of package net, by which its callers tell a peer that left from a fault.

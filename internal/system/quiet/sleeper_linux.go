@@ -37,7 +37,8 @@ func (s *Sleeper) Sleep(d time.Duration) {
 	_ = s.raw.Read(s.step) // It fails only once the sleeper is closed.
 }
 
-// wait is called once before the poller waits and once after. Setting the timer forgets its last expiry, so that is never read.
+// wait is called once before the poller waits and once after. Setting the timer forgets its last expiry, so that is
+// never read.
 func (s *Sleeper) wait(fd uintptr) (done bool) {
 	if s.set {
 		return true

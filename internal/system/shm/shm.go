@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// ownerSuffix names the symbolic link from a file of memory to its folder. Tools that stand in for a reboot find the file by it.
+// ownerSuffix names the symbolic link from a file of memory to its folder. Tools that stand in for a reboot find the
+// file by it.
 const ownerSuffix = ".owner"
 
 // Map returns the memory that belongs to a node and its folder. It is all zeros the first time after a boot, and stays
@@ -47,7 +49,8 @@ func Map(folder, node string, size int) (_ []byte, err error) {
 			err = errors.Join(fmt.Errorf("%s: %w", path, err), unix.Close(fd))
 		}
 	}()
-	if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	err = lock(fd)
+	if err != nil {
 		return nil, fmt.Errorf("another process with this name and this path has it: %w", err)
 	}
 	// Writing past the end allocates the page now. On a full file system, a later store would be a SIGBUS.
@@ -55,6 +58,19 @@ func Map(folder, node string, size int) (_ []byte, err error) {
 		return nil, err
 	}
 	return unix.Mmap(fd, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+// lock waits a little. A killed process's mapping holds its lock, and the kernel may free that later than the folder's.
+func lock(fd int) (err error) {
+	const attempts, pause = 200, 10 * time.Millisecond
+	for range attempts {
+		err = unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB)
+		if !errors.Is(err, unix.EWOULDBLOCK) {
+			return err
+		}
+		time.Sleep(pause)
+	}
+	return err
 }
 
 // Forget drops a folder's memory, as a boot would.
@@ -66,9 +82,9 @@ func Forget(folder string) error {
 	return remove(prefix)
 }
 
-// FreeOnceGone lets a node's memory be freed after its folder's parent has been deleted, and frees that of earlier such folders.
-// It is for clusters that come and go on one machine. A node must not call it, since it may be in a container, from which
-// its neighbours' folders seem to be gone.
+// FreeOnceGone lets a node's memory be freed after its folder's parent has been deleted, and frees that of earlier such
+// folders. It is for clusters that come and go on one machine. A node must not call it, since it may be in a container,
+// from which its neighbours' folders seem to be gone.
 func FreeOnceGone(folder, node string) error {
 	prefix, err := locate(folder)
 	if err == nil {

@@ -4,6 +4,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func mapped(t *testing.T, folder, node string) []byte {
@@ -68,4 +71,21 @@ func TestANodeThatMovesLeavesNoMemoryWithItsFormerFolder(t *testing.T) {
 	if left := filesOf(t, former); left != 0 {
 		t.Errorf("the former folder still has %d files", left)
 	}
+}
+
+func TestANodeWaitsForItsPredecessorsMemoryToBeFreed(t *testing.T) {
+	folder := t.TempDir()
+	prefix, err := locate(folder)
+	if err != nil {
+		t.Fatal(err)
+	}
+	predecessor, err := os.Create(prefix + nodeSuffix("east-8"))
+	if err == nil {
+		err = unix.Flock(int(predecessor.Fd()), unix.LOCK_EX)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(50*time.Millisecond, func() { _ = predecessor.Close() })
+	mapped(t, folder, "east-8")
 }

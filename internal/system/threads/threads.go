@@ -53,8 +53,8 @@ func newGovernor(least, processors, cores int) *governor {
 	case processors > 2:
 		return &governor{light: 1, least: min(least, processors), several: 2, most: processors, threads: processors}
 	case processors == 2 && cores == 2:
-		// The kernel takes much of both cores, and Go looks at the network only with a thread that has nothing else to do.
-		// So one thread is left sooner, before requests queue for it, and for three.
+		// The kernel takes much of both cores, and Go looks at the network only with a thread that has nothing else to
+		// do. So one thread is left sooner, before requests queue for it, and for three.
 		return &governor{light: 0.45, least: min(least, 3), several: 3, most: 3, threads: 3}
 	default:
 		return nil
@@ -85,6 +85,8 @@ func (g *governor) observe(cores float64, delay time.Duration) int {
 		g.threads = max(g.several, min(g.threads, int(math.Ceil(mean/targetLoad))))
 	}
 	g.waited = false
-	g.periods, g.cores, g.threads = 0, 0, max(g.threads, g.least)
+	g.periods = 0
+	g.cores = 0
+	g.threads = max(g.threads, g.least)
 	return g.threads
 }

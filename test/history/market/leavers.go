@@ -20,6 +20,8 @@ type leaver struct {
 	name string
 	// lives has the tenants that some answer has shown, the latest last.
 	lives []*life
+	// deletionKeys counts those that have been used.
+	deletionKeys int
 }
 
 type life struct {
@@ -51,7 +53,7 @@ func (m *Market) nextOfALeaver() *pb.Request {
 		request.GetCreateTenant().IdempotencyKey = fmt.Sprint("sign-up-", key)
 		return request
 	case n < 25:
-		return &pb.Request{Body: &pb.Request_DeleteTenant{DeleteTenant: &pb.DeleteTenantRequest{Tenant: l.name}}}
+		return m.deletionOf(l)
 	case n < 31:
 		list := &pb.ListStrandedRequest{Tenant: l.name, Kind: pb.KindAny, Limit: 50}
 		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}
@@ -60,6 +62,19 @@ func (m *Market) nextOfALeaver() *pb.Request {
 	default:
 		return m.writeTo(l)
 	}
+}
+
+func (m *Market) deletionOf(l *leaver) *pb.Request {
+	order := &pb.DeleteTenantRequest{Tenant: l.name}
+	switch {
+	case !m.KeyedDeletions:
+	case l.deletionKeys > 0 && m.chance(0.5):
+		order.IdempotencyKey = fmt.Sprint("leaving-", m.rand.IntN(l.deletionKeys))
+	default:
+		order.IdempotencyKey = fmt.Sprint("leaving-", l.deletionKeys)
+		l.deletionKeys++
+	}
+	return &pb.Request{Body: &pb.Request_DeleteTenant{DeleteTenant: order}}
 }
 
 // someLife is mostly the latest.

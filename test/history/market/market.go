@@ -35,6 +35,8 @@ type Market struct {
 	Bulk bool
 	// Leavers adds names whose tenants are deleted and created again. Their requests must reach a node with their scope.
 	Leavers bool
+	// KeyedDeletions gives their deletions idempotency keys, and makes half of them repeats.
+	KeyedDeletions bool
 
 	rand    *rand.Rand
 	prefix  string

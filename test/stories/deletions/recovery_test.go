@@ -6,7 +6,6 @@ import (
 
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -24,6 +23,12 @@ func wantEmptyLedger(c *Cluster) {
 		Equal(c, "the open items", status.StrandedOpen+status.CreationsOpen, 0)
 		Equal(c, "the items", len(c.Ledger(region)), 0)
 	}
+}
+
+func firstOperation(c *Cluster, region pb.Region) *pb.Operation {
+	list := &pb.Request{Body: &pb.Request_ListOperations{ListOperations: &pb.ListOperationsRequest{}}}
+	newestFirst := c.Poll(region, list, func(r *pb.Response) bool { return r.GetError() == nil }).GetListOperations().Items
+	return newestFirst[len(newestFirst)-1]
 }
 
 func awaitCleanFiles(c *Cluster) {
@@ -63,7 +68,7 @@ func TestAStrandedDeletionIsMadeAgain(t *testing.T) {
 	c.Must(West, secretPut("acme", "meanwhile"))
 	c.Heal()
 	c.StartRegion(East)
-	o := c.Ended(East, &pb.Operation{Id: "east-1"}, "done")
+	o := c.Ended(East, firstOperation(c, East), "done")
 	c.Converge()
 	wantGone(c)
 	wantCounted(c, "acme", 1)
@@ -76,7 +81,7 @@ func TestATenantWhoseCreationAndDeletionAreBothStrandedStaysDeleted(t *testing.T
 	c.Strand("acm", Creation("shop", East), PutManyShaped("shop", secret), secretPut("shop", "1"), deletion("shop", ""))
 	c.Heal()
 	c.StartRegion(East)
-	o := c.Ended(East, &pb.Operation{Id: "east-1"}, "done")
+	o := c.Ended(East, firstOperation(c, East), "done")
 	wantEmptyLedger(c)
 	wantNoRouteToTheSecret(c)
 	wantCounted(c, "shop", 2)
@@ -187,7 +192,6 @@ func TestASurvivorOnOldDisksDeletesTheTenantAgainAndKeepsItsSuccessor(t *testing
 
 // West goes on from disks that have acme, and writes it. Then East, which has deleted it, takes over in turn.
 func TestWritesToARevivedTenantGoWithItsDeletion(t *testing.T) {
-	knownissue.Expect(t, 341, "the open items is 1")
 	c := withAcme(t, TwoSites, longLogs)
 	old := c.Disks(West)
 	deleteAcme(c, East)
@@ -229,7 +233,6 @@ func TestADeletionIsNotAnsweredWithThatOfAnEarlierTenant(t *testing.T) {
 }
 
 func TestADeletionThatIsRepeatedInTheOtherRegionSparesTheNextTenant(t *testing.T) {
-	knownissue.Expect(t, 366, "the repeat has deleted the next tenant")
 	c := withAcme(t)
 	c.Ended(West, c.Begin(West, deletion("acme", "once")), "done")
 	c.Must(East, Creation("acme", East))

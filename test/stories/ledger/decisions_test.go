@@ -69,7 +69,7 @@ func TestAnItemOnItsWayToTheOwnerIsNotSaidNotToExist(t *testing.T) {
 	})
 }
 
-// docs/api.md: with another home "it may be somebody else's tenant, so the writes wait until the creation is replayed by force".
+// journal/details/the-ledger.md: with another home "it may be somebody else's tenant, so the writes wait until the creation is replayed by force".
 func TestForceDoesNotPutAWriteIntoATenantWithAnotherHome(t *testing.T) {
 	c := NewCluster(t)
 	name := c.StrandTenant()

@@ -41,7 +41,7 @@ func TestAStrandedReplayIsNoNewerThanItsOriginal(t *testing.T) {
 	}
 }
 
-// docs/api.md: "If an earlier takeover stranded that write, only its replay is no conflict: a client that retried it was answered after this item was written."
+// journal/details/the-ledger.md: "If an earlier takeover stranded that write, only its replay is no conflict: a client that retried it was answered after this item was written."
 func TestAClientsRetryIsNotTakenForTheStrandedReplayOfItsWrite(t *testing.T) {
 	t.Parallel()
 	for name, replayed := range map[string]bool{"control": false, "a stranded replay": true} {

@@ -1,6 +1,8 @@
 package olddisks
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -79,52 +81,56 @@ func TestADirectoryThatGoesOnFromAStaleReplicaHonoursNoRevokedSecret(t *testing.
 	c.WatchCredentials(c.Nodes[East], time.Minute)
 }
 
+// withEachMachineLast tells a story of a shard whose region has lost power in a cut, with its machines in each rotation.
+// The first of the placement comes to lead, and only the leader's replica decides whether a vouch counts.
+func withEachMachineLast(t *testing.T, story func(c *Cluster, tenant string, machines []*Node)) {
+	t.Parallel()
+	for i := range 3 {
+		t.Run(strconv.Itoa(i), func(t *testing.T) {
+			c, tenant, machines := afterAPowerLossInACut(t)
+			story(c, tenant, slices.Concat(machines[i:], machines[:i]))
+		})
+	}
+}
+
 // The replica that stays up was open when the operator vouched, but the word was about disks that are now gone.
 func TestAnEarlierVouchDoesNotCoverAShardThatGoesOnFromAStaleReplica(t *testing.T) {
-	c := NewClusterOf(t, 6, ManualFailover, func(config *core.Config) { config.Shards = 4 })
-	tenant, machines := c.TenantApartFromTheDirectory(East)
-	c.Create(tenant, East)
-	c.Cut()
-	c.RestartWith(East, c.Disks(East))
-	c.Run(10 * time.Second)
-	c.Must(East, Vouch("region"))
-	c.EpochOfAWrite(East, tenant)
-	c.Run(time.Second)
+	withEachMachineLast(t, func(c *Cluster, tenant string, machines []*Node) {
+		c.Must(East, Vouch("region"))
+		c.EpochOfAWrite(East, tenant)
+		c.Run(time.Second)
 
-	cut, stale := c.Blocked, machines[2].Peer
-	c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || from == stale || to == stale }
-	c.Run(3 * time.Second)
-	c.Must(East, Put(tenant, "b", "1", ""))
-	c.Blocked = cut
-	c.ReplaceDisks(East, machines[:2])
-	c.Run(20 * time.Second)
-	c.Expect(pb.Code_CODE_FENCED, East, Get(tenant, "b", ""))
+		cut, stale := c.Blocked, machines[2].Peer
+		c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || from == stale || to == stale }
+		c.Run(3 * time.Second)
+		c.Must(East, Put(tenant, "b", "1", ""))
+		c.Blocked = cut
+		c.ReplaceDisks(East, machines[:2])
+		c.Run(20 * time.Second)
+		c.Expect(pb.Code_CODE_FENCED, East, Get(tenant, "b", ""))
 
-	c.Must(East, Vouch("region"))
-	c.EpochOfAWrite(East, tenant)
+		c.Must(East, Vouch("region"))
+		c.EpochOfAWrite(East, tenant)
+	})
 }
 
 // The same, but the replica was out of touch from when it opened until the others had lost their disks, so it saw no restart.
 func TestAnEarlierVouchDoesNotCoverAStaleReplicaThatWasNeverInTouch(t *testing.T) {
-	c := NewClusterOf(t, 6, ManualFailover, func(config *core.Config) { config.Shards = 4 })
-	tenant, machines := c.TenantApartFromTheDirectory(East)
-	c.Create(tenant, East)
-	c.Cut()
-	c.RestartWith(East, c.Disks(East))
-	c.Run(10 * time.Second)
+	withEachMachineLast(t, func(c *Cluster, tenant string, machines []*Node) {
 
-	cut, stale := c.Blocked, machines[2]
-	c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || from == stale.Peer || to == stale.Peer }
-	c.RestartNode(East, stale)
-	c.Run(10 * time.Second)
-	Equal(c, "the vouch's error", c.DoAt(machines[0], Vouch("region")).GetError(), nil)
-	c.Run(5 * time.Second)
-	Equal(c, "the write's error", c.DoAt(machines[0], Put(tenant, "b", "1", "")).GetError(), nil)
-	c.ReplaceDisks(East, machines[:2])
-	c.Blocked = cut
-	c.Run(20 * time.Second)
-	c.Expect(pb.Code_CODE_FENCED, East, Get(tenant, "b", ""))
+		cut, stale := c.Blocked, machines[2]
+		c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || from == stale.Peer || to == stale.Peer }
+		c.RestartNode(East, stale)
+		c.Run(10 * time.Second)
+		Equal(c, "the vouch's error", c.DoAt(machines[0], Vouch("region")).GetError(), nil)
+		c.Run(5 * time.Second)
+		Equal(c, "the write's error", c.DoAt(machines[0], Put(tenant, "b", "1", "")).GetError(), nil)
+		c.ReplaceDisks(East, machines[:2])
+		c.Blocked = cut
+		c.Run(20 * time.Second)
+		c.Expect(pb.Code_CODE_FENCED, East, Get(tenant, "b", ""))
 
-	c.Must(East, Vouch("region"))
-	c.EpochOfAWrite(East, tenant)
+		c.Must(East, Vouch("region"))
+		c.EpochOfAWrite(East, tenant)
+	})
 }

@@ -10,14 +10,20 @@ import (
 	. "tidewell.dev/homeport/test/stories"
 )
 
-// An operator speaks of the disks that the region has at the time. The directory stays up here, so its vouch still stands.
-func TestAVouchDoesNotCoverAShardThatLosesPowerLater(t *testing.T) {
+// afterAPowerLossInACut also returns a tenant of East's, and its shard's machines, which hold no directory.
+func afterAPowerLossInACut(t *testing.T) (*Cluster, string, []*Node) {
 	c := NewClusterOf(t, 6, ManualFailover, func(config *core.Config) { config.Shards = 4 })
 	tenant, machines := c.TenantApartFromTheDirectory(East)
 	c.Create(tenant, East)
 	c.Cut()
 	c.RestartWith(East, c.Disks(East))
 	c.Run(10 * time.Second)
+	return c, tenant, machines
+}
+
+// An operator speaks of the disks that the region has at the time. The directory stays up here, so its vouch still stands.
+func TestAVouchDoesNotCoverAShardThatLosesPowerLater(t *testing.T) {
+	c, tenant, machines := afterAPowerLossInACut(t)
 	c.Must(East, Vouch("region"))
 	c.EpochOfAWrite(East, tenant)
 

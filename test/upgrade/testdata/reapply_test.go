@@ -59,6 +59,8 @@ func reapply(t *testing.T, path string) {
 	host.Place(0, []string{"a", "b", "c"})
 	world.Run(time.Second)
 
+	prefix := replica.GroupID(0).Prefix()
+	afterState, end := slices.Concat(prefix, []byte{0, 0}), slices.Concat(prefix, []byte{0xff})
 	entries := json.NewDecoder(bytes.NewReader(log))
 	for n := 1; entries.More(); n++ {
 		var e replica.Entry
@@ -76,8 +78,8 @@ func reapply(t *testing.T, path string) {
 		}
 		s.Applied(b)
 		sums := map[string]uint32{}
-		check(s.group.Store().Scan(append(s.keys.stateKey(), 0), past(s.prefix), func(key, value []byte) bool {
-			table := fmt.Sprintf("%q", key[len(s.prefix):min(len(key), len(s.prefix)+1)])
+		check(s.group.Store().Scan(afterState, end, func(key, value []byte) bool {
+			table := fmt.Sprintf("%q", key[len(prefix):min(len(key), len(prefix)+1)])
 			sums[table] = crc32.Update(crc32.Update(sums[table], crc32.IEEETable, key), crc32.IEEETable, value)
 			return true
 		}))

@@ -4,9 +4,9 @@ import (
 	"container/heap"
 )
 
-// Queue serves first the credential that has lately used least, and within that the tenant that has. So a tenant
-// that floods does not delay the others who share its credential, and a credential gains nothing by naming many
-// tenants. Equals take turns, and one quota account's items leave in the order in which they came. The zero value is empty.
+// Queue serves first the credential that has lately used least, and within that the tenant that has. So a tenant that
+// floods does not delay the others who share its credential, and a credential gains nothing by naming many tenants.
+// Equals take turns, and one quota account's items leave in the order in which they came. The zero value is empty.
 type Queue[T any] struct {
 	// Usage may be nil, and then all quota accounts are equals.
 	Usage *Usage
@@ -74,7 +74,9 @@ func (q *Queue[T]) lineOf(p Account) *accountLine[T] {
 	if q.accounts == nil {
 		q.accounts, q.credentials = map[Account]*accountLine[T]{}, map[uint64]*credentialLine{}
 	}
-	ranks, c, line := q.Usage.rank(p), q.credentials[p.credential], &accountLine[T]{}
+	ranks := q.Usage.rank(p)
+	c := q.credentials[p.credential]
+	line := &accountLine[T]{}
 	line.ring.previous, line.ring.next = &line.ring, &line.ring
 	q.arrivals++
 	if c == nil {
@@ -125,11 +127,13 @@ func (q *Queue[T]) Remove(place *Place[T]) {
 	}
 	line := place.line
 	place.previous.next, place.next.previous = place.next, place.previous
-	if *place = (Place[T]{}); line.ring.next == &line.ring {
+	*place = (Place[T]{})
+	if line.ring.next == &line.ring {
 		p := line.account
 		c := q.credentials[p.credential]
 		delete(q.accounts, p)
-		if heap.Remove(&c.turns, line.index); len(c.turns) == 0 {
+		heap.Remove(&c.turns, line.index)
+		if len(c.turns) == 0 {
 			delete(q.credentials, p.credential)
 			heap.Remove(&q.turns, c.index)
 		}
@@ -158,16 +162,19 @@ func (h *turns) add(r ranked) {
 	heap.Fix(h, r.index)
 }
 
-// first returns the quota account of the lowest rank. Ranks only rise, so only those that come to the top need be looked up.
+// first returns the quota account of the lowest rank. Ranks only rise, so only those that come to the top need be
+// looked up.
 //
 // After mostLooks it settles for one whose rank may have risen. A caller who names 30,000 tenants has them all share
-// the account's cells, so their ranks keep rising together, and to look them all up each time would take the whole node.
+// the account's cells, so their ranks keep rising together, and to look them all up each time would take the whole
+// node.
 func (h *turns) first(rankOf func(Account) float64) Account {
 	const mostLooks = 8
 	for range min(len(*h)-1, mostLooks) {
 		top := (*h)[0]
 		(*h)[0].rank = max(top.rank, rankOf(top.account))
-		if heap.Fix(h, 0); top.index == 0 {
+		heap.Fix(h, 0)
+		if top.index == 0 {
 			break
 		}
 	}

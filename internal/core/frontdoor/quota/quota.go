@@ -64,8 +64,8 @@ func (p Account) Under(other Account) Account { return Account{other.credential,
 
 // ForWrite returns the account that holds memory for a write of so many bytes. Large writes have one of their own.
 //
-// A share shrinks as others take what is free. So a tenant with two large commits under way can be over its share because
-// a neighbour has begun to flood, and its small writes would be refused as if it were the one.
+// A share shrinks as others take what is free. So a tenant with two large commits under way can be over its share
+// because a neighbour has begun to flood, and its small writes would be refused as if it were the one.
 func (p Account) ForWrite(bytes int) Account {
 	const largeWrites = 1 << 62 // far from the number of any connection
 	if bytes > limits.SmallWriteBytes {

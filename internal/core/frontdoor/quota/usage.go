@@ -8,17 +8,19 @@ import (
 )
 
 const (
-	// halfLife is how much work, by all quota accounts together, it takes for half of an earlier charge to be forgotten.
+	// halfLife is how much work, by all quota accounts together, it takes for half of an earlier charge to be
+	// forgotten.
 	halfLife = 100 * time.Millisecond
-	// Quota accounts that have lately used much less than negligible are equals, and are served in the order in which they came.
+	// Quota accounts that have lately used much less than negligible are equals, and are served in the order in which
+	// they came.
 	negligible = time.Millisecond
 )
 
 // Usage is the one account of time: how much of a node's recent work each credential and each tenant has caused.
 // Its zero value is ready, and it is safe from any goroutine.
 //
-// It sets no rate and refuses nothing. It only says who goes first when work has to wait, so a quota account may have all
-// of a node that nobody else wants. For the same reason it needs no clock, and forgets as further work is done.
+// It sets no rate and refuses nothing. It only says who goes first when work has to wait, so a quota account may have
+// all of a node that nobody else wants. For the same reason it needs no clock, and forgets as further work is done.
 //
 // An account's rank is the reading that the work counter will have when its use has been forgotten. A rank
 // therefore changes only when its account is charged, and a [Queue] can keep its accounts in a heap.

@@ -116,6 +116,8 @@ func (r *resolving) end() {
 
 func (c *candidate) MayRead() int { return c.mayRead }
 
+func (c *candidate) AddsToLag() bool { return c.writer.mirror.CountsWrites(c.shard.ID) }
+
 func (c *candidate) Shed() {
 	if w, j := c.writer, c.job; w.m.Now() >= j.deadline {
 		w.jobs.expire(j)

@@ -195,7 +195,10 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 
 // Start gives the router the parts that themselves need it first.
 func (r *Router) Start(host *replica.Host, orders Orders) {
-	r.host, r.local.host, r.writer.host, r.surveys.host, r.reporter.host = host, host, host, host, host
+	r.host = host
+	r.local.host = host
+	r.surveys.host = host
+	r.reporter.host = host
 	r.orderRunner.orders = orders
 }
 

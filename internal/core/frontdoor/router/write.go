@@ -7,7 +7,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/raft/admission"
-	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
@@ -31,7 +30,6 @@ const (
 type writer struct {
 	m             machine.Machine
 	region        pb.Region
-	host          *replica.Host
 	admission     *admission.Control
 	lease         lease.Holder
 	mirror        *mirror.Mirror
@@ -248,6 +246,8 @@ func (w *writer) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 // command returns that of any job but a commit.
 func (w *writer) command(j *job) *shardpb.Command {
 	otherDeposed := w.lease.Standing().Deposed == w.region.Other()
+	// A shard that has just changed its leader is not linked either, and that is no cut.
+	cut := !w.mirror.Linked(j.Group) && !w.lease.Standing().LinkUp
 	switch body := j.GetRequest().GetBody().(type) {
 	case *pb.Request_CreateTenant:
 		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed, AboveStranded: true, OnOneScale: true}
@@ -256,8 +256,6 @@ func (w *writer) command(j *job) *shardpb.Command {
 	case *pb.Request_SetQuota:
 		// A takeover must not undo a quota that was acknowledged. But a cut is when a runaway tenant fills the disks
 		// soonest, so the change is then made all the same, and a takeover that undoes it says so in its report.
-		// A shard that has just changed its leader is not linked either, and that is no cut.
-		cut := !w.mirror.Linked(j.Group) && !w.lease.Standing().LinkUp
 		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !otherDeposed && !cut}
 		return &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: change}}
 	case *pb.Request_Resolve:
@@ -267,7 +265,9 @@ func (w *writer) command(j *job) *shardpb.Command {
 	case *pb.Request_ReplayStep:
 		return w.replayStep(j)
 	case *pb.Request_DeletionStep:
-		return &shardpb.Command{Body: &shardpb.Command_Condemn{Condemn: body.DeletionStep}}
+		step := body.DeletionStep.CloneVT()
+		step.LinkCut, step.OtherDeposed = cut, otherDeposed
+		return &shardpb.Command{Body: &shardpb.Command_Condemn{Condemn: step}}
 	case *pb.Request_ClearLosses:
 		return &shardpb.Command{Body: &shardpb.Command_ClearLosses{ClearLosses: &shardpb.ClearLosses{Ids: body.ClearLosses.GetIds(), Actor: j.Actor}}}
 	default:

@@ -55,8 +55,9 @@ type write struct {
 	sent    time.Duration
 }
 
-func (write) MayRead() int { return 0 }
-func (w write) Shed()      { w.traffic.shed++ }
+func (write) MayRead() int    { return 0 }
+func (write) AddsToLag() bool { return false }
+func (w write) Shed()         { w.traffic.shed++ }
 func (w write) Admit(p Pass) {
 	w.node.work(w.cost, func() {
 		w.traffic.waits = append(w.traffic.waits, w.node.world.Now()-w.sent)

@@ -77,7 +77,7 @@ func (p Pass) risk(sign int) {
 // held reports whether a tenant's next write must wait for costly ones, or for the other region. The end of one of its writes, or the next
 // sweep, looks at it again.
 func (w *writes) held(t *tenant, next waiter) bool {
-	if t.mayRead > 0 && t.mayRead+next.MayRead() > mostMayRead || w.control.heldForLag(t, next.cost) {
+	if t.mayRead > 0 && t.mayRead+next.MayRead() > mostMayRead || w.control.heldForLag(t, next) {
 		return true
 	}
 	if next.MayRead() >= riskyBytes {

@@ -11,7 +11,7 @@ const (
 	leastShare, mostShare Cost = 64, 512
 	// While clients write, it also keeps to fastestDrain a second. Their wait follows the drain's rate, through its
 	// checkpoints and its garbage. This rate drains a cut of 20 minutes at the peak in about two.
-	fastestDrain = 40_000
+	fastestDrain = 50_000
 	// remoteShares is for a node whose clients are all in the other region, as in one that has just returned. They
 	// wait behind none of its work, but their own nodes read and send the backlog, and answer what is passed on.
 	remoteShares = 2

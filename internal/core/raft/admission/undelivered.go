@@ -30,6 +30,7 @@ const (
 // outboxes counts the writes that the node has committed and the other region does not yet have.
 type outboxes struct {
 	undelivered  Cost
+	admitted     Cost // and will be undelivered
 	byTenant     map[quota.Account]Cost
 	byCredential map[quota.Account]credentialsPart
 	Lag
@@ -118,20 +119,21 @@ func (o *outboxes) window(now machine.Instant) Cost {
 }
 
 // heldForLag reports whether a tenant's next write must wait until more has been delivered.
-func (c *Control) heldForLag(t *tenant, next Cost) bool {
+func (c *Control) heldForLag(t *tenant, next waiter) bool {
 	o := &c.outboxes
 	// Writes that are admitted count too, or all that were held would be let through at once.
-	all := o.undelivered + c.writes.flying + c.writes.excess.flying + c.writes.bulk.flying
+	// But not those of a shard that drains a backlog. Their deliveries do not widen the window, so they would fill it.
+	all := o.undelivered + o.admitted
 	if o.Silent || o.Oldest < overdueLag && 2*all < max(leastUndelivered, Cost(o.delivered)) {
 		return false
 	}
 	own, part := o.byTenant[t.account]+t.allowed+t.excess, o.byCredential[t.credential]
 	switch {
-	case part.undelivered <= allowance:
+	case part.undelivered <= allowance, !next.AddsToLag():
 		return false
 	case 2*part.undelivered*Cost(len(o.byCredential)) < o.undelivered:
 		return false
-	case 2*(own+next)*part.tenants < part.undelivered:
+	case 2*(own+next.cost)*part.tenants < part.undelivered:
 		return false
 	case o.Oldest > overdueLag+c.m.Now().Sub(o.deliveredAt) && own > leastUndelivered && own*overdueShare >= o.undelivered:
 		return true

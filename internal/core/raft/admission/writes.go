@@ -34,6 +34,8 @@ type Writer interface {
 	Shed()
 	// MayRead returns the most bytes of records that applying it can read.
 	MayRead() int
+	// AddsToLag reports whether it would count as undelivered once it is committed.
+	AddsToLag() bool
 }
 
 // Pass is an admitted write's place in a window.
@@ -43,6 +45,8 @@ type Pass struct {
 	cost    Cost
 	mayRead int
 	excess  bool
+	// outbound is its part of outboxes.admitted.
+	outbound Cost
 	// asked is set if the write is one by which latency is judged.
 	asked machine.Instant
 	// admitted is set if the write had few before it (round_time.go).
@@ -125,6 +129,7 @@ func (c *Control) Write(credential, name string, cost Cost, deadline machine.Ins
 func (p Pass) End(committed bool) {
 	w, t, c := p.writes, p.tenant, p.writes.control
 	p.risk(-1)
+	c.outboxes.admitted -= p.outbound
 	if p.excess {
 		t.excess -= p.cost
 		w.excessQueue(t).End(p.cost)
@@ -202,9 +207,18 @@ func (w *writes) serve() {
 	}
 }
 
-func (w *writes) admit(t *tenant, next waiter) {
+func (w *writes) issuePass(t *tenant, next waiter) Pass {
 	pass := Pass{writes: w, tenant: t, cost: next.cost, mayRead: next.MayRead()}
 	pass.risk(1)
+	if next.AddsToLag() {
+		pass.outbound = next.cost
+		w.control.outboxes.admitted += next.cost
+	}
+	return pass
+}
+
+func (w *writes) admit(t *tenant, next waiter) {
+	pass := w.issuePass(t, next)
 	// A tenant that floods or imports must not be protected from itself.
 	if !t.inExcess && t.excess == 0 && t.allowed+next.cost <= allowance/4 {
 		pass.asked = next.asked
@@ -222,8 +236,8 @@ func (w *writes) serveExcess(t *tenant) {
 	t.inExcess = false
 	if w.ready(t) && !t.fits() {
 		next := w.take(t)
-		pass := Pass{writes: w, tenant: t, cost: next.cost, mayRead: next.MayRead(), excess: true}
-		pass.risk(1)
+		pass := w.issuePass(t, next)
+		pass.excess = true
 		t.excess += next.cost
 		w.excessQueue(t).beginAt(w.excessPace(t), next.cost)
 		next.Admit(pass)

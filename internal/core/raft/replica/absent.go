@@ -174,9 +174,14 @@ func (vf *verifier) quorumOf(nodes []string) (present []string, enough bool) {
 //
 // Say c reported the longest log and was then destroyed. Its report would keep the best log ahead of a and b
 // for ever, and neither could lead. So they must compare afresh, without it.
+// So must empty replicas whose founder has died and been taken out of the placement. They can then found the group.
 func (vf *verifier) waitsInVain(voters []string) bool {
 	return slices.ContainsFunc(voters, func(node string) bool {
-		return vf.answer(node) != nil && !vf.host.Up(node) && (vf.host.Vouched() || vf.canSpare(node, voters))
+		if vf.answer(node) == nil || vf.host.Up(node) {
+			return false
+		}
+		unformed := vf.bestLog.index == foundingIndex && vf.placement != nil
+		return vf.host.Vouched() || vf.canSpare(node, voters) || unformed && !slices.Contains(vf.placement, node)
 	})
 }
 

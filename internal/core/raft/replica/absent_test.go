@@ -292,22 +292,22 @@ func TestAStandingWordDoesNotCoverALogThatOnceHadAGap(t *testing.T) {
 	c.isolate(third)
 	c.write(1)
 	store, log := b.host.logs, b.lists[0].group.log
-	gap := log.slot(log.last().index).at
+	gap := log.slot(log.last().index).At
 	c.write(2)
-	end := store.written
+	end := store.Written()
 	c.kill(c.nodes...)
 	c.heal()
 
-	b.file(t, store.path(gap.segment))[gap.offset+gap.size-1] ^= 1
+	b.file(t, store.Path(gap.Segment))[gap.Offset+gap.Size-1] ^= 1
 	c.start(b)
 	c.Run(time.Second)
-	if b.host.logs.lastGap == 0 {
+	if b.host.logs.AtOpen.LastGap == 0 {
 		t.Fatal("b was to find a gap")
 	}
 	c.kill(b)
-	clear(b.file(t, store.path(gap.segment))[gap.offset:])
-	for later := gap.segment + 1; later <= end.segment; later++ {
-		clear(b.file(t, store.path(later)))
+	clear(b.file(t, store.Path(gap.Segment))[gap.Offset:])
+	for later := gap.Segment + 1; later <= end.Segment; later++ {
+		clear(b.file(t, store.Path(later)))
 	}
 
 	c.start(b, third)
@@ -578,5 +578,54 @@ func TestAVoterThatMissedManyRestartsDoesNotReplaceThoseThatDidNot(t *testing.T)
 		c.start(b)
 		c.write(1)
 		c.settle()
+	}
+}
+
+func TestAGroupIsFoundedAgainWithoutAFounderThatDiedBeforeItLed(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.start(c.nodes...)
+	compared := func(name string) bool {
+		l := c.node(name).lists[0]
+		return l != nil && l.group.verifier.compared
+	}
+	c.await("b and c to compare logs", time.Second, func() bool { return compared("b") && compared("c") })
+	c.kill(c.node("a"))
+	c.place(0, "b", "c")
+	c.settle()
+	c.write(1)
+}
+
+// In a whole restart either doubt makes the Restart Lossy, and so hides the want of the other.
+func TestOnlyProofRulesOutALossOrASuccessor(t *testing.T) {
+	_, a, _, _ := armed(t, 2*time.Second)
+	vf, voters := a.lists[0].group.verifier, []string{"a", "b", "c"}
+	vf.compared = false
+	for disks, r := range map[string]*replicapb.Report{
+		"proved":   {Intact: true},
+		"presumed": {PresumedIntact: true},
+		"empty":    {},
+	} {
+		r.Echo, r.RecoveryGeneration = vf.nonce, vf.log.head.RecoveryGeneration
+		vf.reports["b"], vf.reports["c"] = r, r
+		lost, succeeded := vf.mayHaveLost(voters), vf.mayHaveHadSuccessor(voters)
+		if lost == r.Intact || succeeded == r.Intact {
+			t.Errorf("the other disks are %s, and it suspects a loss: %v, a successor: %v", disks, lost, succeeded)
+		}
+	}
+}
+
+// a may itself have been cut off, and be about to hear c too.
+func TestAStandingWordSparesNoVoterAsAnotherIsFirstHeard(t *testing.T) {
+	c, a, _, _ := armed(t, 2*time.Second)
+	c.Run(2 * time.Second)
+	vf := a.lists[0].group.verifier
+	vf.reports["b"] = &replicapb.Report{
+		Echo: vf.nonce, RecoveryGeneration: vf.log.head.RecoveryGeneration, PresumedIntact: true,
+	}
+	for heardFor, want := range map[ticks]bool{latecomersWait - 1: false, latecomersWait: true} {
+		a.host.peers[raftID("b")].changedAt = a.host.now - heardFor
+		if spared := vf.canSpare("c", []string{"a", "b", "c"}); spared != want {
+			t.Errorf("b has been heard for %d ticks, and that c is spared is %v", heardFor, spared)
+		}
 	}
 }

@@ -7,7 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -148,7 +150,8 @@ func (j *applyJob) run() {
 	j.applied = &replicapb.Applied{
 		Index: j.applied.Index, Term: j.applied.Term, Membership: j.applied.Membership, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
 		Heeded: j.applied.Heeded, Marker: j.applied.Marker, TermEnds: j.applied.TermEnds, Summary: j.applied.Summary,
-		SettledEnds: j.applied.SettledEnds, UnsettledEnds: j.applied.UnsettledEnds, Reassembled: j.applied.Reassembled, Extents: j.applied.Extents,
+		LineageIndexes: j.applied.LineageIndexes,
+		SettledEnds:    j.applied.SettledEnds, UnsettledEnds: j.applied.UnsettledEnds, Reassembled: j.applied.Reassembled, Extents: j.applied.Extents,
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
 		for i, e := range j.offered {
@@ -187,6 +190,7 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 	} else if restart := restartIn(e); restart != nil {
 		j.applied.RestartTerm, j.applied.Lineage = e.GetTerm(), extendLineage(j.applied.Lineage, restart)
 		if restart.Lossy {
+			j.applied.LineageIndexes = append(slices.Clip(j.applied.LineageIndexes), e.GetIndex())
 			j.applied.UnsettledEnds = nil
 		}
 		return yield(Entry{Restart: restart})
@@ -194,10 +198,10 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 		return yield(Entry{Branch: nonce})
 	} else if v := voidIn(e); v != nil {
 		return j.pass(v)
-	} else if data := e.GetData(); holdsProposals(data) {
+	} else if data := e.GetData(); wal.HoldsProposals(data) {
 		settleEnds(j.applied)
-		for d, p := (decoder{rest: data[1:]}), (proposalID{index: e.GetIndex()}); len(d.rest) > 0; p.place++ {
-			if proposal := d.bytes(); !j.skips(p) && !yield(Entry{Data: proposal}) {
+		for d, p := (codec.Decoder{Rest: data[1:]}), (proposalID{index: e.GetIndex()}); len(d.Rest) > 0; p.place++ {
+			if proposal := d.Bytes(); !j.skips(p) && !yield(Entry{Data: proposal}) {
 				j.failedOn = p
 				return false
 			}
@@ -218,7 +222,7 @@ func (j *applyJob) finish() {
 	}
 	g.repairer.keepSkipped()
 	before := g.membership()
-	if lastRestartID(j.applied.Lineage) != lastRestartID(g.applied.Lineage) {
+	if wal.LastRestartID(j.applied.Lineage) != wal.LastRestartID(g.applied.Lineage) {
 		g.log.saveHeadWith(j.applied)
 	}
 	g.applied = j.applied

@@ -16,12 +16,14 @@ type calendarReading struct {
 	at     machine.Instant
 }
 
-// CalendarAgreed reports whether another voter has about the same calendar as this node, whose own reads wall at an instant.
-// That proves nothing, since both may be wrong. It only keeps one machine's wrong calendar from being acted on.
+// CalendarAgreed reports whether another voter has about the same calendar as this node, whose own reads wall at an
+// instant. That proves nothing, since both may be wrong. It only keeps one machine's wrong calendar from being acted
+// on.
 func (g *Group) CalendarAgreed(wall time.Time, now machine.Instant) bool {
 	voters := g.membership().GetVoters()
 	return len(voters) == 1 || slices.ContainsFunc(voters, func(node string) bool {
 		p := g.host.peers[raftID(node)]
-		return p != nil && p.calendar.at != 0 && time.UnixMilli(p.calendar.unixMs).Add(now.Sub(p.calendar.at)).Sub(wall).Abs() <= calendarTolerance
+		return p != nil && p.calendar.at != 0 &&
+			time.UnixMilli(p.calendar.unixMs).Add(now.Sub(p.calendar.at)).Sub(wall).Abs() <= calendarTolerance
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
@@ -264,7 +265,7 @@ func TestABacklogIsTheCommittedEntriesThatAreNotApplied(t *testing.T) {
 	if log.recentBytes != dataBytes(log.recent) {
 		t.Fatalf("it counts %d bytes in memory, and has %d", log.recentBytes, dataBytes(log.recent))
 	}
-	log = &raftLog{head: &replicapb.Head{BaseIndex: 10, Commit: 14}, slots: make([]slot, 5)}
+	log = &raftLog{head: &replicapb.Head{BaseIndex: 10, Commit: 14}, slots: make([]wal.Slot, 5)}
 	for _, bytes := range []int{1, 2, 4, 8, 16} { // entries 11 to 15
 		log.remember([]*raftpb.Entry{{Data: make([]byte, bytes)}})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // What a replica applies stays in memory until a checkpoint, which saves it with the applied index. A node
@@ -17,7 +18,8 @@ const (
 	mostUnsavedShares = 4
 	// mostSaves is how many checkpoints run at once by the time that twice the share is unsaved.
 	mostSaves = 4
-	// longestUnsaved bounds how long a quiet replica's deletions take to free the disk. A full disk cannot wait that long.
+	// longestUnsaved bounds how long a quiet replica's deletions take to free the disk. A full disk cannot wait that
+	// long.
 	longestUnsaved       = 60 * second
 	longestUnsavedIfFull = 2 * second
 	// roomRetryAfter is how long a checkpoint that found no room waits before it is tried again.
@@ -31,19 +33,20 @@ type checkpointer struct {
 	sealed checkpoint
 	saved  uint64 // the index of the last checkpoint that is durable
 	saving bool   // it is among the host's saves
-	// savesBegun and savesEnded count the attempts to make what is sealed durable. One that fails may have saved some of it.
+	// savesBegun and savesEnded count the attempts to make what is sealed durable. One that fails may have saved some
+	// of it.
 	savesBegun, savesEnded uint64
-	// retryAt is set while a checkpoint waits for room. Nobody can tell what an entry will leave to save until it is applied,
-	// so this can happen however carefully the replica takes entries. What it has applied stays in memory and in its log
-	// meanwhile, and awaitsCheckpoints bounds that.
+	// retryAt is set while a checkpoint waits for room. Nobody can tell what an entry will leave to save until it is
+	// applied, so this can happen however carefully the replica takes entries. What it has applied stays in memory and
+	// in its log meanwhile, and awaitsCheckpoints bounds that.
 	retryAt ticks
 }
 
 // unsavedShare is how much the replicas of a node may hold in memory before one is saved.
 //
-// A checkpoint rewrites every page of the index that has changed, however little, so the larger they are the less is written
-// for each change. A small node needs its memory for the index. A larger one gives checkpoints a third of what it has
-// beyond that, up to about where cutting the log back would call for them anyway (retire.go).
+// A checkpoint rewrites every page of the index that has changed, however little, so the larger they are the less is
+// written for each change. A small node needs its memory for the index. A larger one gives checkpoints a third of what
+// it has beyond that, up to about where cutting the log back would call for them anyway (retire.go).
 func unsavedShare(memoryBytes int64) int {
 	return int(min(max(memoryBytes/16, (memoryBytes-512<<20)/3), 160<<20))
 }
@@ -122,11 +125,12 @@ func (h *Host) checkpointsBehind() bool {
 	return h.store.Unsaved() > mostUnsavedShares*unsavedShare(h.config.MemoryBytes)
 }
 
-// awaitsCheckpoints reports whether the group may apply nothing until memory is freed. One that has little of that memory
-// goes on, so that one tenant's bulk writes hold only its own shard. All such together can take one share more.
+// awaitsCheckpoints reports whether the group may apply nothing until memory is freed. One that has little of that
+// memory goes on, so that one tenant's bulk writes hold only its own shard. All such together can take one share more.
 func (cp *checkpointer) awaitsCheckpoints() bool {
 	h := cp.host
-	return cp.id != DirectoryGroup && h.checkpointsBehind() && cp.keys.Unsaved() > unsavedShare(h.config.MemoryBytes)/len(h.sorted)
+	return cp.id != DirectoryGroup && h.checkpointsBehind() &&
+		cp.keys.Unsaved() > unsavedShare(h.config.MemoryBytes)/len(h.sorted)
 }
 
 // saveLargest keeps what is unsaved within its share of memory, and lets the shards that were held for it go on.
@@ -146,7 +150,8 @@ func (h *Host) saveLargest() {
 	}
 }
 
-// retrySaves does not wait its turn, since the memory that these checkpoints hold keeps the others going without a pause.
+// retrySaves does not wait its turn, since the memory that these checkpoints hold keeps the others going without a
+// pause.
 func (h *Host) retrySaves() {
 	for _, g := range h.sorted {
 		if cp := &g.checkpointer; cp.awaitsRoom() && h.now >= cp.retryAt {
@@ -165,7 +170,9 @@ func (h *Host) saveStale() {
 		return h.now <= g.checkpointer.sealed.at+longest || g.checkpointer.unsealed() == 0
 	})
 	if len(stale) > 0 && h.saves == 0 {
-		h.save(slices.MinFunc(stale, func(a, b *Group) int { return cmp.Compare(a.checkpointer.sealed.at, b.checkpointer.sealed.at) }))
+		h.save(slices.MinFunc(stale, func(a, b *Group) int {
+			return cmp.Compare(a.checkpointer.sealed.at, b.checkpointer.sealed.at)
+		}))
 	}
 }
 
@@ -180,11 +187,13 @@ func (h *Host) save(g *Group) {
 	})
 }
 
-// awaitSaved calls done once the checkpoints that these replicas have begun are durable, or damage or a lack of room has stopped them.
+// awaitSaved calls done once the checkpoints that these replicas have begun are durable, or damage or a lack of room
+// has stopped them.
 func (h *Host) awaitSaved(groups []*Group, done func()) {
 	unsealed := len(groups) + 1
 	sealed := func() {
-		if unsealed--; unsealed == 0 {
+		unsealed--
+		if unsealed == 0 {
 			h.saveSealed(groups, done)
 		}
 	}
@@ -208,8 +217,10 @@ func (h *Host) saveSealed(groups []*Group, done func()) {
 	}, func(error) {
 		for i, g := range groups {
 			g.checkpointer.savesEnded++
-			if g.checkpointer.noteRoom(errs[i]); !g.checkpointer.awaitsRoom() && g.holder.survives(errs[i], "saving a checkpoint") {
-				g.checkpointer.saved = min(max(g.checkpointer.saved, sealed[i]), g.checkpointer.sealed.applied.Index) // a snapshot may have come between
+			g.checkpointer.noteRoom(errs[i])
+			if !g.checkpointer.awaitsRoom() && g.holder.survives(errs[i], "saving a checkpoint") {
+				// a snapshot may have come between
+				g.checkpointer.saved = min(max(g.checkpointer.saved, sealed[i]), g.checkpointer.sealed.applied.Index)
 			}
 		}
 		done()
@@ -218,7 +229,7 @@ func (h *Host) saveSealed(groups []*Group, done func()) {
 
 // noteRoom takes the outcome of a checkpoint. One that found no room has removed what it wrote, and changed nothing.
 func (cp *checkpointer) noteRoom(err error) {
-	if !noRoom(err) {
+	if !vfs.NoRoom(err) {
 		cp.retryAt = 0
 		return
 	}

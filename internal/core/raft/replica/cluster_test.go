@@ -396,6 +396,9 @@ func (l *list) Apply(b storage.Batch, entries iter.Seq[Entry]) error {
 			if e.Restart.Lossy {
 				value += lossySuffix
 			}
+			if l.status.Leading {
+				l.cluster.t.Errorf("at %v, %s is Leading before its own Restart", l.cluster.Now(), l.node.name)
+			}
 		}
 		if e.Branch != 0 {
 			value = fmt.Sprintf("branch %x", e.Branch)

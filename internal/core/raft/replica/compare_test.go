@@ -149,7 +149,9 @@ func TestVouchingKeepsAVoterThatJoinedWhileTheReplicaWasAway(t *testing.T) {
 	a, b := c.node("a"), c.node("b")
 	c.kill(b)
 	c.place(0, "a", "b", "d")
-	c.await("the move", 10*time.Second, func() bool { return len(c.node("c").host.Replicas()) == 0 })
+	c.await("the move", 10*time.Second, func() bool { return !c.node("c").lists[0].status.Ready })
+	c.wipe(c.node("c"))
+	c.start(c.node("c"))
 	c.write(3)
 	c.kill(a)
 

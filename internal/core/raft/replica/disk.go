@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // storedReplica is what the disk holds of one group.
@@ -18,7 +21,8 @@ type storedReplica struct {
 	applied *replicapb.Applied
 	// shortened says that the store was too old for the log, whose entries therefore had to be dropped.
 	shortened bool
-	// intact says that the watermark has proved the disk current, and that the replica has caught up since it was empty.
+	// intact says that the watermark has proved the disk current, and that the replica has caught up since it was
+	// empty.
 	intact bool
 	// damage is why the applied index could not be read.
 	damage error
@@ -31,11 +35,13 @@ func (h *Host) emptyReplica(id GroupID) storedReplica {
 // openDisk opens the data folder, and returns the replicas in order of ID.
 func (h *Host) openDisk() (replicas []storedReplica, err error) {
 	c := h.config
-	if h.folder, err = openFolder(c.FS, c.Dir, identityOf(h.m.Self(), c), c.NewestLevel); err != nil {
+	h.folder, err = openFolder(c.FS, c.Dir, identityOf(h.m.Self(), c), c.NewestLevel)
+	if err != nil {
 		return nil, err
 	}
 	h.announceLevel()
-	if h.reserve, err = releaseReserve(h.folder, c.MemoryBytes); err == nil {
+	h.reserve, err = releaseReserve(h.folder, c.MemoryBytes)
+	if err == nil {
 		replicas, err = h.openReplicas()
 	}
 	if err != nil {
@@ -59,28 +65,31 @@ func (h *Host) openReplicas() ([]storedReplica, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.logs, store.held = store, true // until the first tick has asked
+	h.logs, store.Held = store, true // until the first tick has asked
 	var saved []engine.SpaceID
 	for _, id := range slices.Sorted(maps.Keys(logs)) {
 		if logs[id].head.BaseIndex > 0 { // a log is trimmed only behind a checkpoint
 			saved = append(saved, id.space())
 		}
 	}
-	if h.store, err = openStore(h.m, f, h.config, saved, store.secret, h.spareForCompaction); err != nil {
-		return nil, errors.Join(err, h.logs.close())
+	h.store, err = openStore(h.m, f, h.config, saved, store.Secret(), h.spareForCompaction)
+	if err != nil {
+		return nil, errors.Join(err, h.logs.Close())
 	}
 	states, damage, err := appliedStates(h.store.Engine())
 	if err != nil {
-		return nil, errors.Join(err, h.logs.close(), h.store.Engine().Close())
+		return nil, errors.Join(err, h.logs.Close(), h.store.Engine().Close())
 	}
 	return h.pair(logs, states, damage), nil
 }
 
 // pair makes a replica of every group that has a log or a state. A crash may have left it only one.
-func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.Applied, damage map[GroupID]error) (replicas []storedReplica) {
+func (h *Host) pair(
+	logs map[GroupID]*raftLog, states map[GroupID]*replicapb.Applied, damage map[GroupID]error,
+) (replicas []storedReplica) {
 	for _, id := range slices.Concat(slices.Collect(maps.Keys(states)), slices.Collect(maps.Keys(h.unfiled))) {
 		if logs[id] == nil {
-			logs[id] = h.logs.logOfUnseen(id)
+			logs[id] = logOfUnseen(id, h.logs)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(logs)) {
@@ -94,7 +103,8 @@ func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.App
 		}
 		last := c.log.last().index
 		c.log.alignWith(c.applied)
-		if c.shortened = c.log.last().index < last; c.shortened {
+		c.shortened = c.log.last().index < last
+		if c.shortened {
 			c.log.noteForgotten()
 		}
 		replicas = append(replicas, c)
@@ -103,5 +113,29 @@ func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.App
 }
 
 func (h *Host) closeDisk() error {
-	return errors.Join(h.logs.close(), h.store.Engine().Close(), h.folder.close())
+	return errors.Join(h.logs.Close(), h.store.Engine().Close(), h.folder.close())
+}
+
+// openLogStore opens the write-ahead log, and returns the log of each group that it has.
+func openLogStore(
+	fs vfs.FS, dir string, segmentBytes uint32, random func() uint64, logger *slog.Logger,
+) (*wal.Log, map[GroupID]*raftLog, error) {
+	s, groups, err := wal.Open(fs, dir, segmentBytes, random, logger)
+	if err != nil {
+		return nil, nil, err
+	}
+	logs := map[GroupID]*raftLog{}
+	for _, g := range groups {
+		l := newRaftLog(GroupID(g.ID), s)
+		l.head, l.state = g.Head, g.State
+		l.slots, l.fragments = g.Slots, g.Fragments
+		l.scraps = g.Scraps
+		l.join()
+		l.recoverFragments()
+		if len(g.ToKeep) > 0 {
+			l.setKept(slices.Concat(g.ToKeep, l.head.Kept))
+		}
+		logs[l.id] = l
+	}
+	return s, logs, nil
 }

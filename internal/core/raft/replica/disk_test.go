@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
 )
@@ -134,8 +135,8 @@ func TestADamagedEntryIsNotSpread(t *testing.T) {
 	c.isolate(c.node("c"))
 	c.write(3)
 	c.Run(time.Second)
-	at := a.lists[0].group.log.slots[len(a.lists[0].group.log.slots)-2].at
-	a.file(t, a.host.logs.path(at.segment))[at.offset+at.size-1] ^= 1
+	at := a.lists[0].group.log.slots[len(a.lists[0].group.log.slots)-2].At
+	a.file(t, a.host.logs.Path(at.Segment))[at.Offset+at.Size-1] ^= 1
 	c.heal()
 	c.settle()
 	if a.lists[0].group.log.unreadable == 0 {
@@ -191,7 +192,7 @@ func TestAStuckGroupDoesNotHoldTheLogBack(t *testing.T) {
 	c.placements = c.placements[:1]
 	c.write(500)
 	c.Run(time.Second)
-	if n := len(b.files(t, logFolder, ".log")); n > 2*keptSegments+spareSegments {
+	if n := len(b.files(t, logFolder, ".log")); n > 2*wal.KeptSegments+wal.SpareSegments {
 		t.Fatalf("the log has %d segments", n)
 	}
 	c.kill(b)
@@ -221,15 +222,15 @@ func TestALargeBacklogIsNotCarriedForwardAgainAndAgain(t *testing.T) {
 	stuck := c.leader(0)
 	n, logs := stuck.node, stuck.node.host.logs
 	c.isolate(n)
-	for start := logs.appended.Load(); logs.appended.Load()-start < 2*mostSegments*int64(logs.segmentBytes); c.Run(100 * time.Microsecond) {
+	for start := logs.AppendedBytes(); logs.AppendedBytes()-start < 2*wal.MostSegments*int64(logs.SegmentBytes); c.Run(100 * time.Microsecond) {
 		if err := stuck.propose(); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.Run(5 * time.Second)
-	last, before := stuck.group.log.last(), logs.appended.Load()
+	last, before := stuck.group.log.last(), logs.AppendedBytes()
 	c.Run(5 * time.Second)
-	if written := logs.appended.Load() - before; written > int64(logs.segmentBytes) {
+	if written := logs.AppendedBytes() - before; written > int64(logs.SegmentBytes) {
 		t.Fatalf("a node with nothing to do wrote %d bytes to its log", written)
 	}
 
@@ -244,7 +245,9 @@ func TestALargeBacklogIsNotCarriedForwardAgainAndAgain(t *testing.T) {
 	c.settle()
 	c.write(100)
 	c.Run(time.Second)
-	if left := len(n.host.logs.segments); left > mostSegments {
+	if left := segmentCount(n.host.logs); left > wal.MostSegments {
 		t.Fatalf("with the backlog gone, the log has %d segments", left)
 	}
 }
+
+func segmentCount(s *wal.Log) int { return int(s.LastSegment()-s.FirstSegment()) + 1 }

@@ -1,25 +1,25 @@
 // Package replica hosts a node's replicas of many Raft groups, on one store, one log and one fsync.
 // It knows nothing of what the groups replicate.
 //
-// A Group (group.go) holds what all of a replica's work needs: its log, its keys, its Raft node and its role. The rest of its
-// state belongs to its parts, each of which has one responsibility. The Group's declaration lists them.
+// A Group (group.go) holds what all of a replica's work needs: its log, its keys, its Raft node and its role. The rest
+// of its state belongs to its parts, each of which has one responsibility. The Group's declaration lists them.
 //
 // # A turn
 //
-// Proposals wait for a round (round.go). Rounds and messages only mark their groups as touched. A
-// turn (turn.go) then does the work of all touched groups at once: it appends to the log, sends one
-// message a peer, and gives what is committed to workers, which apply it (apply.go). A leader sends entries while it syncs them;
-// acknowledgements and votes, its own included, wait for the sync (sync.go).
+// Proposals wait for a round (round.go). Rounds and messages only mark their groups as touched. A turn (turn.go) then
+// does the work of all touched groups at once: it appends to the log, sends one message a peer, and gives what is
+// committed to workers, which apply it (apply.go). A leader sends entries while it syncs them; acknowledgements and
+// votes, its own included, wait for the sync (sync.go).
 //
 // # The disk
 //
-// All groups append to one log of our own (logstore.go), and that is all that a write waits for. What
+// All groups append to one log of our own (package wal), and that is all that a write waits for. What
 // is applied stays in memory until a checkpoint takes it to the store (checkpoint.go): after a
 // crash a state machine loads an older state and applies again. Segments of the log are given up once
 // checkpoints have passed them (retire.go) and followers no longer need them (retain.go).
 // Snapshots are streamed into tables that replace a replica in one step, if there is room (snapshot_room.go).
 // A damaged replica is kept and mended (repair.go, hold.go, gap.go), and entries that leave
-// a log stay on the disk until it is sound (kept.go, rescue.go, salvage.go). A write that fails ends the
+// a log stay on the disk until it is sound (kept.go, rescue.go). A write that fails ends the
 // process; some room is held back, so that it can start again on a full disk (reserve.go).
 //
 // # Time

@@ -62,13 +62,15 @@ func (el *elector) forgetLeader() {
 	el.pipeline.touch()
 }
 
-// leaderReturned reports whether Raft has heard from the leader that this replica forgot. If both happen within one turn, Raft reports no
-// change. It would then refuse every vote for the sake of a leader that nobody watches, until this replica campaigned, which a learner never does.
+// leaderReturned reports whether Raft has heard from the leader that this replica forgot. If both happen within one
+// turn, Raft reports no change. It would then refuse every vote for the sake of a leader that nobody watches, until
+// this replica campaigned, which a learner never does.
 func (el *elector) leaderReturned() bool {
 	return el.leader == nil && el.lead == nil && el.node.BasicStatus().Lead != raft.None
 }
 
-// awaitElection sets this replica's next campaign: after wait, and after those that would lead better have had their try.
+// awaitElection sets this replica's next campaign: after wait, and after those that would lead better have had their
+// try.
 func (el *elector) awaitElection(wait ticks) {
 	h := el.host
 	var candidates []candidate

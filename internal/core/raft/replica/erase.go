@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage/segments"
 )
 
@@ -32,11 +33,13 @@ type successor struct {
 	keys *segments.Builder // nil for none
 	// holdings are from the Auditor of the group's leader. They are nil if nothing is known.
 	holdings []byte
-	// commit, if set, runs on the loop once nothing can keep the old keys any more. load, if set, runs on the worker that has replaced them.
+	// commit, if set, runs on the loop once nothing can keep the old keys any more. load, if set, runs on the worker
+	// that has replaced them.
 	commit, load func()
 }
 
-// destroy replaces the replica's keys, and tells done whether it has. If it cannot set aside what they owe, it keeps them and raises an alarm.
+// destroy replaces the replica's keys, and tells done whether it has. If it cannot set aside what they owe, it keeps
+// them and raises an alarm.
 func (er *eraser) destroy(next successor, done func(destroyed bool)) {
 	h := er.host
 	replace := func() {
@@ -82,7 +85,8 @@ func (er *eraser) destroy(next successor, done func(destroyed bool)) {
 
 // goOn returns a replica whose keys have stayed to Raft.
 func (er *eraser) goOn() {
-	if er.snapshotter.installing = false; er.verifier.compared {
+	er.snapshotter.installing = false
+	if er.verifier.compared {
 		er.startRaft()
 	}
 	er.wake()
@@ -94,8 +98,8 @@ func (er *eraser) waiting() bool { return er.host.now < er.retryAt }
 
 func (er *eraser) occupied() bool { return er.erasing || er.snapshotter.installing }
 
-// hasSetAside reports whether a replica that has moved away has set aside what it owes. If not, it begins to. That cannot wait
-// for destroy, since the replica stays for as long as its leader has damage, which may be for ever.
+// hasSetAside reports whether a replica that has moved away has set aside what it owes. If not, it begins to. That
+// cannot wait for destroy, since the replica stays for as long as its leader has damage, which may be for ever.
 func (er *eraser) hasSetAside(holdings []byte) bool {
 	if er.setAside || !er.mayOwe(holdings) {
 		return true
@@ -110,19 +114,20 @@ func (er *eraser) hasSetAside(holdings []byte) bool {
 	return false
 }
 
-// erase gives up a replica that the group has left behind. Damage is no reason for that (repair.go), but see reassemble.go.
-// An empty replica follows it. To the other voters that is a wiped disk, and a crash half way leaves an old one; they are ready for both.
+// erase gives up a replica that the group has left behind. Damage is no reason for that (repair.go), but see
+// reassemble.go. An empty replica follows it. To the other voters that is a wiped disk, and a crash half way leaves an
+// old one; they are ready for both.
 //
-// The empty replica still has the old keys, until a snapshot replaces them. Their history is of no use, but they may have
-// the only sound copy of a value, and nobody may know that until the snapshot is read. So it is held, and its log's
-// head says that the keys are abandoned. The old log's entries stay within reach for the same reason (kept.go),
-// and any writes of either that the group lacks go to the ledger (rescue.go). All that holds even if the group has moved away:
-// the empty replica then stays until the leader has no more use for it (hearLeader).
+// The empty replica still has the old keys, until a snapshot replaces them. Their history is of no use, but they may
+// have the only sound copy of a value, and nobody may know that until the snapshot is read. So it is held, and its
+// log's head says that the keys are abandoned. The old log's entries stay within reach for the same reason (kept.go),
+// and any writes of either that the group lacks go to the ledger (rescue.go). All that holds even if the group has
+// moved away: the empty replica then stays until the leader has no more use for it (hearLeader).
 func (er *eraser) erase(why string) { er.abandon(why, false) }
 
 // eraseOutdated is erase for a replica that lacks a committed Restart. The voters that committed it have all that this
-// one acknowledged and the group kept, so its successor has forgotten nothing that counts, as long as it remembers the term.
-// If that passed for an emptied disk, one node that boots late would void the standing word (absent.go).
+// one acknowledged and the group kept, so its successor has forgotten nothing that counts, as long as it remembers the
+// term. If that passed for an emptied disk, one node that boots late would void the standing word (absent.go).
 func (er *eraser) eraseOutdated(why string) {
 	forked := er.rival || er.log.head.Forked
 	er.abandon(why, er.log.head.CaughtUp && !er.holder.stateless && !forked && !er.verifier.unplaced())
@@ -136,7 +141,7 @@ func (er *eraser) abandon(why string, caughtUp bool) {
 	_, audits := er.state.(Auditor)
 	unsaved := er.checkpointer.sealed.applied.Index == 0 && !er.holder.stateless
 	abandons := !unsaved || audits && l.last().index != 0
-	stretches := l.stretchesOf(givenUp, []*fragment{{slots: l.slots}})
+	stretches := l.stretchesOf(givenUp, []*wal.Fragment{{Slots: l.slots}})
 	if !er.abandoned() {
 		for _, k := range l.head.Kept {
 			k.Last = nil // It was the log of earlier keys.
@@ -155,10 +160,12 @@ func (er *eraser) abandon(why string, caughtUp bool) {
 			next.applied.Summary = l.state.GetSummary() // The keys cannot be read, so nothing else names their entries.
 		}
 	}
-	if next.log.head.CaughtUp = caughtUp; caughtUp {
+	next.log.head.CaughtUp = caughtUp
+	if caughtUp {
 		next.log.adoptTerm(er.term())
 	}
-	if inherits = inherits || abandons || caughtUp; inherits {
+	inherits = inherits || abandons || caughtUp
+	if inherits {
 		next.log.saveHeadWith(next.applied)
 	}
 	er.whenIdle(func() {
@@ -183,9 +190,11 @@ func (er *eraser) eraseKeysToo(why string, holdings []byte) {
 	var next storedReplica
 	var inherits bool
 	closeLog := func() {
-		er.log.head.Kept = keptFor(er.log.head.Kept, beyondGap, givenUp, overtaken, unreadable) // the next snapshot may need the others' room
+		// the next snapshot may need the others' room
+		er.log.head.Kept = keptFor(er.log.head.Kept, beyondGap, givenUp, overtaken, unreadable)
 		next, inherits = er.closeLog(why)
-		if inherits = inherits || len(er.host.unfiled[er.id]) > 0; inherits {
+		inherits = inherits || len(er.host.unfiled[er.id]) > 0
+		if inherits {
 			next.log.saveHeadWith(next.applied)
 		}
 		er.whenIdle(er.state.Close)
@@ -197,13 +206,14 @@ func (er *eraser) eraseKeysToo(why string, holdings []byte) {
 	})
 }
 
-// closeLog takes the replica out of use and drops its log, but for what is kept. It returns the empty replica that is to
-// follow, and whether that inherits anything.
+// closeLog takes the replica out of use and drops its log, but for what is kept. It returns the empty replica that is
+// to follow, and whether that inherits anything.
 func (er *eraser) closeLog(why string) (next storedReplica, inherits bool) {
 	h := er.host
 	er.logger().Info("erasing the replica", "because", why)
 	er.erasing = true
-	// A replica that has moved away leaves a log that says it has not caught up, or none. The node's others keep their proof.
+	// A replica that has moved away leaves a log that says it has not caught up, or none. The node's others keep their
+	// proof.
 	if !er.verifier.unplaced() {
 		h.watermark.disarm()
 	}
@@ -214,7 +224,8 @@ func (er *eraser) closeLog(why string) (next storedReplica, inherits bool) {
 	forked := er.log.head.Forked
 	inherits = forked || len(er.log.head.Kept) > 0
 	er.log.erase(inherits)
-	if next = h.emptyReplica(er.id); inherits {
+	next = h.emptyReplica(er.id)
+	if inherits {
 		next.log.head.Forked, next.log.head.Kept = forked, er.log.head.Kept
 	}
 	h.syncer.request()
@@ -225,7 +236,8 @@ func (er *eraser) closeLog(why string) (next storedReplica, inherits bool) {
 // makeWayFor removes the replica from its host, and returns the one that has its place, or nil.
 func (er *eraser) makeWayFor(next storedReplica, inherits bool) *Group {
 	h := er.host
-	if h.remove(er.Group); inherits {
+	h.remove(er.Group)
+	if inherits {
 		h.openGroup(next)
 	}
 	h.Place(er.id, er.placement)
@@ -237,10 +249,12 @@ func (er *eraser) abandoned() bool { return er.log.head.Abandoned }
 // hasWholeLog reports whether a replica with abandoned keys has been sent all that its group has ever committed.
 func (er *eraser) hasWholeLog() bool {
 	l := er.log
-	return er.abandoned() && !er.waiting() && er.verifier.compared && l.head.BaseIndex == 0 && !l.hasGap() && l.head.Commit >= max(er.verifier.bestLog.index, foundingIndex)
+	return er.abandoned() && !er.waiting() && er.verifier.compared && l.head.BaseIndex == 0 && !l.hasGap() &&
+		l.head.Commit >= max(er.verifier.bestLog.index, foundingIndex)
 }
 
-// startOver deletes the abandoned keys, and applies the log from its first entry. It is for when no replica can send a snapshot.
+// startOver deletes the abandoned keys, and applies the log from its first entry. It is for when no replica can send a
+// snapshot.
 func (er *eraser) startOver() {
 	er.logger().Warn("no other replica can send a snapshot; applying the whole log")
 	er.replaceKeys(nil, er.applied)
@@ -253,10 +267,13 @@ func (er *eraser) replaceKeys(with *segments.Builder, applied *replicapb.Applied
 
 func (er *eraser) replaceKeysBy(next successor, applied *replicapb.Applied) {
 	er.destroy(next, func(destroyed bool) {
-		if er.repairer.merge, er.repairer.reassembly = nil, nil; !destroyed {
+		er.repairer.merge, er.repairer.reassembly = nil, nil
+		if !destroyed {
 			return
 		}
-		er.snapshotter.installing, er.log.head.Abandoned, er.holder.holding = false, false, holding{spoiled: true, shown: er.holder.shown}
+		er.snapshotter.installing = false
+		er.log.head.Abandoned = false
+		er.holder.holding = holding{spoiled: true, shown: er.holder.shown}
 		er.repairer.repair.indexDamaged = false
 		er.applied, er.checkpointer.sealed.applied, er.checkpointer.saved = applied, applied, applied.Index
 		er.log.head.Commit = max(er.log.head.Commit, applied.Index) // another replica may have known more to be committed

@@ -38,7 +38,10 @@ type identity struct {
 }
 
 func identityOf(self machine.Sender, c Config) identity {
-	return identity{Format: release.Oldest.DiskFormat(), Release: release.Name, Cluster: c.Cluster, Region: self.Site.String(), Node: self.Name, Shards: c.Shards}
+	return identity{
+		Format: release.Oldest.DiskFormat(), Release: release.Name, Cluster: c.Cluster, Region: self.Site.String(),
+		Node: self.Name, Shards: c.Shards,
+	}
 }
 
 func (id identity) String() string {
@@ -91,7 +94,8 @@ func (f *folder) claim(self identity, newest release.Level) error {
 		return fmt.Errorf("%s is damaged; if you are sure that the folder belongs to this node, delete that one file: %w", f.path(identityFile), err)
 	case owner.Format > newest.DiskFormat():
 		return fmt.Errorf("the data folder %s has format %d, which is too new for release %s (it reads %s). The cluster has finished an upgrade, "+
-			"and cannot go back: run release %s or the one after it", f.dir, owner.Format, release.Name, readable, owner.Release)
+			"and cannot go back: run release %s or the one after it", f.dir, owner.Format, release.Name, readable,
+			owner.Release)
 	case owner.Format < release.OldestStored.DiskFormat():
 		if owner.Release == release.Name { // Builds from before that release have its name too.
 			owner.Release = ""
@@ -118,7 +122,8 @@ func (f *folder) claim(self identity, newest release.Level) error {
 // Level returns the feature level that the data folder is at.
 func (h *Host) Level() release.Level { return release.OfDiskFormat(h.folder.owner.Format) }
 
-// RecordLevel raises the data folder's feature level, so that no binary below it opens the folder again. Calls must not overlap.
+// RecordLevel raises the data folder's feature level, so that no binary below it opens the folder again. Calls must not
+// overlap.
 func (h *Host) RecordLevel(level release.Level, done func(error)) {
 	raised := h.folder.owner
 	raised.Format = level.DiskFormat()

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
@@ -22,13 +24,13 @@ func loseAnEntry(c *cluster, whileDown func()) (later []string) {
 	c.write(3)
 	c.settle()
 	later = slices.Clone(c.history[0][before-1:])
-	store, places := c.node("a").host.logs, map[*node]location{}
+	store, places := c.node("a").host.logs, map[*node]wal.Location{}
 	for _, n := range c.nodes {
-		places[n] = n.lists[0].group.log.slot(lost).at
+		places[n] = n.lists[0].group.log.slot(lost).At
 	}
 	c.powerCycle(func() {
 		for n, at := range places {
-			n.file(c.t, store.path(at.segment))[at.offset+at.size-1] ^= 1
+			n.file(c.t, store.Path(at.Segment))[at.Offset+at.Size-1] ^= 1
 		}
 		c.forget(0, before-1)
 		whileDown()
@@ -46,8 +48,8 @@ func (c *cluster) wantRescued(want []string) {
 		c.t.Fatalf("the group has rescued %q, want %q", c.rescued, want)
 	}
 	for _, n := range c.nodes {
-		if files, logs := len(n.files(c.t, logFolder, ".log")), n.host.logs; files > len(logs.segments)+spareSegments || len(logs.retired) > 0 {
-			c.t.Fatalf("%s has %d files for %d segments", n.name, files, len(logs.segments))
+		if files, logs := len(n.files(c.t, logFolder, ".log")), n.host.logs; files > segmentCount(logs)+wal.SpareSegments || logs.RetiredCount() > 0 {
+			c.t.Fatalf("%s has %d files for %d segments", n.name, files, segmentCount(logs))
 		}
 	}
 }
@@ -65,8 +67,8 @@ func TestEntriesThatAreGivenUpStayOnDiskUntilTheyAreRescued(t *testing.T) {
 		c.write(300)
 	}
 	for _, n := range c.nodes {
-		if logs := n.host.logs; logs.lastGap != 0 || len(logs.retired) == 0 || len(logs.retired) > 3 {
-			t.Fatalf("%s finds a gap in segment %d, and keeps %d segments", n.name, logs.lastGap, len(logs.retired))
+		if logs := n.host.logs; logs.AtOpen.LastGap != 0 || logs.RetiredCount() == 0 || logs.RetiredCount() > 3 {
+			t.Fatalf("%s finds a gap in segment %d, and keeps %d segments", n.name, logs.AtOpen.LastGap, logs.RetiredCount())
 		}
 	}
 	c.rescuesWait = false
@@ -94,11 +96,11 @@ func TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem(t *testing.T) {
 	a := c.node("a")
 	c.checkpoint()
 	c.write(1)
-	at, path := a.lists[0].group.log.slot(a.lists[0].group.log.last().index).at, a.host.logs.path
+	at, path := a.lists[0].group.log.slot(a.lists[0].group.log.last().index).At, a.host.logs.Path
 	c.write(3)
 	c.settle()
 	c.kill(a)
-	a.file(t, path(at.segment))[at.offset+at.size-1] ^= 1
+	a.file(t, path(at.Segment))[at.Offset+at.Size-1] ^= 1
 	c.write(300)
 	c.powerCycle(func() {})
 	c.wantRescued(nil)
@@ -108,14 +110,14 @@ func TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem(t *testing.T) {
 func (c *cluster) restartUntilRetired(n *node) {
 	c.t.Helper()
 	var last, oldest uint32
-	for range 2 * mostSegments {
+	for range 2 * wal.MostSegments {
 		c.start(n)
 		n.m.Post(func() { n.host.syncer.request(); n.host.turnSoon() })
 		c.Run(300 * time.Millisecond)
-		last, oldest = cmp.Or(last, n.host.logs.written.segment), n.host.logs.segments[0].number
+		last, oldest = cmp.Or(last, n.host.logs.Written().Segment), n.host.logs.FirstSegment()
 		c.kill(n)
 	}
-	if oldest <= last+spareSegments {
+	if oldest <= last+wal.SpareSegments {
 		c.t.Fatalf("the log still begins at segment %d", oldest)
 	}
 }
@@ -127,13 +129,13 @@ func TestEntriesBeyondAGapOutliveTheirSegmentsAndTheirProcess(t *testing.T) {
 	c.checkpoint()
 	c.kill(behind)
 	c.write(1)
-	at, path := a.lists[0].group.log.slot(a.lists[0].group.log.last().index).at, a.host.logs.path
+	at, path := a.lists[0].group.log.slot(a.lists[0].group.log.last().index).At, a.host.logs.Path
 	c.Run(time.Second)
 	old := b.copyOfDisk()
 	c.write(3)
 	c.kill(a, b)
 	b.disk = old
-	a.file(t, path(at.segment))[at.offset+at.size-1] ^= 1
+	a.file(t, path(at.Segment))[at.Offset+at.Size-1] ^= 1
 	c.restartUntilRetired(a)
 	c.start(c.nodes...)
 	c.mended()
@@ -162,24 +164,24 @@ func TestALogThatItsStoreIsTooOldForFillsGapsAfterARestart(t *testing.T) {
 
 func TestAnEntryThatIsDamagedDifferentlyInEveryLogIsPutTogether(t *testing.T) {
 	for name, offsets := range map[string][3]uint32{
-		"the data":             {recordHeader + 6, recordHeader + 7, recordHeader + 8},
-		"what names the entry": {recordHeader, recordHeader + 1, recordHeader + 2},
-		"the header":           {0, 8, recordHeader + 6},
+		"the data":             {wal.RecordHeader + 6, wal.RecordHeader + 7, wal.RecordHeader + 8},
+		"what names the entry": {wal.RecordHeader, wal.RecordHeader + 1, wal.RecordHeader + 2},
+		"the header":           {0, 8, wal.RecordHeader + 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := running(t, 3, 1)
 			c.checkpoint()
 			c.write(1)
 			c.settle()
-			index, store, places := c.leader(0).group.log.last().index, c.node("a").host.logs, map[*node]location{}
+			index, store, places := c.leader(0).group.log.last().index, c.node("a").host.logs, map[*node]wal.Location{}
 			c.write(3)
 			c.settle()
 			for _, n := range c.nodes {
-				places[n] = n.lists[0].group.log.slot(index).at
+				places[n] = n.lists[0].group.log.slot(index).At
 			}
 			c.powerCycle(func() {
 				for i, n := range c.nodes {
-					n.file(t, store.path(places[n].segment))[places[n].offset+offsets[i]] ^= 1
+					n.file(t, store.Path(places[n].Segment))[places[n].Offset+offsets[i]] ^= 1
 				}
 			})
 			c.mended()
@@ -193,11 +195,11 @@ func TestAnEntryThatIsDamagedDifferentlyInEveryLogIsPutTogether(t *testing.T) {
 func TestAnEntryThatIsPutTogetherMustBeTheOneThatIsMissing(t *testing.T) {
 	fs := memfs.New()
 	s, l := appendAtAStart(t, fs, 1, 1, 3)
-	at := l.slot(2).at
-	data, _ := fs.UnsafeGetFileDataBuffer(s.path(at.segment))
-	other := slices.Clone(data[at.offset+recordHeader : at.offset+at.size])
+	at := l.slot(2).At
+	data, _ := fs.UnsafeGetFileDataBuffer(s.Path(at.Segment))
+	other := slices.Clone(data[at.Offset+wal.RecordHeader : at.Offset+at.Size])
 	other[100] ^= 1
-	data[at.offset+200] ^= 1
+	data[at.Offset+200] ^= 1
 	_, l = restartTestLog(t, fs)
 	found := func(id GroupID, want position) bool { return entryAmong(l.scraps, [][]byte{other}, id, want) != nil }
 	if !found(1, position{1, 2}) {
@@ -246,15 +248,15 @@ func (s *storm) loseEntry(n *node, damaged map[string]bool) {
 		return
 	}
 	slots := l.group.log.slots
-	e := n.host.logs.reader().readAll([]location{slots[len(slots)-1-s.Rand.IntN(min(len(slots), 10))].at})
+	e := n.host.logs.Reader().ReadAll([]wal.Location{slots[len(slots)-1-s.Rand.IntN(min(len(slots), 10))].At})
 	if len(e) == 0 || len(e[0].GetData()) < 100 {
 		return
 	}
 	var last []byte
-	yieldProposals(e[0], func(value []byte) bool { last = value; return true })
+	wal.YieldProposals(e[0], func(value []byte) bool { last = value; return true })
 	damaged[string(last)] = true
 	for _, n := range s.nodes {
-		n.spoil(logFolder, string(appendBytesField(nil, last)))
+		n.spoil(logFolder, string(codec.AppendBytes(nil, last)))
 	}
 	if s.Rand.IntN(2) == 0 {
 		s.crashAll(n)
@@ -275,10 +277,10 @@ func TestAReplicaThatHasLostItsMembershipAsksThoseThatWaitForItToFillItsGap(t *t
 	c.write(20)
 	c.settle()
 	b := c.node("b")
-	l, path := b.lists[0].group.log, b.host.logs.path
-	intact := l.slot(l.last().index - 3).at
+	l, path := b.lists[0].group.log, b.host.logs.Path
+	intact := l.slot(l.last().index - 3).At
 	c.kill(c.nodes...)
-	clear(b.file(t, path(intact.segment))[:intact.offset])
+	clear(b.file(t, path(intact.Segment))[:intact.Offset])
 	c.withheld = true
 	c.start(b)
 	c.Run(time.Second)

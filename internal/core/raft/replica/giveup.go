@@ -2,12 +2,14 @@ package replica
 
 import "slices"
 
-// A group that no replica can go on with is reassembled only if the other region has all that it has trimmed (reassemble.go). Otherwise it
-// waits, since better disks may come to either region. If an operator says that none will, every replica is erased, and the group
-// forms afresh, as after a loss of disks. The erased keys are abandoned like any others, so each replica sets aside what the other
-// region lacks, for the ledger, and keeps a copy of its files if its index is damaged (unfiled.go).
+// A group that no replica can go on with is reassembled only if the other region has all that it has trimmed
+// (reassemble.go). Otherwise it waits, since better disks may come to either region. If an operator says that none
+// will, every replica is erased, and the group forms afresh, as after a loss of disks. The erased keys are abandoned
+// like any others, so each replica sets aside what the other region lacks, for the ledger, and keeps a copy of its
+// files if its index is damaged (unfiled.go).
 
-// StuckWith returns the summaries of the group's replicas, if all of them were found stuck and none has got further since.
+// StuckWith returns the summaries of the group's replicas, if all of them were found stuck and none has got further
+// since.
 func (g *Group) StuckWith() [][]byte { return g.repairer.repair.stuckWith }
 
 // GiveUp erases the replica on that word.
@@ -15,7 +17,8 @@ func (g *Group) GiveUp() {
 	g.eraser.erase("an operator has said that no sounder disks of the shard will come")
 }
 
-// noteStuck keeps StuckWith. That outlasts each new attempt at a merge, so that an operator's word finds every replica ready for it.
+// noteStuck keeps StuckWith. That outlasts each new attempt at a merge, so that an operator's word finds every replica
+// ready for it.
 func (round *repairRound) noteStuck() {
 	g, r := round.group, &round.group.repairer.repair
 	mayBeSound := func(node string) bool {
@@ -32,7 +35,8 @@ func (round *repairRound) noteStuck() {
 	}
 }
 
-// awaited returns the nodes that are down while the replica is held. Neither a void nor a reassembly can do without them.
+// awaited returns the nodes that are down while the replica is held. Neither a void nor a reassembly can do without
+// them.
 func (rr *repairer) awaited() []string {
 	if rr.holder.held == nil || rr.eraser.abandoned() || rr.repair.source != "" {
 		return nil

@@ -33,7 +33,8 @@ type Group struct {
 
 	awake bool
 
-	// Each part keeps its own state. It embeds the Group for the fields above, and must name another part to use that one.
+	// Each part keeps its own state. It embeds the Group for the fields above, and must name another part to use that
+	// one.
 	pipeline     pipeline
 	applier      applier
 	checkpointer checkpointer
@@ -88,12 +89,15 @@ func (g *Group) connectParts() {
 func (h *Host) openGroup(c storedReplica) *Group {
 	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied}
 	g.connectParts()
-	g.keys, g.checkpointer.sealed, g.checkpointer.saved = h.store.Space(g.id.space()), checkpoint{g.applied, h.now}, g.applied.Index
+	g.keys = h.store.Space(g.id.space())
+	g.checkpointer.sealed = checkpoint{g.applied, h.now}
+	g.checkpointer.saved = g.applied.Index
 	g.verifier.suspect()
 	h.add(g)
 	g.state = h.config.NewStateMachine(g)
 	g.verifier.intact = c.intact
-	if g.holder.stateless = c.damage != nil; g.holder.stateless {
+	g.holder.stateless = c.damage != nil
+	if g.holder.stateless {
 		g.holder.hold(c.damage)
 	}
 	g.holder.loadLog(g.log.readAtStart(g.applied.Index))
@@ -121,7 +125,7 @@ func (g *Group) receive(from *peer, e envelope) {
 	if e.suspectedLoss.term != 0 && slices.Contains(g.membership().GetVoters(), from.name) {
 		g.verifier.owe(e.suspectedLoss)
 	}
-	if (g.lead == nil || g.replicator.hearFollower(from, e)) && g.screen(from, m) {
+	if (g.lead == nil || g.replicator.hearFollower(from, e)) && g.screen(from, e) {
 		if m.GetType() == raftpb.MsgApp && m.GetTerm() >= g.term() {
 			g.verifier.owe(e.suspectedLoss) // a leader's does too, though the membership that names it may be yet to arrive
 		}
@@ -130,7 +134,8 @@ func (g *Group) receive(from *peer, e envelope) {
 }
 
 // screen applies the rules that Raft lacks, and reports whether it should see the message.
-func (g *Group) screen(from *peer, m *raftpb.Message) bool {
+func (g *Group) screen(from *peer, e envelope) bool {
+	m := e.message
 	if !raft.IsResponseMsg(m.GetType()) && g.historian.mayBeRival(from.name) {
 		g.verifier.pollAll() // to learn whether it is one, and which history the other voters have
 		return false
@@ -151,7 +156,7 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 		g.elector.invitedTo = m.GetTerm() + 1
 		g.elector.noteHandOver(from)
 	case raftpb.MsgApp:
-		if g.historian.contradictsCommitted(m) {
+		if g.historian.contradictsCommitted(m) || g.historian.matchesFalsely(m, e.restartID) {
 			g.historian.noteFork(g.verifier.answer(from.name))
 			g.eraser.erase("its leader has another history")
 			return false
@@ -183,7 +188,8 @@ func (g *Group) tend() bool {
 	switch {
 	case g.lead != nil:
 		return g.replicator.tendLeadership() || g.snapshotter.incoming != nil // which holds one of the node's few places until it times out
-	case g.verifier.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0 && !g.eraser.abandoned() && len(g.host.unfiled[g.id]) == 0 && !g.log.head.Forked:
+	case g.verifier.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0 && !g.eraser.abandoned() &&
+		len(g.host.unfiled[g.id]) == 0 && !g.log.head.Forked:
 		g.eraser.eraseKeysToo("it is placed elsewhere", nil)
 		return false
 	case g.leader != nil && !g.leader.up():
@@ -199,12 +205,15 @@ func (g *Group) tend() bool {
 
 // publish tells the state machine and the host of any change in the replica's standing.
 func (g *Group) publish() {
-	s := Status{Ready: g.verifier.sound && g.holder.serving() && !g.snapshotter.installing && !g.eraser.erasing, RaftTerm: g.term()}
+	s := Status{Ready: g.verifier.sound && g.holder.serving() && !g.snapshotter.installing &&
+		!g.eraser.erasing, RaftTerm: g.term()}
 	if g.leader != nil {
 		s.Leader = g.leader.name
 	} else if g.lead != nil {
 		s.Leader = g.host.name
-		s.Leading = s.Ready && g.applied.Term == g.term() && g.verifier.owed.term == 0
+		// An earlier leader's Restart may have settled what is owed, though this one's own is yet to end that history.
+		restarting := g.verifier.owed.term != 0 || g.lead.restarted && g.applied.RestartTerm != g.term()
+		s.Leading = s.Ready && g.applied.Term == g.term() && !restarting
 	}
 	if s != g.status {
 		g.status = s

@@ -22,7 +22,8 @@ type fitness struct {
 	commit   uint64 // at that time
 }
 
-// reviewFitness runs before each round of heartbeats. A replica lags if it has not applied what was committed at the round before.
+// reviewFitness runs before each round of heartbeats. A replica lags if it has not applied what was committed at the
+// round before.
 func (h *Host) reviewFitness() {
 	for _, g := range h.sorted {
 		// The directory's leader has little to do, and a new one costs the region a lease's renewal. So it may be slow.
@@ -41,9 +42,11 @@ func (h *Host) reviewFitness() {
 // handicapsFor lists what a peer should know. While all is well that is nothing.
 func (h *Host) handicapsFor(p *peer) (list []*replicapb.Handicap) {
 	for _, g := range h.sorted {
-		if own := g.elector.fitness.handicap; (own != handicap{} || g.elector.fitness.lagging) && slices.Contains(g.placement, p.name) {
+		if own := g.elector.fitness.handicap; (own != handicap{} || g.elector.fitness.lagging) &&
+			slices.Contains(g.placement, p.name) {
 			declared := &replicapb.Handicap{
-				Group: uint32(g.id), DiskFull: own.diskFull, NearlyFull: own.nearlyFull, LinkFaults: own.linkFaults, Slow: own.slow, Lagging: g.elector.fitness.lagging,
+				Group: uint32(g.id), DiskFull: own.diskFull, NearlyFull: own.nearlyFull, LinkFaults: own.linkFaults,
+				Slow: own.slow, Lagging: g.elector.fitness.lagging,
 			}
 			list = append(list, declared)
 		}
@@ -69,7 +72,10 @@ func (el *elector) candidateOn(p *peer) candidate {
 	declared := p.handicaps[el.id]
 	return candidate{
 		name: p.name, first: slices.Index(el.placement, p.name) == 0, lagging: declared.GetLagging(),
-		handicap: handicap{unable: p.stalled, diskFull: declared.GetDiskFull(), nearlyFull: declared.GetNearlyFull(), linkFaults: declared.GetLinkFaults(), slow: declared.GetSlow()},
+		handicap: handicap{
+			unable: p.stalled, diskFull: declared.GetDiskFull(), nearlyFull: declared.GetNearlyFull(),
+			linkFaults: declared.GetLinkFaults(), slow: declared.GetSlow(),
+		},
 	}
 }
 
@@ -129,7 +135,9 @@ func (el *elector) tendHandOver() bool {
 	if h.now-el.returnedAt > returnsLast {
 		el.returns = 0
 	}
-	next, why := chooseSuccessor(own, el.reviewClaims(own), backoff{failures: l.failures, returns: el.returns, idle: h.turnaround.mean == 0})
+	next, why := chooseSuccessor(own, el.reviewClaims(own), backoff{
+		failures: l.failures, returns: el.returns, idle: h.turnaround.mean == 0,
+	})
 	if why == noClaim || h.now < l.handOverAt {
 		return true
 	}
@@ -152,7 +160,9 @@ func (el *elector) callOffHandOver() {
 }
 
 func (el *elector) beginHandOver(to *peer) {
-	el.lead.successor, el.lead.handOverBy, el.lead.invited = to, el.host.now+handOverTime, false
+	el.lead.successor = to
+	el.lead.handOverBy = el.host.now + handOverTime
+	el.lead.invited = false
 	el.wake()
 	el.pipeline.touch()
 }
@@ -163,9 +173,9 @@ func (el *elector) handOver() {
 	l := el.lead
 	if l != nil && l.successor != nil && len(l.proposals)+len(l.barriers) == 0 && el.applied.Index == el.log.last().index {
 		if !l.invited {
-			// Under load most of the time has gone on those proposals. To give up now and take new ones would race with the election.
-			// The time is renewed only once. Raft forgets the transfer at each resetProgress, and those may repeat until
-			// the leader appends an entry, which it cannot do while it hands over.
+			// Under load most of the time has gone on those proposals. To give up now and take new ones would race with
+			// the election. The time is renewed only once. Raft forgets the transfer at each resetProgress, and those
+			// may repeat until the leader appends an entry, which it cannot do while it hands over.
 			l.handOverBy, l.invited = el.host.now+handOverTime, true
 		}
 		el.node.TransferLeader(l.successor.id)

@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
 // Every replica must apply an entry in the same way, so one that cannot read what an entry needs may not guess. It is
-// held: it goes back to its last checkpoint, applies nothing and answers no client. It still takes entries and votes, so
-// the group keeps its quorum, and it still gives other replicas what they ask for. Once repair.go has mended it, it
+// held: it goes back to its last checkpoint, applies nothing and answers no client. It still takes entries and votes,
+// so the group keeps its quorum, and it still gives other replicas what they ask for. Once repair.go has mended it, it
 // applies its log again from the checkpoint. The node's other groups notice none of this.
 
 // holding is what a replica keeps of being held.
@@ -21,12 +22,15 @@ type holding struct {
 	// spoiled says that its keys and its state machine may have half of a batch, or disagree.
 	spoiled   bool
 	rewinding bool
-	// failedOn is the proposal that it could not apply, if that is why. firstTime says that it has never applied that one.
+	// failedOn is the proposal that it could not apply, if that is why. firstTime says that it has never applied that
+	// one.
 	failedOn  proposalID
 	firstTime bool
-	// stateless says that its state is of no use, so only a snapshot can mend it: its applied index cannot be read, or see void.go and erase.go.
+	// stateless says that its state is of no use, so only a snapshot can mend it: its applied index cannot be read, or
+	// see void.go and erase.go.
 	stateless bool
-	// shown is the most that it had applied. It is not ready before it is there again, so that no read goes back in time.
+	// shown is the most that it had applied. It is not ready before it is there again, so that no read goes back in
+	// time.
 	shown uint64
 	// stopAt, unless zero, is an index at which it is to make a checkpoint before it goes on. See merge.go.
 	stopAt uint64
@@ -57,7 +61,9 @@ func (hd *holder) hold(cause error) {
 		return
 	}
 	hd.logger().Error("the replica applies nothing until it is repaired", "error", cause)
-	hd.held, hd.spoiled, hd.stopAt = cause, true, 0
+	hd.held = cause
+	hd.spoiled = true
+	hd.stopAt = 0
 	hd.repairer.repair.at, hd.repairer.repair.pause = 0, 0
 	hd.publish()
 }
@@ -87,7 +93,8 @@ func (hd *holder) backlogged() bool {
 // that needed it is void.
 func (hd *holder) resume(left []*engine.Damage) bool {
 	cause, _ := errors.AsType[*engine.Damage](hd.held)
-	if cause == nil || hd.spoiled || hd.stateless || hd.boundByPromise() || slices.ContainsFunc(left, sameKey(cause)) && !hd.excused() {
+	if cause == nil || hd.spoiled || hd.stateless || hd.boundByPromise() ||
+		slices.ContainsFunc(left, sameKey(cause)) && !hd.excused() {
 		return false
 	}
 	hd.logger().Info("the replica goes on from its last checkpoint", "index", hd.checkpointer.sealed.applied.Index)
@@ -118,28 +125,29 @@ func (hd *holder) rewind() {
 	hd.rewinding = true
 	hd.whenIdle(func() {
 		// It reads from the last checkpoint that is durable, so that retire.go can carry all after that forward.
-		older, reader := hd.log.from(max(hd.checkpointer.saved, hd.log.head.BaseIndex)+1), hd.host.logs.reader()
-		hd.occupy(hd.host.m.Go, func() error { reader.fill(older); return nil }, func(error) {
+		older, reader := hd.log.from(max(hd.checkpointer.saved, hd.log.head.BaseIndex)+1), hd.host.logs.Reader()
+		hd.occupy(hd.host.m.Go, func() error { reader.Fill(older); return nil }, func(error) {
 			hd.whenIdle(func() { hd.rewindWith(older) })
 		})
 	})
 }
 
-func (hd *holder) rewindWith(older *fragment) {
+func (hd *holder) rewindWith(older *wal.Fragment) {
 	if hd.eraser.erasing || hd.snapshotter.installing || !hd.rewinding {
 		return
 	}
 	hd.stopRaft()
 	hd.keys.Rewind()
 	hd.shown, hd.applied = max(hd.shown, hd.applied.Index), hd.checkpointer.sealed.applied
-	if hd.loadLog(older); hd.verifier.compared {
+	hd.loadLog(older)
+	if hd.verifier.compared {
 		hd.startRaft()
 	}
 	hd.publish()
 	hd.occupy(hd.host.m.Go, hd.state.Load, hd.loaded)
 }
 
-func (hd *holder) loadLog(older *fragment) {
+func (hd *holder) loadLog(older *wal.Fragment) {
 	if !hd.log.load(hd.applied, older) {
 		hd.logger().Error("the log is damaged; other replicas will supply what cannot be read")
 		hd.distrustLog()

@@ -11,6 +11,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/call"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/limits"
@@ -81,7 +82,7 @@ type Host struct {
 	folder     *folder
 	reserve    *reserve
 	store      *storage.Store
-	logs       *logStore
+	logs       *wal.Log
 	syncer     syncer
 	watermark  watermark
 	disks      diskRecords
@@ -191,7 +192,7 @@ func (h *Host) Place(id GroupID, nodes []string) {
 		if h.closed || !slices.Contains(nodes, h.name) {
 			return
 		}
-		g = h.openGroup(storedReplica{log: h.logs.logOfUnseen(id), applied: &replicapb.Applied{}})
+		g = h.openGroup(storedReplica{log: logOfUnseen(id, h.logs), applied: &replicapb.Applied{}})
 	}
 	if len(nodes) == 0 || slices.Equal(g.placement, nodes) {
 		return
@@ -336,7 +337,7 @@ func (h *Host) add(g *Group) {
 
 func (h *Host) remove(g *Group) {
 	delete(h.groups, g.id)
-	h.leftAt[g.id] = h.logs.last().number
+	h.leftAt[g.id] = h.logs.LastSegment()
 	h.sorted = slices.DeleteFunc(slices.Clone(h.sorted), func(other *Group) bool { return other == g })
 }
 

@@ -2,15 +2,16 @@ package replica
 
 import "go.etcd.io/raft/v3/raftpb"
 
-// A job ends once it has written mostJobBytes, but only between two entries, and one entry may be as large as its
-// state machine is: a takeover hands over every tenant of its shard. All shards apply theirs at the same moment, and
-// nothing in an entry says that it is one. So a state machine declares the most memory that an entry may need,
-// and each of its jobs reserves that much of Config.JobBytes. A job whose entries are large themselves reserves for those.
+// A job ends once it has written mostJobBytes, but only between two entries, and one entry may be as large as its state
+// machine is: a takeover hands over every tenant of its shard. All shards apply theirs at the same moment, and nothing
+// in an entry says that it is one. So a state machine declares the most memory that an entry may need, and each of its
+// jobs reserves that much of Config.JobBytes. A job whose entries are large themselves reserves for those.
 //
 // Half of that memory is shared out evenly, and a group that stays within its share never waits. So the rule
 // costs an ordinary cluster nothing. The larger groups take turns in the other half.
 
-// jobCopies is about how often a job holds an entry's bytes: in a record or the ledger, in a log, and on the way to each.
+// jobCopies is about how often a job holds an entry's bytes: in a record or the ledger, in a log, and on the way to
+// each.
 const jobCopies = 4
 
 // SetJobBytes declares the most memory that applying one entry may need.
@@ -42,9 +43,9 @@ func (ap *applier) awaitsMemory() bool {
 	return ap.checkpointer.awaitsCheckpoints() || ap.awaitsLargeJobs()
 }
 
-// lacksMemoryFor reports whether a follower should decline a large message for now. Each group may have a backlog of its own, but
-// a node that applies more slowly than its leaders would otherwise hold one for each. A replica that is held
-// takes what it is sent, since the entry that ends its hold may come after this one.
+// lacksMemoryFor reports whether a follower should decline a large message for now. Each group may have a backlog of
+// its own, but a node that applies more slowly than its leaders would otherwise hold one for each. A replica that is
+// held takes what it is sent, since the entry that ends its hold may come after this one.
 //
 // Only what will be applied without any further entry counts, so the wait always ends.
 func (g *Group) lacksMemoryFor(entries []*raftpb.Entry) bool {
@@ -53,7 +54,8 @@ func (g *Group) lacksMemoryFor(entries []*raftpb.Entry) bool {
 		return false
 	}
 	for _, other := range h.sorted {
-		if len(other.applier.committed) == 0 || other.holder.held != nil || other.holder.spoiled || other.holder.stopAt != 0 || other.eraser.erasing {
+		if len(other.applier.committed) == 0 || other.holder.held != nil || other.holder.spoiled ||
+			other.holder.stopAt != 0 || other.eraser.erasing {
 			continue
 		}
 		for _, e := range other.log.recent {

@@ -11,12 +11,13 @@ import (
 	"tidewell.dev/homeport/internal/core/storage/segments"
 )
 
-// A snapshot may have a stand-in for a value of which the receiver has the last copy. The receiver cannot store its value in the stand-in's
-// place, since all replicas must have the same state. Nor can it refuse the snapshot until the leader has put the value there: that takes a
-// quorum, and the leader may have none without this replica.
+// A snapshot may have a stand-in for a value of which the receiver has the last copy. The receiver cannot store its
+// value in the stand-in's place, since all replicas must have the same state. Nor can it refuse the snapshot until the
+// leader has put the value there: that takes a quorum, and the leader may have none without this replica.
 //
-// So it keeps the value beside the state, by its checksum, in the keys that the snapshot is written to. Searches find it there (recall).
-// It is carried over whenever the keys are replaced, and goes with the first checkpoint whose state has no stand-ins.
+// So it keeps the value beside the state, by its checksum, in the keys that the snapshot is written to. Searches find
+// it there (recall). It is carried over whenever the keys are replaced, and goes with the first checkpoint whose state
+// has no stand-ins.
 
 func (id GroupID) lastCopyKey(sum engine.Checksum) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(id.key('t'), sum.Size), sum.CRC)
@@ -27,7 +28,8 @@ func (id GroupID) lastCopies() (start, end []byte) { return id.key('t'), id.key(
 // lastCopies names, by lastCopyKey, the values that a snapshot's receiver is to keep.
 type lastCopies map[string]*engine.Damage
 
-// write comes after the last key of the state. It reads each value again, so that no number of them can fill the memory. It blocks.
+// write comes after the last key of the state. It reads each value again, so that no number of them can fill the
+// memory. It blocks.
 func (l lastCopies) write(rr *repairer, to *segments.Builder) error {
 	for _, key := range slices.Sorted(maps.Keys(l)) {
 		value := rr.recall(l[key].Key, l[key].Checksum)

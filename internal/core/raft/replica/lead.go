@@ -57,7 +57,8 @@ type follower struct {
 	wantsSnapshot bool
 	// sentWhole says that the last chunk of a snapshot has gone, and no word has come that it was installed.
 	sentWhole bool
-	// askedAt is when the latest roll call that it answered was made, and followedAt the latest that it answered as a follower.
+	// askedAt is when the latest roll call that it answered was made, and followedAt the latest that it answered as a
+	// follower.
 	askedAt, followedAt machine.Instant
 }
 
@@ -72,7 +73,10 @@ type replicator struct {
 func (rep *replicator) beginLeadership() {
 	rep.logger().Debug("leading", "term", rep.term())
 	last := rep.log.last().index
-	rep.lead = &leadership{began: rep.host.m.Now(), followers: map[string]*follower{}, recentCommit: last, nextRecentCommit: last, reached: map[string]uint64{}}
+	rep.lead = &leadership{
+		began: rep.host.m.Now(), followers: map[string]*follower{}, recentCommit: last, nextRecentCommit: last,
+		reached: map[string]uint64{},
+	}
 	rep.lead.forks = map[string]heardFork{}
 	for _, node := range rep.others() {
 		rep.lead.reached[node] = rep.log.head.Commit // a guess, which is right for a leader that has just stopped
@@ -150,7 +154,9 @@ func (rep *replicator) hearFollower(from *peer, e envelope) bool {
 			rep.resetProgress(from.name)
 		}
 		f := rep.follower(from.name)
-		f.commit, f.sound, f.wantsSnapshot = m.GetCommit(), e.sound, e.wantsSnapshot
+		f.commit = m.GetCommit()
+		f.sound = e.sound
+		f.wantsSnapshot = e.wantsSnapshot
 		return m.GetIndex() <= rep.log.last().index
 	case raftpb.MsgPreVote:
 		rep.remind(from.name)
@@ -245,12 +251,16 @@ func (rep *replicator) tendLeadership() bool {
 }
 
 func (rep *replicator) caughtUp(node string) bool {
-	return node == rep.host.name || rep.host.Up(node) && rep.follower(node).sound && rep.progress(node).Match >= rep.lead.recentCommit
+	return node == rep.host.name ||
+		rep.host.Up(node) && rep.follower(node).sound && rep.progress(node).Match >= rep.lead.recentCommit
 }
 
 func (rep *replicator) settled() bool {
-	if rep.lead == nil || !rep.status.Leading || !rep.memberKeeper.asPlaced() || rep.memberKeeper.membershipSync > rep.host.syncer.durable {
+	if rep.lead == nil || !rep.status.Leading || !rep.memberKeeper.asPlaced() ||
+		rep.memberKeeper.membershipSync > rep.host.syncer.durable {
 		return false
 	}
-	return !slices.ContainsFunc(rep.placement, func(node string) bool { return !rep.caughtUp(node) || !rep.prover.knownCurrent(node) })
+	return !slices.ContainsFunc(rep.placement, func(node string) bool {
+		return !rep.caughtUp(node) || !rep.prover.knownCurrent(node)
+	})
 }

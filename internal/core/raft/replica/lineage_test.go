@@ -68,9 +68,9 @@ func TestAReplicaThatHasOnlyItsLineageLeftErasesNobody(t *testing.T) {
 	g.log.saveHeadWith(g.applied)
 	c.write(1)
 	c.settle()
-	first, path := g.log.slot(foundingIndex).at, a.host.logs.path
+	first, path := g.log.slot(foundingIndex).At, a.host.logs.Path
 	c.powerCycle(func() {
-		a.file(t, path(first.segment))[first.offset+first.size-1] ^= 1
+		a.file(t, path(first.Segment))[first.Offset+first.Size-1] ^= 1
 		a.spoilFooters(t)
 		for _, manifest := range a.files(t, storeFolder, "MANIFEST-") {
 			clear(a.file(t, manifest))
@@ -136,6 +136,42 @@ func TestARivalsEntriesAreRescuedThoughTheGroupHasUsedTheirTerms(t *testing.T) {
 
 // a's own voters have left the group, so they can never outvote it.
 func TestARivalWhoseVotersHaveLeftGivesWayToTheGroup(t *testing.T) {
+	c := rivalOnFormerVoters(t)
+	c.heal()
+	c.place(0, "d", "a", "e")
+	c.settle()
+}
+
+// Of a's own voters one has left the group and one follows it, which makes no majority against a either.
+func TestARivalWhoseVotersHaveLeftOrGoneOverGivesWayToTheGroup(t *testing.T) {
+	c := rivalOnFormerVoters(t)
+	a, b, third := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.wipe(b, third)
+	c.heal()
+	c.isolate(a)
+	c.place(0, "d", "a", "b")
+	c.start(b, third)
+	c.await("b's return", time.Minute, func() bool { return b.lists[0] != nil && b.lists[0].group.Status().Ready })
+	c.heal()
+	c.settle()
+}
+
+// a's last voters raised its term as they compared logs, and then left. The group never hears of that term.
+func TestARivalWhoseVotersHaveLeftGivesWayThoughItsTermIsLater(t *testing.T) {
+	c := rivalOnFormerVoters(t)
+	left, rival := c.nodes[1:3], c.node("a").lists[0].group
+	c.wipe(left...)
+	rival.stopRaft()
+	rival.log.adoptTerm(rival.term() + 1<<20)
+	rival.startRaft()
+	c.heal()
+	c.place(0, "d", "a", "e")
+	c.start(left...)
+	c.settle()
+}
+
+// rivalOnFormerVoters moves a group from a, b and c to d, a and e. The first three, cut off, then restart it on old disks.
+func rivalOnFormerVoters(t *testing.T) *cluster {
 	c := newCluster(t, 1, 5, 1)
 	a, b, third, d, e := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3], c.nodes[4]
 	c.place(0, "a", "b", "c")
@@ -162,7 +198,61 @@ func TestARivalWhoseVotersHaveLeftGivesWayToTheGroup(t *testing.T) {
 	c.placements[0] = []string{"a", "b", "c"} // as the two had last heard
 	c.start(a, third)
 	c.await("a rival history", time.Minute, func() bool { return len(a.lists[0].group.Lineage()) == 2 })
-	c.heal()
-	c.place(0, "d", "a", "e")
+	return c
+}
+
+// Copies of a group's nodes can lead the very terms that the originals do. A replica's last entry may then have the
+// index and term of one of its leader's, though it lacks the leader's Restart (bug 392).
+func TestAReplicaWhoseLogOnlySeemsToMatchIsErased(t *testing.T) { wantFalseMatchErased(t, 1) }
+
+// Release 0.1.0 recorded no index for a Restart (bug 501).
+func TestAnUpgradedReplicaWhoseLogOnlySeemsToMatchIsErased(t *testing.T) { wantFalseMatchErased(t, 0) }
+
+func wantFalseMatchErased(t *testing.T, recordedIndexes int) {
+	c := running(t, 3, 1)
+	c.kill(c.nodes...)
+	c.start(c.nodes...)
+	c.write(3)
 	c.settle()
+	leader, rival := c.leader(0).group, c.node("c")
+	if leader.host == rival.host {
+		rival = c.node("b")
+	}
+	applied := rival.lists[0].group.applied
+	applied.Lineage = applied.Lineage[:1]
+	applied.LineageIndexes = applied.LineageIndexes[:recordedIndexes]
+
+	c.write(3)
+	c.settle()
+	if got := rival.lists[0].group.History(); got != leader.History() {
+		t.Fatalf("it follows its leader in history %x, want %x", got, leader.History())
+	}
+}
+
+// A rival is elected by voters that have no report of it yet. It heeds none of their answers, so it commits nothing.
+// They must give it up, though it never says that it is Leading (bug 393).
+func TestARivalThatIsElectedUnawaresIsGivenUp(t *testing.T) {
+	c := running(t, 3, 1)
+	c.settle()
+	a := c.node("a")
+	rival := a.lists[0].group
+	history := rival.History()
+	c.isolate(a)
+	_ = rival.node.Propose(nil) // so that its log is the best
+	rival.pipeline.touch()
+	c.Run(10 * time.Millisecond)
+	rival.applied.Lineage = []uint64{history + 2}
+	rival.replicator.yieldToTerm(rival.term() + 1)
+	c.Run(10 * time.Millisecond)
+	clear(c.node("b").lists[0].group.verifier.reports)
+	clear(c.node("c").lists[0].group.verifier.reports)
+	c.heal()
+	_ = rival.node.Campaign()
+	rival.pipeline.touch()
+	c.await("the rival's election", time.Second, func() bool { return rival.lead != nil })
+
+	c.write(1)
+	if !slices.Contains(c.leader(0).group.Lineage(), history) {
+		t.Fatal("the group went on in the rival's history")
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -124,17 +125,17 @@ func (p *peer) flush() {
 }
 
 func (h *Host) receiveBatch(from machine.Sender, body []byte) {
-	d := decoder{rest: body}
+	d := codec.Decoder{Rest: body}
 	p := h.peers[raftID(from.Name)]
-	if p == nil || p.bootID != from.BootID || !p.admitsUs || d.fixed() != h.m.Self().BootID {
+	if p == nil || p.bootID != from.BootID || !p.admitsUs || d.Fixed() != h.m.Self().BootID {
 		return
 	}
 	p.hear()
 	var message raftpb.Message
-	for len(d.rest) > 0 {
-		e := d.envelope(&message)
+	for len(d.Rest) > 0 {
+		e := decodeEnvelope(&d, &message)
 		switch g := h.groups[e.group]; {
-		case d.bad:
+		case d.Bad:
 			h.m.Log().Warn("dropped a malformed batch of Raft messages", "from", from.Name)
 		case g == nil:
 			h.reportNoReplica(p, e)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 )
 
 // position names an entry.
@@ -21,10 +22,10 @@ func (p position) before(q position) bool {
 // host's next sync.
 type raftLog struct {
 	id    GroupID
-	store *logStore
+	store *wal.Log
 	head  *replicapb.Head
 
-	slots       []slot                  // one for each entry after the base
+	slots       []wal.Slot              // one for each entry after the base
 	recent      []*raftpb.Entry         // the last entries, at least all that are not applied or not written
 	recentBytes int                     // of their data
 	memberships []*replicapb.Membership // in entries that are not applied
@@ -32,20 +33,16 @@ type raftLog struct {
 	voids       []void                  // likewise
 	// state has the membership, the lineage and the summary that were last saved. See saveHeadWith.
 	state *replicapb.Applied
-	// scraps are damaged records, which may have been this log's. They are kept until the replica is sound. See scraps.go.
-	scraps []scrap
+	// scraps are damaged records, which may have been this log's. They are kept until the replica is sound. See
+	// scraps.go.
+	scraps []wal.Scrap
 	// fragments lie beyond a gap. See gap.go.
-	fragments []*fragment
+	fragments []*wal.Fragment
 	// unreadable is the last entry that Raft has failed to read. A follower that needs it is sent a snapshot.
 	unreadable uint64
 }
 
-type slot struct {
-	term uint64
-	at   location
-}
-
-func newRaftLog(id GroupID, store *logStore) *raftLog {
+func newRaftLog(id GroupID, store *wal.Log) *raftLog {
 	return &raftLog{id: id, store: store, head: &replicapb.Head{}}
 }
 
@@ -53,10 +50,10 @@ func (l *raftLog) last() position {
 	if len(l.slots) == 0 {
 		return position{l.head.BaseTerm, l.head.BaseIndex}
 	}
-	return position{l.slots[len(l.slots)-1].term, l.head.BaseIndex + uint64(len(l.slots))}
+	return position{l.slots[len(l.slots)-1].Term, l.head.BaseIndex + uint64(len(l.slots))}
 }
 
-func (l *raftLog) slot(index uint64) slot { return l.slots[index-l.head.BaseIndex-1] }
+func (l *raftLog) slot(index uint64) wal.Slot { return l.slots[index-l.head.BaseIndex-1] }
 
 func (l *raftLog) holds(p position) bool {
 	term, err := l.Term(p.index)
@@ -67,18 +64,20 @@ func (l *raftLog) holds(p position) bool {
 func (l *raftLog) append(entries []*raftpb.Entry) {
 	l.cut(entries[0].GetIndex())
 	for _, e := range entries {
-		l.slots = append(l.slots, slot{term: e.GetTerm(), at: l.store.writeEntry(l.id, e, l.last().term)})
+		l.slots = append(l.slots, wal.Slot{Term: e.GetTerm(), At: l.store.WriteEntry(l.id.inLog(), e, l.last().term)})
 	}
 	unapplied := len(l.restarts)
-	if l.remember(entries); len(l.restarts) > unapplied {
+	l.remember(entries)
+	if len(l.restarts) > unapplied {
 		l.noteLastRestart()
 	}
 }
 
-// noteLastRestart has every later head name the log's last Restart, applied or not. If damage took that entry, the entries
-// after it would otherwise pass for those of the history before, which may have used the same terms (restartIDs in gap.go).
+// noteLastRestart has every later head name the log's last Restart, applied or not. If damage took that entry, the
+// entries after it would otherwise pass for those of the history before, which may have used the same terms (restartIDs
+// in gap.go).
 func (l *raftLog) noteLastRestart() {
-	if l.head.RestartId = lastRestartID(l.state.GetLineage()); len(l.restarts) > 0 {
+	if l.head.RestartId = wal.LastRestartID(l.state.GetLineage()); len(l.restarts) > 0 {
 		l.head.RestartId = l.restarts[len(l.restarts)-1].restartID
 	}
 }
@@ -106,7 +105,8 @@ func (l *raftLog) cut(index uint64) {
 	l.slots = l.slots[:keep]
 	l.memberships = slices.DeleteFunc(l.memberships, func(r *replicapb.Membership) bool { return r.Index >= index })
 	unapplied := len(l.restarts)
-	if l.restarts = slices.DeleteFunc(l.restarts, func(r loggedRestart) bool { return r.index >= index }); len(l.restarts) < unapplied {
+	l.restarts = slices.DeleteFunc(l.restarts, func(r loggedRestart) bool { return r.index >= index })
+	if len(l.restarts) < unapplied {
 		l.noteLastRestart()
 	}
 	l.voids = slices.DeleteFunc(l.voids, func(v void) bool { return v.index >= index })
@@ -114,7 +114,7 @@ func (l *raftLog) cut(index uint64) {
 
 // release notes what is applied, and lets go of the memory of the entries up to unneeded that can be read back.
 func (l *raftLog) release(applied, unneeded uint64) {
-	for i := l.firstRecent(); i <= unneeded && l.store.readable(l.slot(i).at); i++ {
+	for i := l.firstRecent(); i <= unneeded && l.store.Readable(l.slot(i).At); i++ {
 		l.recentBytes -= len(l.recent[0].GetData())
 		l.recent[0], l.recent = nil, l.recent[1:]
 	}
@@ -125,8 +125,9 @@ func (l *raftLog) release(applied, unneeded uint64) {
 
 // backlogOver reports whether the committed entries after applied hold more than so many bytes.
 //
-// It is asked for every append, so it must not visit the backlog itself. A follower with 8 MiB of small entries to apply
-// would spend more of its time on that than on applying them. It visits the few entries before and after the backlog instead.
+// It is asked for every append, so it must not visit the backlog itself. A follower with 8 MiB of small entries to
+// apply would spend more of its time on that than on applying them. It visits the few entries before and after the
+// backlog instead.
 func (l *raftLog) backlogOver(applied uint64, bytes int) bool {
 	first, committed := l.firstRecent(), min(l.head.Commit, l.last().index)
 	if l.recentBytes <= bytes || committed <= applied {
@@ -144,17 +145,19 @@ func (l *raftLog) firstRecent() uint64 { return l.last().index + 1 - uint64(len(
 // restartAt drops every entry, and has the log go on after base.
 func (l *raftLog) restartAt(base *replicapb.Applied) {
 	l.giveUp(l.fragments...)
-	l.store.writeMark(recordClear, l.id)
+	l.store.Clear(l.id.inLog())
 	l.rebase(base)
 }
 
 // giveUp drops some of the log's fragments. If the group does not have their writes, they go to its ledger (rescue.go).
-func (l *raftLog) giveUp(fragments ...*fragment) {
+func (l *raftLog) giveUp(fragments ...*wal.Fragment) {
 	for _, f := range fragments {
-		l.adoptTerm(f.last().term) // so that no entry which takes the place of one of them has its term
+		l.adoptTerm(f.LastTerm()) // so that no entry which takes the place of one of them has its term
 	}
 	l.keep(givenUp, fragments...)
-	l.fragments = slices.DeleteFunc(slices.Clone(l.fragments), func(f *fragment) bool { return slices.Contains(fragments, f) })
+	l.fragments = slices.DeleteFunc(slices.Clone(l.fragments), func(f *wal.Fragment) bool {
+		return slices.Contains(fragments, f)
+	})
 	l.keepFragments()
 }
 
@@ -163,7 +166,9 @@ func (l *raftLog) giveUp(fragments ...*fragment) {
 func (l *raftLog) rebase(base *replicapb.Applied) {
 	l.cut(l.head.BaseIndex + 1)
 	l.unreadable = 0
-	l.head.BaseIndex, l.head.BaseTerm, l.head.Commit = base.Index, base.Term, base.Index
+	l.head.BaseIndex = base.Index
+	l.head.BaseTerm = base.Term
+	l.head.Commit = base.Index
 	l.saveHeadWith(base)
 }
 
@@ -177,10 +182,10 @@ func (l *raftLog) alignWith(applied *replicapb.Applied) {
 	case l.hasGap() && at.index > l.head.BaseIndex:
 		l.skipGapTo(applied)
 	case at.index < l.head.BaseIndex: // the store is too old for the log
-		l.keep(givenUp, &fragment{slots: l.slots})
+		l.keep(givenUp, &wal.Fragment{Slots: l.slots})
 		l.restartAt(applied)
 	default:
-		l.keep(replaced, &fragment{slots: l.slots})
+		l.keep(replaced, &wal.Fragment{Slots: l.slots})
 		l.restartAt(applied)
 	}
 	l.head.Commit = max(l.head.Commit, at.index)
@@ -188,26 +193,28 @@ func (l *raftLog) alignWith(applied *replicapb.Applied) {
 	l.head.Commit = min(max(l.head.Commit, foundingIndex), l.last().index)
 }
 
-// skipGapTo has the log go on from a checkpoint that lies beyond a gap. The checkpoint may be damaged too, and the entries
-// that it replaces may be the only other replica. So the log keeps those that are known to lead up to it, which a follower
-// can then be sent, and the search of the logs (rebuild.go) takes in the rest.
+// skipGapTo has the log go on from a checkpoint that lies beyond a gap. The checkpoint may be damaged too, and the
+// entries that it replaces may be the only other replica. So the log keeps those that are known to lead up to it, which
+// a follower can then be sent, and the search of the logs (rebuild.go) takes in the rest.
 func (l *raftLog) skipGapTo(checkpoint *replicapb.Applied) {
-	base, kept := position{checkpoint.Term, checkpoint.Index}, []slot(nil)
+	base, kept := position{checkpoint.Term, checkpoint.Index}, []wal.Slot(nil)
 	for base.index > l.head.BaseIndex+1 {
-		i := slices.IndexFunc(l.fragments, func(f *fragment) bool {
+		i := slices.IndexFunc(l.fragments, func(f *wal.Fragment) bool {
 			// One that has been read has been waiting, and its segments may be gone.
-			return f.entries == nil && f.termAt(base.index) == base.term && f.termFollowedBy(base.index) != 0
+			return f.Entries == nil && f.TermAt(base.index) == base.term && f.TermFollowedBy(base.index) != 0
 		})
 		if i < 0 {
 			break
 		}
 		f := l.fragments[i]
-		kept = append(kept, f.slots[base.index-f.first])
-		base = position{f.termFollowedBy(base.index), base.index - 1}
+		kept = append(kept, f.Slots[base.index-f.First])
+		base = position{f.TermFollowedBy(base.index), base.index - 1}
 	}
 	slices.Reverse(kept)
-	l.keep(replaced, append(slices.Clip(l.fragments), &fragment{slots: l.slots})...)
-	l.rebase(&replicapb.Applied{Term: base.term, Index: base.index, Membership: checkpoint.Membership, Lineage: checkpoint.Lineage})
+	l.keep(replaced, append(slices.Clip(l.fragments), &wal.Fragment{Slots: l.slots})...)
+	l.rebase(&replicapb.Applied{
+		Term: base.term, Index: base.index, Membership: checkpoint.Membership, Lineage: checkpoint.Lineage,
+	})
 	l.slots = kept
 }
 
@@ -219,7 +226,7 @@ func (l *raftLog) adoptTerm(term uint64) {
 	}
 }
 
-func (l *raftLog) saveHead() { l.store.writeHead(l) }
+func (l *raftLog) saveHead() { l.store.WriteHead(l.id.inLog(), l.head) }
 
 // saveHeadWith also saves which members and which history the log belongs to. That is in the store, but a replica
 // that could not read it there would be taken for a stranger, and its log erased. Few heads have it,
@@ -229,12 +236,16 @@ func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
 	if len(keys.Summary) == 0 { // They cannot be read or are abandoned, and are still there.
 		keys = l.state
 	}
-	l.state = &replicapb.Applied{Membership: applied.Membership, Lineage: applied.Lineage, Summary: keys.GetSummary(), Reassembled: keys.GetReassembled()}
-	if l.head.State = l.state; !l.hasGap() { // The last Restart may lie in the gap.
+	l.state = &replicapb.Applied{
+		Membership: applied.Membership, Lineage: applied.Lineage, Summary: keys.GetSummary(),
+		Reassembled: keys.GetReassembled(),
+	}
+	l.head.State = l.state
+	if !l.hasGap() { // The last Restart may lie in the gap.
 		l.noteLastRestart()
 	}
 	l.saveHead()
-	l.store.writePadding()
+	l.store.WritePadding()
 	l.saveHead()
 	l.head.State = nil
 }
@@ -244,8 +255,7 @@ func (l *raftLog) erase(keepHead bool) {
 	l.head.CaughtUp = false
 	l.restartAt(&replicapb.Applied{})
 	if !keepHead {
-		l.store.writeMark(recordErase, l.id)
-		delete(l.store.kept, l.id)
+		l.store.Erase(l.id.inLog())
 	}
 }
 
@@ -257,7 +267,7 @@ func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	firstRecent := l.firstRecent()
 	var entries []*raftpb.Entry
 	for i, size := lo, uint64(0); i < hi; i++ {
-		size += uint64(l.slot(i).at.size)
+		size += uint64(l.slot(i).At.Size)
 		if size > maxSize && i > lo {
 			break
 		}
@@ -265,7 +275,7 @@ func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 			entries = append(entries, l.recent[i-firstRecent])
 			continue
 		}
-		e := l.store.readEntry(l.slot(i).at)
+		e := l.store.ReadEntry(l.slot(i).At)
 		if e == nil {
 			l.unreadable = max(l.unreadable, i)
 			return nil, raft.ErrCompacted // the one error that Raft survives
@@ -284,7 +294,7 @@ func (l *raftLog) Term(index uint64) (uint64, error) {
 	case index > l.last().index:
 		return 0, raft.ErrUnavailable
 	}
-	return l.slot(index).term, nil
+	return l.slot(index).Term, nil
 }
 
 func (l *raftLog) FirstIndex() (uint64, error) { return l.head.BaseIndex + 1, nil }

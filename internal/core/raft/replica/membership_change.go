@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 )
 
 // A new membership takes effect at each replica when that replica learns that it is committed. If the
@@ -31,8 +32,9 @@ func (mk *memberKeeper) withholdUncommitted(m *raftpb.Message) {
 // campaigns. b and d believe that they need three votes of four, and c refuses if its log is longer.
 // Once they know what c knows, they need only each other.
 //
-// The log itself can show it too, since a leader proposes a membership only once the last is committed. That matters if every
-// replica has lost its note of the commit, and the longest log is that of a newcomer which does not know that it may stand.
+// The log itself can show it too, since a leader proposes a membership only once the last is committed. That matters if
+// every replica has lost its note of the commit, and the longest log is that of a newcomer which does not know that it
+// may stand.
 func (mk *memberKeeper) learnMembership(r *replicapb.Report) {
 	if mk.node == nil || mk.leader != nil || mk.lead != nil {
 		return
@@ -44,7 +46,10 @@ func (mk *memberKeeper) learnMembership(r *replicapb.Report) {
 	if memberships := mk.log.memberships; len(memberships) > 1 {
 		commit = max(commit, memberships[len(memberships)-2].Index)
 	}
-	if commit > mk.log.head.Commit { // Raft takes a commit index only from a leader, or from the disk as it starts.
+	// A replica that is held applies no membership. It may yet have taken the longest log, and then it must stand.
+	committed, _ := mk.committedMembership()
+	unapplied := mk.holder.held != nil && committed.GetIndex() > mk.membership().GetIndex()
+	if commit > mk.log.head.Commit || unapplied { // Raft takes either only from a leader, or from the disk as it starts.
 		mk.stopRaft()
 		mk.log.head.Commit = commit
 		mk.startRaft()
@@ -55,8 +60,9 @@ func (mk *memberKeeper) learnMembership(r *replicapb.Report) {
 // may know of the commit of a Restart that this one only has in its log.
 func (mk *memberKeeper) sharesHistory(r *replicapb.Report) bool {
 	committed, _ := mk.historian.lineage()
-	mine := lastRestartID(committed)
-	return !r.Suspect && r.RecoveryGeneration.GetNumber() == mk.recoveryGeneration() && mk.historian.holdsRestartID(lastRestartID(r.Lineage)) && (mine == 0 || slices.Contains(r.Lineage, mine))
+	mine := wal.LastRestartID(committed)
+	return !r.Suspect && r.RecoveryGeneration.GetNumber() == mk.recoveryGeneration() &&
+		mk.historian.holdsRestartID(wal.LastRestartID(r.Lineage)) && (mine == 0 || slices.Contains(r.Lineage, mine))
 }
 
 // membershipAnnounced reports whether this replica leads, and most voters know that its membership is committed.
@@ -72,4 +78,17 @@ func (mk *memberKeeper) membershipAnnounced() bool {
 		return mk.replicator.follower(node).commit >= membership.GetIndex()
 	})
 	return 2*len(unaware) < len(membership.GetVoters())
+}
+
+// voterUninformed reports whether some voter's log may lack this leader's membership. A replica that has been removed
+// then answers nobody, but keeps its log, or else one old disk could lose writes:
+//
+//  1. b is away while the group moves from {a, b, c} to {a, b, d}. c erases itself. a and d acknowledge a write.
+//  2. All lose power, and a comes back on a disk from before the move.
+//  3. a and b ask every voter that they know of. None tells of d, so they go on without it.
+func (mk *memberKeeper) voterUninformed() bool {
+	membership, _ := mk.committedMembership()
+	return slices.ContainsFunc(without(membership.GetVoters(), mk.host.name), func(node string) bool {
+		return mk.replicator.progress(node).Match < membership.GetIndex()
+	})
 }

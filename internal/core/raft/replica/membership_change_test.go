@@ -90,9 +90,9 @@ func TestATornWriteAtANewcomerDoesNotStopTheElection(t *testing.T) {
 	c := newcomerWithBothMemberships(t)
 	d := c.node("d")
 	log := d.lists[0].group.log
-	last := log.slots[len(log.slots)-1].at
-	path := d.host.logs.path(last.segment)
-	c.powerCycle(func() { clear(d.file(t, path)[last.offset+last.size:]) })
+	last := log.slots[len(log.slots)-1].At
+	path := d.host.logs.Path(last.Segment)
+	c.powerCycle(func() { clear(d.file(t, path)[last.Offset+last.Size:]) })
 	c.write(1)
 	c.settle()
 }
@@ -151,4 +151,27 @@ func TestARemovedReplicaDoesNotStrandTheOthers(t *testing.T) {
 			c.write(1)
 		})
 	}
+}
+
+// b knows nothing of the move, and a forgets it. Only c can then tell them of d, which has the last writes (bug 391).
+func TestOneOldDiskLosesNothingAfterAMoveThatAVoterMissed(t *testing.T) {
+	c := running(t, 4, 1)
+	c.settle()
+	a, b, d := c.node("a"), c.node("b"), c.node("d")
+	old := a.copyOfDisk()
+	c.kill(b)
+	c.place(0, "a", "b", "d")
+	c.Run(10 * time.Second)
+	c.write(3)
+
+	c.kill(a, c.node("c"), d)
+	a.disk = old
+	c.withheld = true
+	c.start(a, b, c.node("c"))
+	c.wantWaiting(a, b)
+	c.start(d)
+	c.write(1)
+	c.withheld = false
+	c.place(0, "a", "b", "d")
+	c.settle()
 }

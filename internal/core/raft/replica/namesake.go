@@ -16,18 +16,19 @@ import (
 
 // Raft knows a voter by its node's name, but several disks may have run under one name:
 //
-//   - c hangs, and is started again on another machine with an empty disk. The first machine wakes. If both counted as c,
-//     then a with one and b with the other would each be a majority.
-//   - c runs for a while on a copy of its folder, and is then started on the original. The watermark that was left beside
-//     the original still proves it current, though it lacks all that the copy acknowledged.
+//   - c hangs, and is started again on another machine with an empty disk. The first machine wakes. If both counted as
+//     c, then a with one and b with the other would each be a majority.
+//   - c runs for a while on a copy of its folder, and is then started on the original. The watermark that was left
+//     beside the original still proves it current, though it lacks all that the copy acknowledged.
 //
-// Neither disk can tell by itself, so its peers must. A disk that is not proved current takes a new ID (watermark.go), which
-// heartbeats carry. Each node records the latest ID of every peer, durably, before it hears that peer, and never hears an earlier one again.
-// An unproved replica compares logs with all the other voters before it counts (absent.go). So by then they have all stopped hearing
-// its predecessor, and their reports cover all that the predecessor helped to commit.
+// Neither disk can tell by itself, so its peers must. A disk that is not proved current takes a new ID (watermark.go),
+// which heartbeats carry. Each node records the latest ID of every peer, durably, before it hears that peer, and never
+// hears an earlier one again. An unproved replica compares logs with all the other voters before it counts (absent.go).
+// So by then they have all stopped hearing its predecessor, and their reports cover all that the predecessor helped to
+// commit.
 //
-// IDs are ordered, so that two successors cannot each win one voter. Heartbeats pass the records on, so that a voter which
-// is new, or has lost its own disk, knows what the others do.
+// IDs are ordered, so that two successors cannot each win one voter. Heartbeats pass the records on, so that a voter
+// which is new, or has lost its own disk, knows what the others do.
 
 // diskID is one disk's claim to a node's name. The zero value precedes all others.
 type diskID struct {
@@ -49,7 +50,8 @@ type diskRecords struct {
 	saving          bool
 	saveAt          ticks // no sooner, after a failure
 
-	// outdatedBy is a later disk than this node's own, or zero. The node hears nobody until it has taken an ID above that.
+	// outdatedBy is a later disk than this node's own, or zero. The node hears nobody until it has taken an ID above
+	// that.
 	outdatedBy diskID
 	// silentUntil is the sync which records that its own disk was outdated.
 	silentUntil uint64
@@ -79,12 +81,14 @@ func (r *diskRecords) encode() []byte {
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
-// loadDiskRecords finds none in a file that is missing or damaged. The disk then has no ID, and so is not proved current.
+// loadDiskRecords finds none in a file that is missing or damaged. The disk then has no ID, and so is not proved
+// current.
 func (h *Host) loadDiskRecords() {
 	h.disks = diskRecords{latest: map[string]diskRecord{}}
 	data, err := durable.ReadFile(h.config.FS, h.folder.path(diskNameFile))
 	file, end := &replicapb.Disks{}, len(data)-crc32.Size
-	if err != nil || end < 0 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) || file.UnmarshalVT(data[:end]) != nil {
+	if err != nil || end < 0 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) ||
+		file.UnmarshalVT(data[:end]) != nil {
 		return
 	}
 	h.disks.revision, h.disks.saved = file.Revision, file.Revision
@@ -119,12 +123,12 @@ func (h *Host) savedDiskRecords(revision uint64, err error) {
 
 func (h *Host) ownDisk() diskID { return h.disks.latest[h.name].diskID }
 
-// DiskGeneration is that of the latest disk of a node that this one has heard of. It is higher for a later disk, unless the calendars
-// went back and nobody remembered the earlier one.
+// DiskGeneration is that of the latest disk of a node that this one has heard of. It is higher for a later disk, unless
+// the calendars went back and nobody remembered the earlier one.
 func (h *Host) DiskGeneration(node string) uint64 { return h.disks.latest[node].generation }
 
-// renameDisk gives this node's disk an ID above another. The calendar only makes it likely that no peer knows a higher one:
-// a peer that did, and came back later, would have this node compare all its logs again.
+// renameDisk gives this node's disk an ID above another. The calendar only makes it likely that no peer knows a higher
+// one: a peer that did, and came back later, would have this node compare all its logs again.
 func (h *Host) renameDisk(above diskID) {
 	h.watermark.disarm()
 	h.watermark.name = h.m.Random() | 1
@@ -158,11 +162,13 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 			h.recordDisk(d.Node, diskIDOf(d))
 		} else if recorded = diskIDOf(d); h.ownDisk().before(recorded) {
 			if p.hasAdmittedUs && !heartbeat.Refusal {
-				// This was meant for the later disk's process, if there is one. Only the peer's refusal of this process says whether it must end.
+				// This was meant for the later disk's process, if there is one. Only the peer's refusal of this process
+				// says whether it must end.
 				p.heartbeat()
 				return false
 			}
-			h.outdate(recorded, heartbeat.Refusal && d.Heard && p.hasAdmittedUs && heartbeat.Hears == h.m.Self().BootID, from.Name)
+			h.outdate(recorded, heartbeat.Refusal && d.Heard && p.hasAdmittedUs && heartbeat.Hears == h.m.Self().BootID,
+				from.Name)
 		}
 	}
 	if heartbeat.Refusal || h.outdated() {
@@ -173,8 +179,9 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 		refusal := &replicapb.NodeHeartbeat{Wanted: true, Refusal: true, Hears: from.BootID}
 		_, refusal.PeerDisks = h.disksToTell()
 		for _, d := range refusal.PeerDisks {
-			// Only another process can have taken the sender's place. If this is the one that is heard, the record is wrong, and it need only take a new ID.
-			d.Heard = d.Node == p.name && p.heard && p.bootID != from.BootID
+			// Only another process can have taken the sender's place. If this is the one that is heard, the record is
+			// wrong, and it need only take a new ID.
+			d.Heard = d.Node == p.name && p.justHeard() && p.bootID != from.BootID
 		}
 		h.m.Send(from.Peer, machine.TopicHeartbeat, codec.Encode(refusal))
 		return false
@@ -183,7 +190,8 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 		// Or else two machines that are both restarted whenever they stop would keep replacing each other.
 		if h.now >= h.disks.warnAt {
 			h.disks.warnAt = h.now + 60*second
-			h.m.Log().Warn("two nodes have one name; the second is not heard while the first runs", "member", p.name, "at", p.heardAt.Address, "and_at", from.Address)
+			h.m.Log().Warn("two nodes have one name; the second is not heard while the first runs", "member", p.name,
+				"at", p.heardAt.Address, "and_at", from.Address)
 		}
 		return false
 	default:
@@ -221,7 +229,8 @@ func (h *Host) recordDisk(node string, id diskID) {
 }
 
 // outdate acts on a peer's word that a later disk has run under this node's name. If that one took the name from this
-// very process, and still runs, this one ends. Otherwise it is an old disk like any other, and compares logs under a new ID.
+// very process, and still runs, this one ends. Otherwise it is an old disk like any other, and compares logs under a
+// new ID.
 func (h *Host) outdate(by diskID, replaced bool, teller string) {
 	if replaced {
 		h.m.Fail(fmt.Errorf("%s says that another machine has taken the place of %s; do not start this one again while that one runs", teller, h.name))

@@ -12,17 +12,23 @@ import (
 // A returning replica cannot tell whether the last entries of its log were committed. Its group sometimes can:
 //
 //  1. a leads in term 5, appends a write, and stops before b or c has it.
-//  2. b is elected in term 6, and commits a proposal. No leader proposes while a loss is suspected, so term 5 had lost nothing.
+//  2. b is elected in term 6, and commits a proposal. No leader proposes while a loss is suspected, so term 5 had lost
+//     nothing.
 //  3. The region loses power, and b and c go on with a Lossy Restart. a returns, and is erased for lacking that.
 //
-// The write lies past the end of term 5, so it was never acknowledged, and must not go to the ledger. A new term alone proves
-// nothing, since a leader's first entry precedes its Restart. So the end of a term is settled by the next proposal, unless a Lossy Restart comes first.
+// The write lies past the end of term 5, so it was never acknowledged, and must not go to the ledger. A new term alone
+// proves nothing, since a leader's first entry precedes its Restart. So the end of a term is settled by the next
+// proposal, unless a Lossy Restart comes first.
 //
-// A rival history may have used the same terms. It has a Lossy Restart of its own before any proposal, so an entry is named by its restart ID too.
+// A rival history may have used the same terms. It has a Lossy Restart of its own before any proposal, so an entry is
+// named by its restart ID too.
 
-// noteUnsettledEnd runs before the first entry of another term is applied. Like settleEnds, it changes no list in place.
+// noteUnsettledEnd runs before the first entry of another term is applied. Like settleEnds, it changes no list in
+// place.
 func noteUnsettledEnd(a *replicapb.Applied) {
-	a.UnsettledEnds = latestEnds(a.UnsettledEnds, &replicapb.Source{HistoryTag: lastHistoryTag(a.Lineage), Term: a.Term, Index: a.Index})
+	a.UnsettledEnds = latestEnds(a.UnsettledEnds, &replicapb.Source{
+		HistoryTag: lastHistoryTag(a.Lineage), Term: a.Term, Index: a.Index,
+	})
 }
 
 func settleEnds(a *replicapb.Applied) {
@@ -43,8 +49,9 @@ func overruled(a *replicapb.Applied, entry *replicapb.Source) bool {
 	})
 }
 
-// sourcesOf names the entries that follow a checkpoint, which are given newest first. All get the last restart ID among them: a rival's
-// Restart also commits the entries before it. It comes from the checkpoint and the entries, since damage can leave a log an older head.
+// sourcesOf names the entries that follow a checkpoint, which are given newest first. All get the last restart ID among
+// them: a rival's Restart also commits the entries before it. It comes from the checkpoint and the entries, since
+// damage can leave a log an older head.
 func sourcesOf(checkpoint *replicapb.Applied, entries []*raftpb.Entry) map[uint64]*replicapb.Source {
 	lineage, sources := checkpoint.Lineage, map[uint64]*replicapb.Source{}
 	for _, e := range slices.Backward(entries) {
@@ -58,7 +65,8 @@ func sourcesOf(checkpoint *replicapb.Applied, entries []*raftpb.Entry) map[uint6
 	return sources
 }
 
-// withSource returns a write as a file in unfiledFolder has it: bare, or in a GivenUp after a zero. No bare one begins with that.
+// withSource returns a write as a file in unfiledFolder has it: bare, or in a GivenUp after a zero. No bare one begins
+// with that.
 func withSource(write []byte, source *replicapb.Source) []byte {
 	if source == nil {
 		return write

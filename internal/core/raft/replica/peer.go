@@ -176,7 +176,10 @@ func (p *peer) reborn(bootID uint64) {
 	// Answers to the old boot must be out of Raft, and marked as its, before the new one is known.
 	h.turn()
 	p.update(false, false)
-	p.bootID, p.admitsUs, p.link, p.punctuality = bootID, false, link{}, punctuality{}
+	p.bootID = bootID
+	p.admitsUs = false
+	p.link = link{}
+	p.punctuality = punctuality{}
 	p.metAt, p.metMajorityAt = h.m.Now(), 0
 	for _, g := range h.sorted {
 		delete(g.verifier.reports, p.name)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 )
 
 // picture is what a replica can tell of its group, from its own disk and the answers that it has so far.
@@ -25,7 +26,7 @@ func (vf *verifier) picture() picture {
 		replicas = vf.reportsAround(slices.Sorted(maps.Keys(vf.reports)))
 	}
 	main := mainLine(replicas)
-	p := picture{restartID: lastRestartID(main.Lineage), main: main, running: !main.Suspect}
+	p := picture{restartID: wal.LastRestartID(main.Lineage), main: main, running: !main.Suspect}
 
 	membership, best := main.Membership, main
 	for _, r := range replicas {
@@ -58,7 +59,7 @@ func (vf *verifier) newcomers() (nodes []string) {
 	own := vf.report()
 	for _, node := range slices.Sorted(maps.Keys(vf.reports)) {
 		if r := vf.answer(node); r != nil && r.Membership.GetIndex() > own.Membership.GetIndex() &&
-			slices.Contains(r.Membership.Voters, vf.host.name) && holdsRestartID(r, lastRestartID(own.Lineage)) {
+			slices.Contains(r.Membership.Voters, vf.host.name) && holdsRestartID(r, wal.LastRestartID(own.Lineage)) {
 			nodes = append(nodes, node)
 		}
 	}

@@ -1,6 +1,10 @@
 package replica
 
-import "tidewell.dev/homeport/internal/core/storage"
+import (
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/wal"
+	"tidewell.dev/homeport/internal/core/storage"
+)
 
 // Prefetcher is a StateMachine that can tell from a proposal what applying it will read.
 type Prefetcher interface {
@@ -36,9 +40,9 @@ func (j *applyJob) prefetch(p *storage.Prefetch) {
 		}
 		data := e.GetData()
 		seen += len(data)
-		if holdsProposals(data) {
-			for d := (decoder{rest: data[1:]}); len(d.rest) > 0; {
-				state.PrefetchProposal(p, d.bytes())
+		if wal.HoldsProposals(data) {
+			for d := (codec.Decoder{Rest: data[1:]}); len(d.Rest) > 0; {
+				state.PrefetchProposal(p, d.Bytes())
 			}
 		}
 	}

@@ -10,9 +10,9 @@ import (
 // preservedFolder has the files that PreserveLog writes. No node reads or deletes them.
 const preservedFolder = "copies/unsent"
 
-// PreserveLog copies each proposal of the group that is intact anywhere in this node's log to a file, as a varint length and
-// its bytes, and makes that durable. It does nothing if the group has a file of that name already.
-// It is for StateMachine.Load and Apply, and blocks.
+// PreserveLog copies each proposal of the group that is intact anywhere in this node's log to a file, as a varint
+// length and its bytes, and makes that durable. It does nothing if the group has a file of that name already. It is for
+// StateMachine.Load and Apply, and blocks.
 func (g *Group) PreserveLog(name string) error {
 	fs, path := g.host.folder.fs, g.host.folder.path(fmt.Sprintf("%s/%d-%s", preservedFolder, g.id, name))
 	if _, err := fs.Stat(path); err == nil {
@@ -20,11 +20,8 @@ func (g *Group) PreserveLog(name string) error {
 	}
 	file := &fieldFile{fs: fs, path: path}
 	file.create()
-	for proposal := range g.host.logs.files().everyProposal(g.id) {
+	for proposal := range g.host.logs.EveryProposal(g.id.inLog()) {
 		file.add(proposal)
 	}
 	return file.finish(nil)
 }
-
-// files returns a reader of the log's files alone. Unlike reader it is safe from any goroutine, since the list of segments belongs to the loop.
-func (s *logStore) files() *logStore { return &logStore{fs: s.fs, dir: s.dir, secret: s.secret} }

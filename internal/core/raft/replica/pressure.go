@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // Pressure is how the node's disk is coping.
 type Pressure struct {
-	// DiskFull comes early: there is still room for replication and compaction, and for deletes, but not for clients' other writes.
-	// What waits for a checkpoint counts as used. See room.go.
+	// DiskFull comes early: there is still room for replication and compaction, and for deletes, but not for clients'
+	// other writes. What waits for a checkpoint counts as used. See room.go.
 	DiskFull bool
 	// OnReserve says that the node started on a disk too full to spare its reserve. See reserve.go.
 	OnReserve bool
@@ -71,7 +72,8 @@ func (h *Host) probeDisk() {
 			h.m.Log().Warn("could not look after the room on the disk", "error", err)
 		}
 		if p.DiskFull != was.DiskFull || p.OnReserve != was.OnReserve {
-			h.m.Log().Warn("room on the disk changed", "full", p.DiskFull, "on_reserve", p.OnReserve, "free_bytes", p.DiskFree)
+			h.m.Log().Warn("room on the disk changed", "full", p.DiskFull, "on_reserve", p.OnReserve, "free_bytes",
+				p.DiskFree)
 		}
 		h.probing, p.Stalled = false, h.syncer.stalled()
 		h.pressure.Store(&p)
@@ -92,7 +94,7 @@ func (h *Host) compact() {
 	}, func(err error) {
 		h.compacting = false
 		switch {
-		case noRoom(err):
+		case vfs.NoRoom(err):
 			h.m.Log().Warn("a compaction failed, and will be tried again", "error", err)
 		case err != nil:
 			h.must(err, "compacting the store")
@@ -106,7 +108,9 @@ func (h *Host) compact() {
 func (h *Host) tendRoom(p *Pressure) (err error) {
 	f := h.folder
 	if disk, unknown := f.fs.GetDiskUsage(f.dir); unknown == nil {
-		p.DiskFree, p.DiskTotal, p.ReserveBytes = disk.AvailBytes+h.reserve.held, disk.TotalBytes, h.reserve.held
+		p.DiskFree = disk.AvailBytes + h.reserve.held
+		p.DiskTotal = disk.TotalBytes
+		p.ReserveBytes = h.reserve.held
 		p.DiskFull = diskFull(p.DiskFree-min(uint64(p.accepted.unsaved+p.accepted.extra-p.accepted.savedExtra), p.DiskFree), p.DiskTotal, p.DiskFull)
 		p.OnReserve, err = h.reserve.renew(disk)
 	}

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/limits"
 )
 
@@ -23,7 +25,7 @@ const (
 
 // The first byte of an entry's data says what it is. A new leader's first entry has no data.
 const (
-	kindProposals = 1 // each as a length and its bytes; on the disk each also has a label (salvage.go)
+	kindProposals = wal.KindProposals
 	kindRestart   = 2 // a byte of flags, and the nonce
 	kindBranch    = 3 // a nonce
 	kindVoid      = 4 // the index and the place of a proposal
@@ -72,7 +74,7 @@ func (g *Group) gather(parts ...[]byte) error {
 	if before == 0 {
 		l.proposals = append(l.proposals, kindProposals)
 	}
-	l.proposals = appendNumbers(l.proposals, uint64(size))
+	l.proposals = codec.AppendNumbers(l.proposals, uint64(size))
 	for _, part := range parts {
 		l.proposals = append(l.proposals, part...)
 	}

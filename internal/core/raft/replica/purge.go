@@ -94,12 +94,14 @@ func (pu *purger) beginPurge(mark []byte) {
 // finishPurge records the mark if the files are gone.
 func (pu *purger) finishPurge() {
 	h, keys := pu.host, pu.repairer.savedKeys()
-	mark, logThrough, logs := pu.purging, pu.logThrough, h.logs.files()
+	mark := pu.purging
+	logThrough := pu.logThrough
+	logs := h.logs.Files
 	gone := false
 	pu.onWorker = true
 	h.offLoop(func() error {
 		storeGone, storeErr := keys.Purged()
-		logGone, logErr := logs.purged(logThrough)
+		logGone, logErr := logs.Purged(logThrough)
 		gone = storeGone && logGone
 		if !gone {
 			return errors.Join(storeErr, logErr)
@@ -118,35 +120,10 @@ func (pu *purger) finishPurge() {
 
 // purgeLog has all the files go that the log has now, and returns the number of the last.
 func (h *Host) purgeLog() uint32 {
-	last := h.logs.last()
-	h.logs.purgedThrough = last.number
-	h.logs.startSegment(last.number+1, last)
+	last := h.logs.Purge()
 	h.syncer.request()
 	h.turnSoon()
-	return last.number
-}
-
-func (s *logStore) last() *segment { return s.segments[len(s.segments)-1] }
-
-// dropSpares comes before a sync writes, since a file that is used again keeps the end of what it had.
-func (s *logStore) dropSpares(through uint32) {
-	var kept []*segment
-	for _, spare := range s.spares {
-		if spare.number <= through {
-			s.remove(spare)
-		} else {
-			kept = append(kept, spare)
-		}
-	}
-	s.spares = kept
-}
-
-// purged reports whether the files up to a segment's are gone. It blocks.
-func (s *logStore) purged(through uint32) (bool, error) {
-	names, err := s.fs.List(s.dir)
-	last := filepath.Base(s.path(through))
-	isLeft := func(name string) bool { return filepath.Ext(name) == filepath.Ext(last) && name <= last }
-	return err == nil && !slices.ContainsFunc(names, isLeft), err
+	return last
 }
 
 // CheckPurged says why the node's files may still have what a group has deleted, in words that follow the node's name,
@@ -156,20 +133,20 @@ func (h *Host) CheckPurged(id GroupID, covers func(mark []byte) bool, done func(
 	const notYet = "has yet to purge its files"
 	var logThrough uint32
 	if g := h.groups[id]; g == nil {
-		logThrough = max(h.leftAt[id], h.logs.replayed.segment)
+		logThrough = max(h.leftAt[id], h.logs.AtOpen.End.Segment)
 	} else if !g.status.Ready || !covers(g.purger.purgedFor) {
 		done(notYet)
 		return
 	}
-	if h.logs.purgedThrough < logThrough {
+	if h.logs.PurgedThrough() < logThrough {
 		h.purgeLog()
 	}
 	if logThrough != 0 { // Any file that was begun before that may be an older one under a new name.
-		logThrough = h.logs.purgedThrough
+		logThrough = h.logs.PurgedThrough()
 	}
-	logs, obstacle := h.logs.files(), notYet
+	logs, obstacle := h.logs.Files, notYet
 	h.offLoop(func() error {
-		gone, err := logs.purged(logThrough)
+		gone, err := logs.Purged(logThrough)
 		if gone {
 			obstacle, err = h.folder.keptCopies(id)
 		}

@@ -24,10 +24,11 @@ const (
 func (g *Group) startRaft() {
 	g.log.saveHeadWith(g.applied)
 	g.pipeline.wrote = g.host.syncer.request()
-	// A replica that is held may have the best log, and then only it can be elected. Raft would not let it stand with a change
-	// of members unapplied, so it is told that all are. It is started afresh before anything is applied.
+	// A replica that is held may have the best log, and then only it can be elected. Raft would not let it stand with a
+	// change of members unapplied, so it is told that all are. It is started afresh before anything is applied.
 	applied := g.applied.Index
-	if g.memberKeeper.heldMembership = nil; g.holder.held != nil {
+	g.memberKeeper.heldMembership = nil
+	if g.holder.held != nil {
 		applied = g.log.head.Commit
 		g.memberKeeper.heldMembership, _ = g.memberKeeper.committedMembership()
 	}
@@ -61,7 +62,9 @@ func (g *Group) startRaft() {
 // stopRaft drops all that Raft has not yet handed over, as a crash would.
 func (g *Group) stopRaft() {
 	g.replicator.endLeadership()
-	g.node, g.leader, g.applier.committed = nil, nil, nil
+	g.node = nil
+	g.leader = nil
+	g.applier.committed = nil
 }
 
 // step gives Raft a message. Raft refuses only what comes from strangers or at the wrong time, and
@@ -80,7 +83,9 @@ type raftStorage struct {
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	hard := &raftpb.HardState{Term: new(s.head.Term), Vote: new(s.head.Vote), Commit: new(s.head.Commit)}
-	members := &raftpb.ConfState{Voters: raftIDs(s.membership.GetVoters()), Learners: raftIDs(s.membership.GetLearners()), AutoLeave: new(false)}
+	members := &raftpb.ConfState{
+		Voters: raftIDs(s.membership.GetVoters()), Learners: raftIDs(s.membership.GetLearners()), AutoLeave: new(false),
+	}
 	return hard, members, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -25,8 +26,8 @@ const (
 	mostReadBacks = 3
 	// A read-back has one entry or up to readBackBytes, which a small machine sends in about a millisecond.
 	readBackBytes = 256 << 10
-	// A leader reads back catchUpBytesPerSecond, which is about what one core applies. So that a follower catches up under
-	// any load, it also reads back at least catchUpFactor bytes for each that its log grows by.
+	// A leader reads back catchUpBytesPerSecond, which is about what one core applies. So that a follower catches up
+	// under any load, it also reads back at least catchUpFactor bytes for each that its log grows by.
 	catchUpBytesPerSecond = 24 << 20
 	catchUpFactor         = 3
 	keepRecentFor         = second / 4
@@ -52,7 +53,8 @@ func (s raftStorage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 
 // readBack sees that some entries are read, unless that is under way or they are in memory.
 func (rep *replicator) readBack(first uint64) {
-	if first >= rep.log.firstRecent() || slices.ContainsFunc(rep.readBacks, func(r *readBack) bool { return r.first == first }) {
+	if first >= rep.log.firstRecent() ||
+		slices.ContainsFunc(rep.readBacks, func(r *readBack) bool { return r.first == first }) {
 		return
 	}
 	r := &readBack{replicator: rep, first: first}
@@ -63,8 +65,9 @@ func (rep *replicator) readBack(first uint64) {
 
 // readBackQueue spreads out the read-backs of all a node's groups.
 //
-// A node that returns is behind in all of them. If each filled Raft's window at once, then their leader would read, copy and
-// encrypt 50 MB before it looked at another write. Nor would the follower gain by it, since it applies entries more slowly still.
+// A node that returns is behind in all of them. If each filled Raft's window at once, then their leader would read,
+// copy and encrypt 50 MB before it looked at another write. Nor would the follower gain by it, since it applies entries
+// more slowly still.
 type readBackQueue struct {
 	waiting []*readBack
 	// The rest after a read-back ends at an instant, or once so many bytes have been given to the host's log.
@@ -81,10 +84,10 @@ func (h *Host) startReadBacks() {
 		case !slices.Contains(rep.readBacks, r):
 		case !rep.elector.replaceable():
 			r.start() // No follower is caught up, so the group's writes wait for this one.
-		case h.m.Now() >= q.restUntil || h.logs.appended.Load() >= q.restUntilLog:
+		case h.m.Now() >= q.restUntil || h.logs.AppendedBytes() >= q.restUntilLog:
 			bytes := r.start()
 			rest := time.Duration(bytes) * time.Second / catchUpBytesPerSecond
-			q.restUntil, q.restUntilLog = h.m.Now().Add(rest), h.logs.appended.Load()+int64(bytes/catchUpFactor)
+			q.restUntil, q.restUntilLog = h.m.Now().Add(rest), h.logs.AppendedBytes()+int64(bytes/catchUpFactor)
 			h.m.After(rest, h.turnSoon)
 		default:
 			return false
@@ -96,20 +99,20 @@ func (h *Host) startReadBacks() {
 // start has a worker read the entries, and returns their size.
 func (r *readBack) start() (bytes int) {
 	rep := r.replicator
-	var places []location
+	var places []wal.Location
 	for i := r.first; i > rep.log.head.BaseIndex && i < rep.log.firstRecent(); i++ {
-		at := rep.log.slot(i).at
-		if bytes+int(at.size) > readBackBytes && i > r.first {
+		at := rep.log.slot(i).At
+		if bytes+int(at.Size) > readBackBytes && i > r.first {
 			break
 		}
-		places, bytes = append(places, at), bytes+int(at.size)
+		places, bytes = append(places, at), bytes+int(at.Size)
 	}
 	if r.first+uint64(len(places)) == rep.log.firstRecent() && rep.keepRecentUntil == 0 {
 		rep.keepRecentUntil = rep.host.now + keepRecentFor
 	}
-	reader := rep.host.logs.reader()
+	reader := rep.host.logs.Reader()
 	var entries []*raftpb.Entry
-	rep.host.m.Compute(rep.host.whileOpen(func() { entries = reader.readAll(places) }), func() {
+	rep.host.m.Compute(rep.host.whileOpen(func() { entries = reader.ReadAll(places) }), func() {
 		i := slices.Index(rep.readBacks, r)
 		switch {
 		case i < 0 || rep.host.closed:
@@ -137,41 +140,4 @@ func (rep *replicator) keepsRecent() bool {
 		rep.keepRecentUntil = 0
 	}
 	return rep.keepRecentUntil != 0
-}
-
-// reader returns a log store for a worker to read. It opens files of its own, since a sync may close the others.
-func (s *logStore) reader() *logStore {
-	r := &logStore{fs: s.fs, dir: s.dir, secret: s.secret}
-	for _, seg := range s.segments {
-		r.segments = append(r.segments, &segment{number: seg.number, salt: seg.salt})
-	}
-	return r
-}
-
-// readAll returns the entries as far as they can be read, and closes the reader.
-func (s *logStore) readAll(places []location) (entries []*raftpb.Entry) {
-	defer func() { _ = s.close() }()
-	for _, at := range places {
-		e := s.openAndRead(at)
-		if e == nil {
-			return entries
-		}
-		entries = append(entries, e)
-	}
-	return entries
-}
-
-// openAndRead returns nil if the entry cannot be read.
-func (s *logStore) openAndRead(at location) *raftpb.Entry {
-	if at.segment < s.segments[0].number { // it has been retired
-		return nil
-	}
-	if seg := s.segments[at.segment-s.segments[0].number]; seg.file == nil {
-		file, err := s.fs.Open(s.path(at.segment))
-		if err != nil {
-			return nil
-		}
-		seg.file = file
-	}
-	return s.readEntry(at)
 }

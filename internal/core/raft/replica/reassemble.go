@@ -12,84 +12,45 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
-	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
 )
 
-// Repair needs a sound copy of a value, or a replica that can send a snapshot. A group may have neither: the value is lost
-// on all three and was needed by an acknowledged write, or the indexes are damaged and cannot be merged (merge.go), or the sound replicas were erased.
-// Whatever the cause, every member is then stuck, and the other region is the only place that has a whole state.
+// Repair needs a sound copy of a value, or a replica that can send a snapshot. A group may have neither: the value is
+// lost on all three and was needed by an acknowledged write, or the indexes are damaged and cannot be merged
+// (merge.go), or the sound replicas were erased. Whatever the cause, every member is then stuck, and the other region
+// is the only place that has a whole state.
 //
 // That region lacks the group's last writes, so the group does not simply start empty. Its leader reassembles a state:
 //
-//  1. It copies one replica's last checkpoint. Where that cannot be read, it notes a hole and takes what the next replica has there.
+//  1. It copies one replica's last checkpoint. Where that cannot be read, it notes a hole and takes what the next
+//     replica has there.
 //  2. It appends a marker to the log, and replaces its own keys with the replica. The others get that as a snapshot.
 //  3. Each applies the log from the checkpoint to the marker. The state machine knows the holes, and does without them.
-//  4. The marker tells the state machine that its state is fit only to be handed over. A shard then gives way to the other
-//     region, has its unsent writes filed in the ledger, and is re-seeded (shard/reassembled.go).
+//  4. The marker tells the state machine that its state is fit only to be handed over. A shard then gives way to the
+//     other region, has its unsent writes filed in the ledger, and is re-seeded (shard/reassembled.go).
 //
-// A reassembled state is not the group's until the marker is committed, and answers nobody before that. If a disk recovers
-// and another leader overwrites the marker, the reassembled replica waits for a snapshot. If the marker is committed, it
-// is any other replica that must.
+// A reassembled state is not the group's until the marker is committed, and answers nobody before that. If a disk
+// recovers and another leader overwrites the marker, the reassembled replica waits for a snapshot. If the marker is
+// committed, it is any other replica that must.
 //
-// This drops the bytes that no replica can read, so it never begins while a disk might yet return them. Nor does it unless the
-// other region is known to have every entry that any replica has trimmed. A later entry that no index locates is missing from the
-// reassembled state, and is not lost by that: before a replica's keys are replaced, it searches its files for such entries,
-// sets them aside for the ledger, and keeps a copy of the files (unindexed.go).
+// This drops the bytes that no replica can read, so it never begins while a disk might yet return them. Nor does it
+// unless the other region is known to have every entry that any replica has trimmed. A later entry that no index
+// locates is missing from the reassembled state, and is not lost by that: before a replica's keys are replaced, it
+// searches its files for such entries, sets them aside for the ledger, and keeps a copy of the files (unindexed.go).
 
 const (
-	// stuckAfter is how long a replica goes without repair before it expects none. A void or a snapshot is found within a few rounds.
+	// stuckAfter is how long a replica goes without repair before it expects none. A void or a snapshot is found within
+	// a few rounds.
 	stuckAfter = 20 * second
 	// copyAgainAfter follows a copy of all the keys that was in vain.
 	copyAgainAfter = 60 * second
 	pieceBytes     = 512 << 10
-	// unindexedFolder gets the leader's segments if it has lost both manifests. No node can read them, but they may have documents that are nowhere else.
+	// unindexedFolder gets the leader's segments if it has lost both manifests. No node can read them, but they may
+	// have documents that are nowhere else.
 	unindexedFolder = "copies/unindexed"
 )
-
-// holesKey sorts after all the keys of the state machine, and travels with them in a snapshot.
-func (id GroupID) holesKey() []byte { return append(id.Prefix(), 0xff) }
-
-// Holes says where a reassembled state may be wrong: keys there may be missing, or be of another age than the rest.
-type Holes struct {
-	Ranges []engine.Range
-	// Everywhere says that the log may not be the one that follows this state.
-	Everywhere bool
-	// Skipping is for Load or Apply to set, once the state machine skips all further proposals. They then go to its ledger (rescue.go).
-	Skipping bool
-	// Entrusted is what the Checklist returned.
-	Entrusted []byte
-}
-
-// extentsOf returns those of a checkpoint, within a range. One that cannot be told has none.
-func extentsOf(saved *replicapb.Applied, keys engine.Range) (within []*replicapb.Extent) {
-	all := saved.GetExtents()
-	if saved != nil && !saved.Reassembled {
-		all = []*replicapb.Extent{{Start: keys.Start, End: keys.End, Summary: saved.Summary}}
-	}
-	for _, e := range all {
-		if start, end := max(string(e.Start), string(keys.Start)), min(string(e.End), string(keys.End)); start < end {
-			within = append(within, &replicapb.Extent{Start: []byte(start), End: []byte(end), Summary: bytes.Clone(e.Summary)})
-		}
-	}
-	return within
-}
-
-// Holes returns nil unless the keys were reassembled and the marker is still to come. It is for StateMachine.Load, and blocks.
-func (g *Group) Holes() (*Holes, error) {
-	value, err := g.keys.Get(g.id.holesKey())
-	if g.repairer.holes = nil; value == nil || err != nil {
-		return nil, err
-	}
-	d := decoder{rest: value[1:]}
-	holes := &Holes{Everywhere: value[0] != 0, Entrusted: d.bytes()}
-	for len(d.rest) > 0 {
-		holes.Ranges = append(holes.Ranges, engine.Range{Start: d.bytes(), End: d.bytes()})
-	}
-	g.repairer.holes = holes
-	return holes, nil
-}
 
 // marksReassembled has the store mark every page of reassembled keys, by whichever way they are saved. Damage may leave
 // nothing else that says so, and a record that lay in a hole would then be taken for deleted (shard/lost_deletes.go).
@@ -107,59 +68,20 @@ func awaitsMarker(id GroupID, checkpoint segments.Reader) bool {
 	return value != nil || engine.DamagedValue(err) != nil
 }
 
-// keepSkipped follows Load and Apply, and keeps the entries that are not yet counted as applied if the state machine skips some.
+// keepSkipped follows Load and Apply, and keeps the entries that are not yet counted as applied if the state machine
+// skips some.
 func (rr *repairer) keepSkipped() {
 	l, marker := rr.log, rr.applied.Marker
 	if marker == nil || rr.holes == nil || !rr.holes.Skipping || !l.holds(position{rr.applied.Term, rr.applied.Index}) {
 		return
 	}
-	skipped := l.stretchesOf(overtaken, []*fragment{{slots: l.slots[rr.applied.Index-l.head.BaseIndex : min(marker.Index, l.last().index)-l.head.BaseIndex]}})
+	skipped := l.stretchesOf(overtaken, []*wal.Fragment{
+		{Slots: l.slots[rr.applied.Index-l.head.BaseIndex : min(marker.Index, l.last().index)-l.head.BaseIndex]},
+	})
 	for _, k := range skipped {
 		k.Lineage = []uint64{2} // No Restart has an even restart ID, so the entries count as being from before a loss.
 	}
 	l.setKept(slices.Concat(l.head.Kept, skipped))
-}
-
-func (h *Holes) encode() []byte {
-	b := appendBytesField([]byte{byte(flagIf(h.Everywhere, 1))}, h.Entrusted)
-	for _, r := range h.Ranges {
-		b = appendBytesField(appendBytesField(b, r.Start), r.End)
-	}
-	return b
-}
-
-// Summarizer is a state machine that can say in a few bytes what its keys hold. Config.CanReseed and Config.Unsent judge by
-// those. Each checkpoint puts them in the log too, since they are needed just when the keys cannot be read.
-type Summarizer interface {
-	// Summary runs on the loop, after Settle. If it returns nil, the last one stands.
-	Summary() []byte
-}
-
-// Checklist is shown the keys of a reassembled replica, and says whether they include all that must be handed over.
-type Checklist interface {
-	// See takes the keys in order. The value is nil if it is damaged, and a sound copy of that key may follow.
-	See(key, value []byte)
-	Complete() bool
-	// Holdings are the other region's, in the form that an Auditor takes.
-	Holdings() []byte
-	// Entrusted describes what the replica need not have, because the other region has it. The state machine finds it in Holes.
-	Entrusted() []byte
-}
-
-func (rr *repairer) summarize() {
-	if s, can := rr.state.(Summarizer); can {
-		if summary := s.Summary(); summary != nil {
-			rr.applied.Summary, rr.applied.Reassembled, rr.applied.Extents = summary, false, nil
-		}
-	}
-}
-
-func (rr *repairer) logSummary() {
-	if !bytes.Equal(rr.applied.Summary, rr.log.state.GetSummary()) {
-		rr.log.saveHeadWith(rr.applied)
-		rr.host.syncer.request()
-		rr.host.turnSoon()
-	}
 }
 
 // noteTrouble keeps the time since which the replica has been of no use as the source of a snapshot.
@@ -176,7 +98,8 @@ func (rr *repairer) noteTrouble() {
 // stuck reports whether the replica has long been in trouble, and has no damage that may pass.
 func (rr *repairer) stuck() bool {
 	mayPass := func(d *engine.Damage) bool { return !d.Lasting() }
-	return rr.troubledSince != 0 && rr.host.now-rr.troubledSince > stuckAfter && rr.verifier.compared && !rr.holder.spoiled && !rr.snapshotter.installing && !rr.merging() &&
+	return rr.troubledSince != 0 && rr.host.now-rr.troubledSince > stuckAfter && rr.verifier.compared &&
+		!rr.holder.spoiled && !rr.snapshotter.installing && !rr.merging() &&
 		!slices.ContainsFunc(rr.keys.Damage(), mayPass)
 }
 
@@ -212,7 +135,8 @@ func (d donor) summary() []byte {
 type stretch struct {
 	engine.Range
 	donor int
-	// overrun takes one key more. Replicas may group the same items under different keys, and none must fall between two donors.
+	// overrun takes one key more. Replicas may group the same items under different keys, and none must fall between
+	// two donors.
 	overrun bool
 }
 
@@ -227,9 +151,11 @@ func (round *repairRound) noneCanGoOn() bool {
 	g := round.group
 	mayGoOn := func(node string) bool {
 		r := round.replies[node]
-		return !r.GetStuck() && !(r.GetAbandoned() && g.id == DirectoryGroup) || !r.Held && !r.IndexDamaged && r.AppliedIndex >= g.log.head.BaseIndex
+		return !r.GetStuck() && !(r.GetAbandoned() && g.id == DirectoryGroup) ||
+			!r.Held && !r.IndexDamaged && r.AppliedIndex >= g.log.head.BaseIndex
 	}
-	return g.repairer.stuck() && (g.holder.held != nil || g.repairer.repair.indexDamaged) && !slices.ContainsFunc(g.repairer.fellows(), mayGoOn)
+	return g.repairer.stuck() && (g.holder.held != nil || g.repairer.repair.indexDamaged) &&
+		!slices.ContainsFunc(g.repairer.fellows(), mayGoOn)
 }
 
 func (round *repairRound) reassemble(left []*engine.Damage) {
@@ -251,10 +177,12 @@ func (round *repairRound) reassemble(left []*engine.Damage) {
 func (round *repairRound) donors() []donor {
 	g := round.group
 	donors := []donor{{g.host.name, &replicapb.RepairReply{
-		Saved: round.saved, Summary: g.log.state.GetSummary(), IndexDamaged: g.holder.stateless || g.repairer.repair.indexDamaged, Abandoned: g.eraser.abandoned(),
+		Saved: round.saved, Summary: g.log.state.GetSummary(),
+		IndexDamaged: g.holder.stateless || g.repairer.repair.indexDamaged, Abandoned: g.eraser.abandoned(),
 	}}}
 	for _, node := range g.repairer.fellows() {
-		if reply := round.replies[node]; g.historian.holdsRestartID(lastRestartID(reply.Saved.GetLineage())) { // or else its keys are a rival's
+		if reply := round.replies[node]; g.historian.holdsRestartID(wal.LastRestartID(reply.Saved.GetLineage())) {
+			// or else its keys are a rival's
 			donors = append(donors, donor{node, reply})
 		}
 	}
@@ -263,8 +191,9 @@ func (round *repairRound) donors() []donor {
 
 func (rr *repairer) reassembleFrom(donors []donor) {
 	followed := func(d donor) bool { return d.Saved != nil && rr.log.holds(position{d.Saved.Term, d.Saved.Index}) }
-	// A checkpoint that the log follows goes first, and the oldest of those: the log brings all that it lacks, and what fills
-	// its holes is no older than it. Otherwise the newest does. One that cannot be told is not older than its own log's base.
+	// A checkpoint that the log follows goes first, and the oldest of those: the log brings all that it lacks, and what
+	// fills its holes is no older than it. Otherwise the newest does. One that cannot be told is not older than its own
+	// log's base.
 	flaws := func(d donor) uint64 {
 		unread := d.Saved == nil && d.IndexDamaged && !d.Abandoned
 		if !followed(d) {
@@ -274,13 +203,19 @@ func (rr *repairer) reassembleFrom(donors []donor) {
 	}
 	slices.SortStableFunc(donors, func(a, b donor) int { return cmp.Compare(flaws(a), flaws(b)) })
 	base := donors[0]
-	r := &reassembly{group: rr.Group, donors: donors, applied: rr.applied.CloneVT(), builder: rr.keys.NewBuilder(), overruns: map[string][]byte{}}
+	r := &reassembly{
+		group: rr.Group, donors: donors, applied: rr.applied.CloneVT(), builder: rr.keys.NewBuilder(),
+		overruns: map[string][]byte{},
+	}
 	if followed(base) {
 		r.applied = base.Saved.CloneVT()
 	}
-	r.applied.Summary, r.applied.Reassembled, r.applied.Extents = base.summary(), true, nil
+	r.applied.Summary = base.summary()
+	r.applied.Reassembled = true
+	r.applied.Extents = nil
 	r.holes.Everywhere = !followed(base) || base.Abandoned || base.Saved.Marker != nil
-	// The log has all that came after a checkpoint which it follows. Otherwise any replica's may have had the last entries.
+	// The log has all that came after a checkpoint which it follows. Otherwise any replica's may have had the last
+	// entries.
 	summaries := [][]byte{base.summary()}
 	for _, d := range donors[1:] {
 		if !followed(base) && !d.Abandoned {
@@ -292,7 +227,8 @@ func (rr *repairer) reassembleFrom(donors []donor) {
 	r.applied.Marker = &replicapb.Position{Term: rr.term(), Index: rr.log.last().index + 1}
 	r.todo = []stretch{{Range: engine.Range{Start: rr.id.Prefix(), End: rr.id.holesKey()}}}
 	rr.reassembly = r
-	rr.logger().Error("no replica can be repaired; putting together what they can read, to hand it to the other region", "from", base.node, "index", r.applied.Index)
+	rr.logger().Error("no replica can be repaired; putting together what they can read, to hand it to the other region",
+		"from", base.node, "index", r.applied.Index)
 	rr.host.offLoop(func() error {
 		r.builder.Set(rr.id.appliedKey(), codec.Encode(r.applied))
 		return r.builder.Pause()
@@ -336,13 +272,15 @@ func (rr *repairer) askForPiece(node string, piece *replicapb.PieceRequest, take
 	if node == h.name {
 		rr.answerPiece(piece, answered)
 	} else {
-		h.repairs.Ask(h.peer(node).address, &replicapb.RepairRequest{Group: uint32(rr.id), Piece: piece}, h.m.Now().Add(repairWait), answered)
+		h.repairs.Ask(h.peer(node).address, &replicapb.RepairRequest{Group: uint32(rr.id), Piece: piece},
+			h.m.Now().Add(repairWait), answered)
 	}
 }
 
 func (r *reassembly) stillWanted() bool {
 	g := r.group
-	return g.lead != nil && g.term() == r.applied.Marker.Term && g.holder.held != nil && !g.holder.spoiled && !g.eraser.erasing && !g.snapshotter.installing
+	return g.lead != nil && g.term() == r.applied.Marker.Term && g.holder.held != nil && !g.holder.spoiled &&
+		!g.eraser.erasing && !g.snapshotter.installing
 }
 
 var errDonorChanged = errors.New("a replica did not answer, has saved another checkpoint, or has a disk that refuses reads")
@@ -353,8 +291,8 @@ func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
 	if piece == nil || reply.Saved.GetIndex() != r.donors[s.donor].Saved.GetIndex() {
 		return errDonorChanged
 	}
-	for d := (decoder{rest: piece.Pairs}); len(d.rest) > 0; {
-		if key, value := d.bytes(), d.bytes(); bytes.Compare(key, s.End) < 0 {
+	for d := (codec.Decoder{Rest: piece.Pairs}); len(d.Rest) > 0; {
+		if key, value := d.Bytes(), d.Bytes(); bytes.Compare(key, s.End) < 0 {
 			r.catchUp(key)
 			r.set(key, value)
 		} else {
@@ -363,7 +301,8 @@ func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
 	}
 	read := s.Range
 	if len(piece.Next) > 0 && bytes.Compare(piece.Next, s.End) < 0 {
-		r.todo, read.End = append(r.todo, stretch{engine.Range{Start: piece.Next, End: s.End}, s.donor, s.overrun}), piece.Next
+		r.todo = append(r.todo, stretch{engine.Range{Start: piece.Next, End: s.End}, s.donor, s.overrun})
+		read.End = piece.Next
 	}
 	if hole := (engine.Range{Start: piece.HoleStart, End: piece.Next}); len(hole.Start) > 0 {
 		read.End = hole.Start
@@ -393,7 +332,8 @@ func (r *reassembly) set(key, value []byte) {
 	r.unsent.See(key, value)
 }
 
-// catchUp copies the overruns that come before a key. Those are of another checkpoint than their neighbours, so each is a hole.
+// catchUp copies the overruns that come before a key. Those are of another checkpoint than their neighbours, so each is
+// a hole.
 func (r *reassembly) catchUp(key []byte) {
 	if len(r.overruns) > 0 {
 		delete(r.overruns, string(key))
@@ -411,7 +351,9 @@ func after(key []byte) []byte { return append(slices.Clone(key), 0) }
 
 // mark appends the marker, and installs the replica once Raft has put that in the log.
 func (r *reassembly) mark(err error) {
-	g, h, marker := r.group, r.group.host, position{r.applied.Marker.Term, r.applied.Marker.Index}
+	g := r.group
+	h := r.group.host
+	marker := position{r.applied.Marker.Term, r.applied.Marker.Index}
 	if err != nil || !r.stillWanted() || g.node.HasReady() || g.log.last().index+1 != marker.index {
 		r.abort(err)
 		return
@@ -442,61 +384,6 @@ func (r *reassembly) abort(cause error) {
 	g.logger().Warn("gave up putting the replicas together, for now", "error", cause)
 	g.repairer.reassembly = nil
 	g.host.discard(r.builder)
-}
-
-// answerPiece reads the last checkpoint, and not what has been applied since: the log has that.
-func (rr *repairer) answerPiece(request *replicapb.PieceRequest, answer func(*replicapb.RepairReply)) {
-	reply := &replicapb.RepairReply{}
-	rr.host.offLoop(func() (err error) {
-		view := rr.savedKeys().View()
-		defer view.Close()
-		reply.Saved = savedIn(rr.id, view)
-		reply.Piece, err = readPiece(view, request, rr.id.holesKey())
-		return err
-	}, func(err error) {
-		if err != nil {
-			reply.Piece = nil
-		}
-		answer(reply)
-	})
-}
-
-func (rr *repairer) savedKeys() *segments.Space { return rr.host.store.Engine().Space(rr.id.space()) }
-
-// savedIn returns a checkpoint's applied index, or nil if there is none or it cannot be read. It blocks.
-func savedIn(id GroupID, checkpoint segments.Reader) *replicapb.Applied {
-	applied, _ := readApplied(id, checkpoint)
-	return applied
-}
-
-// readPiece returns pairs up to the first damage, and where that ends. It fails on damage that may pass.
-func readPiece(from segments.Reader, request *replicapb.PieceRequest, last []byte) (*replicapb.Piece, error) {
-	piece, unread, end := &replicapb.Piece{}, request.Start, request.End
-	if request.Overrun {
-		end = last
-	}
-	err := storage.ScanSaved(from, request.Start, end, func(key, value []byte) bool {
-		piece.Pairs, unread = appendBytesField(appendBytesField(piece.Pairs, key), value), after(key)
-		if len(piece.Pairs) >= pieceBytes {
-			piece.Next = unread
-		}
-		return piece.Next == nil && bytes.Compare(key, request.End) < 0
-	})
-	d, damaged := errors.AsType[*engine.Damage](err)
-	switch {
-	case !damaged || !d.Lasting():
-		return piece, err
-	case d.Key != nil:
-		piece.HoleStart, piece.Next = d.Key, after(d.Key)
-	case d.PageEnd != nil && bytes.Compare(d.PageEnd, request.End) < 0:
-		piece.HoleStart, piece.Next = unread, d.PageEnd
-	default:
-		piece.HoleStart, piece.Next = unread, request.End
-	}
-	if piece.PageStart = d.PageStart; bytes.Compare(piece.HoleStart, request.End) >= 0 {
-		piece.HoleStart, piece.Next = nil, nil // only the overrun has met it
-	}
-	return piece, nil
 }
 
 // meetsMarker takes an entry if it is a marker, or if it shows that this replica's own marker has been overwritten.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+
+	"tidewell.dev/homeport/internal/codec"
 )
 
 // Every store has the value damaged, and every log has long dropped it. But its bytes are still in a file that a log has retired.
@@ -31,7 +33,9 @@ func (c *cluster) leftOnlyInRetiredFile(reused bool) int {
 		}
 		for _, place := range c.large(0) {
 			value := c.history[0][place]
-			holds := func(path string) bool { return bytes.Contains(a.file(c.t, path), appendBytesField(nil, []byte(value))) }
+			holds := func(path string) bool {
+				return bytes.Contains(a.file(c.t, path), codec.AppendBytes(nil, []byte(value)))
+			}
 			if holds(path) && !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.logs(0, value) }) {
 				for _, n := range c.nodes {
 					if n != a {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 )
 
 // vouchLasts covers the replicas that are only created once the directory is running again.
@@ -40,7 +41,8 @@ func (hs *historian) beginRecoveryGeneration(heirs []string) {
 	hs.verifier.vouched = true
 }
 
-// followRecoveryGeneration moves the replica into a later recovery generation, unless it was left out of that and has a log.
+// followRecoveryGeneration moves the replica into a later recovery generation, unless it was left out of that and has a
+// log.
 func (hs *historian) followRecoveryGeneration(recoveryGeneration *replicapb.RecoveryGeneration) {
 	if recoveryGeneration.GetNumber() <= hs.recoveryGeneration() || hs.snapshotter.installing {
 		return
@@ -48,7 +50,8 @@ func (hs *historian) followRecoveryGeneration(recoveryGeneration *replicapb.Reco
 	i := slices.Index(recoveryGeneration.Heirs, hs.host.name)
 	if i >= 0 && i < len(recoveryGeneration.HeirNonces) && recoveryGeneration.Number == hs.recoveryGeneration()+1 {
 		vouched := recoveryGeneration.HeirNonces[i] == hs.verifier.nonce
-		if hs.verifier.compared && hs.log.last().before(hs.verifier.bestLog) { // the best log may be that of a voter that is now left out
+		if hs.verifier.compared && hs.log.last().before(hs.verifier.bestLog) {
+			// the best log may be that of a voter that is now left out
 			hs.verifier.suspect()
 			hs.publish()
 		}
@@ -67,18 +70,18 @@ func (hs *historian) followRecoveryGeneration(recoveryGeneration *replicapb.Reco
 	}
 }
 
-// judgeLeftOut decides what becomes of a replica that was left out of a recovery generation. To erase it at once would lose a
-// write although both of the disks that were vouched for are current:
+// judgeLeftOut decides what becomes of a replica that was left out of a recovery generation. To erase it at once would
+// lose a write although both of the disks that were vouched for are current:
 //
 //  1. b is slow, so a write is acknowledged by a and c alone. All three lose power, and a stays down.
 //  2. b begins a recovery generation with c, and c's disk dies before b has been sent the write.
 //  3. a returns with the only copy of the write.
 //
-// So it stays out of Raft, and keeps what it has, until the heirs have committed the generation's Restart. Two of them then
-// hold all that any of them had. If they cannot get that far, they have written nothing that its log could contradict,
-// and it joins the generation as it is.
+// So it stays out of Raft, and keeps what it has, until the heirs have committed the generation's Restart. Two of them
+// then hold all that any of them had. If they cannot get that far, they have written nothing that its log could
+// contradict, and it joins the generation as it is.
 func (hs *historian) judgeLeftOut() {
-	lacks := func(lineage []uint64) bool { return !hs.holdsRestartID(lastRestartID(lineage)) }
+	lacks := func(lineage []uint64) bool { return !hs.holdsRestartID(wal.LastRestartID(lineage)) }
 	for _, node := range slices.Sorted(maps.Keys(hs.verifier.reports)) {
 		if r := hs.verifier.reports[node]; r.RecoveryGeneration.GetNumber() > hs.recoveryGeneration() && lacks(r.Lineage) {
 			hs.noteFork(r)
@@ -114,7 +117,8 @@ func (hs *historian) areStalled(heirs []*replicapb.Report) bool {
 	return someAreGone || best.Stuck || slices.ContainsFunc(heirs, (*replicapb.Report).GetSuspect)
 }
 
-// remainingHeirs returns the reports of the recovery generation's other heirs, less any that an operator has since said will not be back.
+// remainingHeirs returns the reports of the recovery generation's other heirs, less any that an operator has since said
+// will not be back.
 func (hs *historian) remainingHeirs() (heirs []*replicapb.Report, heardAll bool) {
 	for _, node := range without(hs.verifier.leftOutOf.Heirs, hs.host.name) {
 		switch r := hs.verifier.reports[node]; {

@@ -63,8 +63,8 @@ func combine(replicas [][]byte, sound func([]byte) bool) []byte {
 // startBytes is enough for any value's header.
 const startBytes = 64
 
-// blank reports whether remains are all zeros, as a snapshot leaves them for a value that its sender could not read. They are no
-// evidence: two such copies would outvote the one real one, and make one damaged disk pass for three.
+// blank reports whether remains are all zeros, as a snapshot leaves them for a value that its sender could not read.
+// They are no evidence: two such copies would outvote the one real one, and make one damaged disk pass for three.
 func blank(remains []byte) bool { return len(bytes.TrimLeft(remains, "\x00")) == 0 }
 
 // agreedStart returns the longest start, up to startBytes, that two damaged copies have in common.
@@ -86,8 +86,8 @@ func agreedStart(replicas [][]byte) (start []byte) {
 // mostSplices bounds the tries at 64, each of which has one chance in four billion of passing the checksum by accident.
 const mostSplices = 6
 
-// splice cuts two copies of a value into stretches, at the widest gaps between the bytes in which they differ, and tries
-// every way of taking each stretch from one or the other.
+// splice cuts two copies of a value into stretches, at the widest gaps between the bytes in which they differ, and
+// tries every way of taking each stretch from one or the other.
 func splice(a, b []byte, sound func([]byte) bool) []byte {
 	type cut struct{ at, gap int }
 	var cuts []cut
@@ -113,12 +113,13 @@ func splice(a, b []byte, sound func([]byte) bool) []byte {
 	return nil
 }
 
-// StandInKeeper is a state machine that may keep a stand-in for a value that it was never sent. The store sees no damage
-// in that, so the rules that keep a value's last sound copy have to ask the state machine.
+// StandInKeeper is a state machine that may keep a stand-in for a value that it was never sent. The store sees no
+// damage in that, so the rules that keep a value's last sound copy have to ask the state machine.
 type StandInKeeper interface {
 	// MayHaveStandIns runs on the loop. While it is true, the state machine seeks their values (Group.Seek).
 	MayHaveStandIns() bool
-	// StandsInFor returns the key and the checksum of the value that a stored one stands in for, or nil. Safe from any goroutine.
+	// StandsInFor returns the key and the checksum of the value that a stored one stands in for, or nil. Safe from any
+	// goroutine.
 	StandsInFor(key, stored []byte) *engine.Damage
 }
 
@@ -133,9 +134,11 @@ func (rr *repairer) mayHaveStandIns() bool {
 	return keeps && keeper.MayHaveStandIns()
 }
 
-// wouldLoseValueOf reports whether a snapshot's pair is a stand-in for a value that the replica would give up with its keys. It blocks.
+// wouldLoseValueOf reports whether a snapshot's pair is a stand-in for a value that the replica would give up with its
+// keys. It blocks.
 //
-// A value that it can read is kept (lastcopies.go), unless this is a rehearsal. Otherwise the replica refuses the snapshot.
+// A value that it can read is kept (lastcopies.go), unless this is a rehearsal. Otherwise the replica refuses the
+// snapshot.
 func (in *incoming) wouldLoseValueOf(rr *repairer, key, stored []byte) bool {
 	lost := rr.standsInFor(key, stored)
 	switch {
@@ -163,7 +166,8 @@ var errMayHold = errors.New("it lacks a value that this replica may still be abl
 //
 // The replica is about to give up all that it has. Its remains may yet make the value whole, or an entry of its log may
 // write it. So unless it is empty, it refuses the snapshot until the sender has written the value off. It refuses even
-// then while its disk will not read the place where the value would be: that may be the only sound copy, on a disk that recovers.
+// then while its disk will not read the place where the value would be: that may be the only sound copy, on a disk that
+// recovers.
 func (in *incoming) fillIn(g *Group, chunk *replicapb.Chunk) ([]byte, error) {
 	key, sum := chunk.Damaged.Key, checksumOf(chunk.Damaged)
 	if value := g.repairer.recall(key, sum); value != nil {
@@ -173,8 +177,14 @@ func (in *incoming) fillIn(g *Group, chunk *replicapb.Chunk) ([]byte, error) {
 		return value, nil
 	}
 	keys := &storage.Remains{Reader: g.keys}
-	if value := g.repairer.recallFrom(keys, key, sum); value != nil || !keys.Unreadable && (chunk.WrittenOff || in.replacesNothing) {
+	if value := g.repairer.recallFrom(keys, key, sum); value != nil {
 		return value, nil
 	}
-	return nil, errMayHold
+	if keys.Unreadable || !chunk.WrittenOff && !in.replacesNothing {
+		return nil, errMayHold
+	}
+	if chunk.WrittenOff {
+		in.writtenOff = append(in.writtenOff, damageOf(chunk.Damaged.CloneVT()))
+	}
+	return nil, nil
 }

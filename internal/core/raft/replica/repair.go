@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"iter"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -12,9 +11,9 @@ import (
 
 	"tidewell.dev/homeport/internal/core/call"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
-	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // Repair never destroys. A damaged replica is kept, and goes on serving whatever it can read. There are only two ways
@@ -24,21 +23,22 @@ import (
 //     region's. The store takes it only if it is byte for byte what was lost. So the source needs no trust, and no
 //     leader, quorum or order is involved: three replicas that are each damaged somewhere else mend one another.
 //     If no store has the value, it is put together from its remains (remains.go) and from the logs (rebuild.go).
-//   - Where that cannot help, because the others have overwritten the value or because the index is damaged in both
-//     its replicas, the replica is held (hold.go) and sent a snapshot. A value that is damaged at the sender travels as its
+//   - Where that cannot help, because the others have overwritten the value or because the index is damaged in both its
+//     replicas, the replica is held (hold.go) and sent a snapshot. A value that is damaged at the sender travels as its
 //     checksum, and the receiver fills it in from its own keys before it gives those up.
 //
-// A value that nobody has stays damaged, and is asked for again every few seconds. It costs nothing but itself: a
-// write that needs it is refused, or if it is in the log already, made void (void.go). Replicas whose indexes are all damaged
-// merge their checkpoints (merge.go). A group in which no replica can go on at all is put together from what each can read, and
-// re-seeded by the other region (reassemble.go).
+// A value that nobody has stays damaged, and is asked for again every few seconds. It costs nothing but itself: a write
+// that needs it is refused, or if it is in the log already, made void (void.go). Replicas whose indexes are all damaged
+// merge their checkpoints (merge.go). A group in which no replica can go on at all is put together from what each can
+// read, and re-seeded by the other region (reassemble.go).
 
 const (
 	// A request names so many values at most, and stops at so many bytes of them.
 	repairValues = 512
 	repairBytes  = 1 << 20
 	repairWait   = 2 * time.Second
-	// seekWait is how long a replica of this region may take to search its log, when its silence would hold up a re-seed.
+	// seekWait is how long a replica of this region may take to search its log, when its silence would hold up a
+	// re-seed.
 	seekWait = time.Minute
 	// longestRepairPause is reached by doubling, while rounds of asking bring nothing.
 	longestRepairPause = 4 * second
@@ -46,8 +46,8 @@ const (
 	longestSearchPause = 60 * second
 	// replaceAfter is how long a replica that can still apply waits for values before it takes a snapshot.
 	replaceAfter = 30 * second
-	// writeOffAfter is how long a lost value is waited for before a write may replace it unseen, unless it fails
-	// its checksum on every replica in the region. A disk that refuses reads, or a node that is down, may be back by then.
+	// writeOffAfter is how long a lost value is waited for before a write may replace it unseen, unless it fails its
+	// checksum on every replica in the region. A disk that refuses reads, or a node that is down, may be back by then.
 	writeOffAfter = 60 * second
 )
 
@@ -71,12 +71,6 @@ type repair struct {
 	stuckWith    [][]byte         // see StuckWith
 	// mergeAt is the earliest time for a merge.
 	mergeAt ticks
-}
-
-type lostValue struct {
-	*engine.Damage
-	writtenOffAt ticks
-	start        []byte // see LostStart
 }
 
 // repairRound asks one replica after another for some damaged values, until it has them all.
@@ -112,39 +106,8 @@ type repairer struct {
 	holes         *Holes // as of the last Load
 	// loadedStandIns says that the keys may have last copies (lastcopies.go).
 	loadedStandIns bool
-}
-
-// HasLostValues reports whether every replica within reach has been asked in vain for some value.
-func (g *Group) HasLostValues() bool { return len(g.repairer.repair.lost) > 0 }
-
-// LostValue returns the damage to a key's value if that is one of them, and whether it is no longer worth waiting for.
-func (g *Group) LostValue(key []byte) (_ *engine.Damage, writtenOff bool) {
-	if lost, known := g.repairer.repair.lost[string(key)]; known && g.keys.Damaged(key) {
-		return lost.Damage, g.host.now >= lost.writtenOffAt
-	}
-	return nil, false
-}
-
-// MayHaveLostValues costs less than IsLost, and is false on a sound replica. Safe from any goroutine.
-func (g *Group) MayHaveLostValues() bool { return g.repairer.lostValues.Load() != nil }
-
-// IsLost reports whether damage is to one of them. Safe from any goroutine.
-func (g *Group) IsLost(d *engine.Damage) bool {
-	lost := g.repairer.lostValues.Load()
-	return lost != nil && (*lost)[string(d.Key)].Damage != nil
-}
-
-// LostStart returns the first few bytes of such a value, as far as two replicas' remains of it agree. No checksum vouches for them.
-func (g *Group) LostStart(key []byte) []byte { return g.repairer.repair.lost[string(key)].start }
-
-// LostValues lists them in order.
-func (g *Group) LostValues() (lost []*engine.Damage) {
-	for _, key := range slices.Sorted(maps.Keys(g.repairer.repair.lost)) {
-		if d, _ := g.LostValue([]byte(key)); d != nil {
-			lost = append(lost, d)
-		}
-	}
-	return lost
+	// cameWrittenOff has what the last snapshot's sender had written off. It is asked for once, and not waited for again.
+	cameWrittenOff []*engine.Damage
 }
 
 // tendRepair runs once a tick.
@@ -153,7 +116,8 @@ func (rr *repairer) tendRepair() {
 	if rr.eraser.erasing || rr.snapshotter.installing {
 		return
 	}
-	if rr.noteTrouble(); rr.holder.spoiled && !rr.holder.rewinding {
+	rr.noteTrouble()
+	if rr.holder.spoiled && !rr.holder.rewinding {
 		rr.holder.rewind()
 	}
 	if rr.holder.excused() {
@@ -168,10 +132,12 @@ func (rr *repairer) tendRepair() {
 		known = rr.keys.Damage()
 	}
 	if len(known) > r.damaged {
-		rr.logger().Error("the replica is damaged; asking other replicas for what it cannot read", "damaged", len(known), "first", known[0])
+		rr.logger().Error("the replica is damaged; asking other replicas for what it cannot read", "damaged",
+			len(known), "first", known[0])
 		r.pause = 0
 	}
-	if r.damaged = len(known); len(known) == 0 && rr.holder.held == nil {
+	r.damaged = len(known)
+	if len(known) == 0 && rr.holder.held == nil {
 		*r = repair{}
 		rr.lostValues.Store(nil)
 		if rr.status.Ready {
@@ -195,13 +161,16 @@ func (rr *repairer) newRound(damage []*engine.Damage) *repairRound {
 	}
 }
 
-// Seek looks for values by key and checksum, in this replica and then wherever a repair would, and stores nothing. It is for a
-// state machine that is about to delete its keys, and must first take from them what the replacement lacks.
+// Seek looks for values by key and checksum, in this replica and then wherever a repair would, and stores nothing. It
+// is for a state machine that is about to delete its keys, and must first take from them what the replacement lacks.
 //
-// The values that are not found are nil. The search is conclusive unless a replica of this region may still have one of those.
-// Replicas are alike, so one that has met no damage speaks for all. Otherwise each must have searched its store and its log, and no disk may have refused a read.
+// The values that are not found are nil. The search is conclusive unless a replica of this region may still have one of
+// those. Replicas are alike, so one that has met no damage speaks for all. Otherwise each must have searched its store
+// and its log, and no disk may have refused a read.
 func (g *Group) Seek(values []*engine.Damage, done func(found [][]byte, conclusive bool)) {
-	rr, unreadable, damaged := &g.repairer, false, false
+	rr := &g.repairer
+	unreadable := false
+	damaged := false
 	round := rr.newRound(values)
 	inDoubt := func(node string) bool {
 		return round.replies[node] == nil || round.replies[node].Unreadable || !slices.Contains(round.searched, node)
@@ -246,6 +215,10 @@ func sameKey(as *engine.Damage) func(*engine.Damage) bool {
 	return func(d *engine.Damage) bool { return bytes.Equal(d.Key, as.Key) }
 }
 
+func sameValue(as *engine.Damage) func(*engine.Damage) bool {
+	return func(d *engine.Damage) bool { return bytes.Equal(d.Key, as.Key) && d.Checksum == as.Checksum }
+}
+
 // fellows lists the other nodes of this region that may have a replica of the group.
 func (rr *repairer) fellows() []string {
 	membership, _ := rr.memberKeeper.committedMembership()
@@ -256,7 +229,9 @@ func (rr *repairer) fellows() []string {
 // leavers lists the other nodes that have reported on the group and are up. One that the group has left keeps its
 // replica for as long as its leader has damage.
 func (rr *repairer) leavers() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(rr.verifier.reports)), func(node string) bool { return !rr.host.Up(node) || rr.verifier.reports[node].Nonce == 0 })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(rr.verifier.reports)), func(node string) bool {
+		return !rr.host.Up(node) || rr.verifier.reports[node].Nonce == 0
+	})
 }
 
 // next returns what one round should ask for, and takes the damage in turn so that what is lost starves nothing.
@@ -265,7 +240,9 @@ func (r *repair) next(known []*engine.Damage) (some []*engine.Damage) {
 	size := 0
 	for i := 0; i < min(len(known), repairValues) && size < repairBytes; i++ {
 		d := known[(max(first, 0)+i)%len(known)]
-		some, size, r.after = append(some, d), size+int(d.Checksum.Size), d.Key
+		some = append(some, d)
+		size = size + int(d.Checksum.Size)
+		r.after = d.Key
 	}
 	return some
 }
@@ -293,7 +270,8 @@ func (round *repairRound) ask() {
 	var to machine.Peer
 	var node string
 	switch round.local = slices.DeleteFunc(round.local, func(node string) bool { return !h.want(node).up() }); {
-	case len(round.local) > 0 && (len(missing) > 0 || !round.searching): // each is asked, if only whether its snapshot would help
+	case len(round.local) > 0 && (len(missing) > 0 || !round.searching):
+		// each is asked, if only whether its snapshot would help
 		node, round.local = round.local[0], round.local[1:]
 		to = h.peer(node).address
 	case len(round.remote) > 0 && len(missing) > 0:
@@ -306,7 +284,9 @@ func (round *repairRound) ask() {
 		return
 	}
 	if at := round.voidAt; node != "" && at != (position{}) && !round.searching {
-		request.Voidable, request.VoidTerm, request.VoidIndex = round.group.holder.voidable().encode(), at.term, at.index
+		request.Voidable = round.group.holder.voidable().encode()
+		request.VoidTerm = at.term
+		request.VoidIndex = at.index
 	}
 	h.repairs.AskUntil(to, request, round.answerBy(node), func(reply *replicapb.RepairReply) {
 		if h.closed {
@@ -343,7 +323,8 @@ func (round *repairRound) answerBy(node string) call.Until {
 	}
 }
 
-// search combines the remains of the values that no store has. It then has this replica and all others search their logs.
+// search combines the remains of the values that no store has. It then has this replica and all others search their
+// logs.
 func (round *repairRound) search() {
 	g, r := round.group, &round.group.repairer.repair
 	_, damage := round.missing()
@@ -402,7 +383,7 @@ func (round *repairRound) save() {
 		return g.keys.Repair(round.damage, round.values)
 	}, func(err error) {
 		switch g.repairer.repair.busy = false; {
-		case err != nil && !noRoom(err) && !isDamage(err):
+		case err != nil && !vfs.NoRoom(err) && !isDamage(err):
 			g.host.must(err, "repairing a replica")
 		case g.eraser.erasing || g.snapshotter.installing:
 		case round.saved != nil && g.holder.unread() && !g.holder.spoiled:
@@ -426,7 +407,8 @@ func (round *repairRound) finish(left []*engine.Damage) {
 			repaired--
 		}
 		was, known := r.lost[string(d.Key)]
-		if known = known && was.Checksum == d.Checksum; !known {
+		known = known && was.Checksum == d.Checksum
+		if !known {
 			was = lostValue{Damage: d, writtenOffAt: h.now + writeOffAfter}
 		}
 		if i >= 0 {
@@ -435,19 +417,30 @@ func (round *repairRound) finish(left []*engine.Damage) {
 		if i >= 0 && round.localRemains[i] >= len(g.repairer.fellows()) && errors.Is(d, engine.ErrChecksum) {
 			was.writtenOffAt = 0
 		}
+		if i >= 0 && slices.ContainsFunc(g.repairer.cameWrittenOff, sameValue(d)) {
+			was.writtenOffAt = 0
+		}
 		if known || i >= 0 && round.values[i] == nil && len(round.replies) > 0 {
 			lost[string(d.Key)] = was
 		}
 	}
-	if r.pause = min(2*r.pause+1, longestRepairPause); len(r.lost) < len(lost) && len(lost) < len(left) {
+	for _, d := range round.damage {
+		g.repairer.cameWrittenOff = slices.DeleteFunc(g.repairer.cameWrittenOff, sameKey(d))
+	}
+	r.pause = min(2*r.pause+1, longestRepairPause)
+	if len(r.lost) < len(lost) && len(lost) < len(left) {
 		r.pause = 0 // some values have yet to be asked for
 	}
 	r.lost, r.damaged = lost, len(left)
 	g.repairer.lostValues.Store(&lost)
-	if r.indexDamaged = len(left) > 0 && left[0].Key == nil; repaired > 0 {
+	r.indexDamaged = len(left) > 0 && left[0].Key == nil
+	if repaired > 0 {
 		g.logger().Info("repaired damage", "repaired", repaired, "left", len(left))
 		h.repaired += uint64(repaired)
-		r.pause, r.stuckSince, r.stuckWith, g.repairer.troubledSince = 0, 0, nil, 0
+		r.pause = 0
+		r.stuckSince = 0
+		r.stuckWith = nil
+		g.repairer.troubledSince = 0
 	} else if r.stuckSince == 0 {
 		r.stuckSince = h.now
 	}
@@ -457,7 +450,8 @@ func (round *repairRound) finish(left []*engine.Damage) {
 	}
 	round.proposeVoid()
 	round.noteStuck()
-	if r.source = round.chooseSource(g.holder.stateless || r.indexDamaged); r.source != "" && g.holder.held == nil {
+	r.source = round.chooseSource(g.holder.stateless || r.indexDamaged)
+	if r.source != "" && g.holder.held == nil {
 		g.holder.hold(left[0])
 	} else if r.source == "" && g.eraser.hasWholeLog() {
 		g.eraser.startOver()
@@ -472,8 +466,9 @@ func (round *repairRound) finish(left []*engine.Damage) {
 
 // chooseSource returns a node whose snapshot the replica should take, or "".
 //
-// A replica that is held has nothing to lose, and takes any that would get it past where it is held. Each such snapshot moves it forward, so
-// three that are held on the same value come to rest. One that still serves stops only if all the others can stand in.
+// A replica that is held has nothing to lose, and takes any that would get it past where it is held. Each such snapshot
+// moves it forward, so three that are held on the same value come to rest. One that still serves stops only if all the
+// others can stand in.
 func (round *repairRound) chooseSource(indexDamaged bool) (source string) {
 	g := round.group
 	due := indexDamaged || g.repairer.repair.stuckSince != 0 && g.host.now-g.repairer.repair.stuckSince > replaceAfter
@@ -490,82 +485,6 @@ func (round *repairRound) chooseSource(indexDamaged bool) (source string) {
 		}
 	}
 	return source
-}
-
-// answerRepair runs whatever state the replica is in, since the checksums vouch for all that it sends.
-func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, answer func(*replicapb.RepairReply)) {
-	g := h.groups[GroupID(request.Group)]
-	if g == nil || h.closed {
-		answer(&replicapb.RepairReply{})
-		return
-	}
-	if request.Search {
-		g.repairer.answerSearch(request, answer)
-		return
-	}
-	if request.Piece != nil {
-		g.repairer.answerPiece(request.Piece, answer)
-		return
-	}
-	reply := &replicapb.RepairReply{
-		AppliedIndex: g.applied.Index, Ready: g.status.Ready, IndexDamaged: g.holder.stateless, Held: g.holder.held != nil, Stuck: g.repairer.stuck(), Abandoned: g.eraser.abandoned(),
-		Summary: g.log.state.GetSummary(),
-	}
-	if p := g.holder.voidable(); p != (proposalID{}) && p == proposalIDOf(request.Voidable) {
-		g.holder.promise(position{request.VoidTerm, request.VoidIndex})
-		reply.Voidable, reply.BootId = request.Voidable, h.m.Self().BootID
-	}
-	troubled := g.repairer.troubledSince != 0
-	h.offLoop(func() error {
-		for _, w := range request.Values {
-			value := g.repairer.recall(w.Key, checksumOf(w))
-			if value == nil {
-				value = g.repairer.remains(w.Key, checksumOf(w))
-				reply.Unreadable = reply.Unreadable || g.repairer.unreadable(w.Key, checksumOf(w))
-			}
-			reply.Values = append(reply.Values, value)
-		}
-		if troubled {
-			reply.Saved = savedIn(g.id, g.repairer.savedKeys())
-		}
-		known := g.keys.Damage()
-		reply.Damaged, reply.IndexDamaged = len(known) > 0, reply.IndexDamaged || len(known) > 0 && known[0].Key == nil
-		return nil
-	}, func(error) { answer(reply) })
-}
-
-// recall returns a value with this checksum that some replica keeps under a key, or nil. It blocks.
-func (rr *repairer) recall(key []byte, sum engine.Checksum) []byte {
-	for value := range rr.keys.Versions(key) {
-		if engine.ChecksumOf(value) == sum {
-			return value
-		}
-	}
-	if value := rr.recallFrom(rr.keys, key, sum); value != nil {
-		return value
-	}
-	if value, _ := rr.keys.Get(rr.id.lastCopyKey(sum)); engine.ChecksumOf(value) == sum {
-		return value
-	}
-	return nil
-}
-
-func (rr *repairer) recallFrom(keys storage.Reader, key []byte, sum engine.Checksum) []byte {
-	for value := range rr.candidatesFor(keys, key, sum) {
-		if engine.ChecksumOf(value) == sum {
-			return value
-		}
-	}
-	return nil
-}
-
-// candidatesFor yields what another replica may have under a key, with nil for what cannot be read.
-func (rr *repairer) candidatesFor(keys storage.Reader, key []byte, sum engine.Checksum) iter.Seq[[]byte] {
-	if recall := rr.host.config.Recall; recall != nil && rr.id != DirectoryGroup {
-		return recall(rr.id, keys, key, int(sum.Size))
-	}
-	value, _ := keys.Get(key)
-	return slices.Values([][]byte{value})
 }
 
 // Repaired is Host.Repaired.

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/machine"
@@ -235,8 +236,8 @@ func TestEntriesBeyondAGapThatCannotBeFilledAreNotLost(t *testing.T) {
 func TestAGapIsNotClosedWithAnEntryThatWasReplacedInIt(t *testing.T) {
 	fs := memfs.New()
 	s, _ := openTestLog(t, fs)
-	write := func(term, index, termBefore uint64) location {
-		return s.writeEntry(1, entryAt(term, index), termBefore)
+	write := func(term, index, termBefore uint64) wal.Location {
+		return s.WriteEntry(1, entryAt(term, index), termBefore)
 	}
 	for index := range uint64(3) {
 		write(1, index+1, min(index, 1))
@@ -247,8 +248,8 @@ func TestAGapIsNotClosedWithAnEntryThatWasReplacedInIt(t *testing.T) {
 	l.head.Term, l.head.Commit = 2, 4
 	l.saveHead()
 	syncTestLog(t, s)
-	data, _ := fs.UnsafeGetFileDataBuffer(s.path(lost.segment))
-	data[lost.offset] ^= 1
+	data, _ := fs.UnsafeGetFileDataBuffer(s.Path(lost.Segment))
+	data[lost.Offset] ^= 1
 
 	_, logs := openTestLog(t, fs)
 	l = logs[1]
@@ -261,16 +262,16 @@ func TestAGapIsNotClosedWithAnEntryThatWasReplacedInIt(t *testing.T) {
 func TestALogKeepsTheEntriesBetweenAGapAndItsCheckpoint(t *testing.T) {
 	fs := memfs.New()
 	s, _ := openTestLog(t, fs)
-	write := func(term, index, termBefore uint64) location {
-		return s.writeEntry(1, entryAt(term, index), termBefore)
+	write := func(term, index, termBefore uint64) wal.Location {
+		return s.WriteEntry(1, entryAt(term, index), termBefore)
 	}
 	write(1, 1, 0)
-	lost := []location{write(1, 2, 1)}
+	lost := []wal.Location{write(1, 2, 1)}
 	replaced := write(1, 3, 1)
 	write(1, 4, 1)
 	lost = append(lost, write(2, 3, 1))
 	write(2, 4, 2)
-	lost = append(lost, s.writeEntry(2, entryAt(1, 1), 0)) // another group's
+	lost = append(lost, s.WriteEntry(2, entryAt(1, 1), 0)) // another group's
 	write(2, 5, 2)
 	write(2, 6, 2)
 	write(2, 7, 2)
@@ -279,8 +280,8 @@ func TestALogKeepsTheEntriesBetweenAGapAndItsCheckpoint(t *testing.T) {
 	l.saveHead()
 	syncTestLog(t, s)
 	for _, at := range lost {
-		data, _ := fs.UnsafeGetFileDataBuffer(s.path(at.segment))
-		data[at.offset] ^= 1
+		data, _ := fs.UnsafeGetFileDataBuffer(s.Path(at.Segment))
+		data[at.Offset] ^= 1
 	}
 
 	for start := range 2 {
@@ -291,13 +292,13 @@ func TestALogKeepsTheEntriesBetweenAGapAndItsCheckpoint(t *testing.T) {
 		if len(entries) != 4 || slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() != 2 }) || !l.holds(position{2, 3}) {
 			t.Fatalf("start %d: a follower that has entry 3 would be sent %v, %v", start, entries, err)
 		}
-		var kept []slot
+		var kept []wal.Slot
 		for _, found := range l.keptEntries(replicapb.Kept_REPLACED) {
 			for _, f := range found {
-				kept = append(kept, f.slots...)
+				kept = append(kept, f.Slots...)
 			}
 		}
-		if !slices.Contains(kept, slot{1, replaced}) {
+		if !slices.Contains(kept, wal.Slot{Term: 1, At: replaced}) {
 			t.Errorf("start %d: a search would not find the entries before the gap", start)
 		}
 		syncTestLog(t, s)
@@ -422,7 +423,7 @@ func TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced(t *testing.T) {
 // turnOverLog fills a node's log, as its other groups would, until its present segments have been retired and could have been used again.
 func (c *cluster) turnOverLog(n *node) {
 	h := n.host
-	beyond := h.logs.written.segment + 2*keptSegments
+	beyond := h.logs.Written().Segment + 2*wal.KeptSegments
 	c.await("the log to turn over", time.Minute, func() bool {
 		n.m.Post(func() {
 			for range 10 {
@@ -432,7 +433,7 @@ func (c *cluster) turnOverLog(n *node) {
 			h.turnSoon()
 		})
 		c.Run(10 * time.Millisecond)
-		return h.logs.segments[0].number > beyond
+		return h.logs.FirstSegment() > beyond
 	})
 }
 
@@ -449,7 +450,7 @@ func TestAValueComesFromAnEntryThatIsTrimmedAndStillOnTheDisk(t *testing.T) {
 	c := stored(t, 1)
 	for _, n := range c.nodes {
 		g := n.lists[0].group
-		n.m.Post(func() { g.log.truncateThrough(n.host.logs.written.segment) })
+		n.m.Post(func() { g.log.truncateThrough(n.host.logs.Written().Segment) })
 		c.spoilValue(n, storeFolder, 0, slices.Max(c.large(0)))
 	}
 	c.mended()
@@ -506,20 +507,20 @@ func TestAGapIsFilledAcrossAChangeOfTerm(t *testing.T) {
 	c.settle()
 	c.write(3)
 	c.settle()
-	places := map[*node][]location{}
+	places := map[*node][]wal.Location{}
 	for _, n := range c.nodes {
 		l := n.lists[0].group.log
-		if places[n] = []location{l.slot(old).at}; n.name == "a" {
-			head := l.slot(old - 2).at // Damage to the head after it makes the node forget what is committed.
-			head.offset += head.size
-			places[n] = []location{head, l.slot(old + 1).at}
+		if places[n] = []wal.Location{l.slot(old).At}; n.name == "a" {
+			head := l.slot(old - 2).At // Damage to the head after it makes the node forget what is committed.
+			head.Offset += head.Size
+			places[n] = []wal.Location{head, l.slot(old + 1).At}
 		}
 	}
 	store := c.node("a").host.logs
 	c.powerCycle(func() {
 		for n, places := range places {
 			for _, at := range places {
-				n.file(t, store.path(at.segment))[at.offset+recordHeader] ^= 1
+				n.file(t, store.Path(at.Segment))[at.Offset+wal.RecordHeader] ^= 1
 			}
 		}
 	})

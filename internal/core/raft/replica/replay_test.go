@@ -11,13 +11,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // appendAtAStart opens the log and appends entries of a term to group 1, from the first index to the last. Each fills a sector.
-func appendAtAStart(t *testing.T, fs vfs.FS, term, first, last uint64) (*logStore, *raftLog) {
+func appendAtAStart(t *testing.T, fs vfs.FS, term, first, last uint64) (*wal.Log, *raftLog) {
 	t.Helper()
 	s, logs, err := openLogStore(fs, "/", 1<<20, rand.Uint64, slog.New(slog.DiscardHandler))
 	if err != nil {
@@ -28,14 +30,14 @@ func appendAtAStart(t *testing.T, fs vfs.FS, term, first, last uint64) (*logStor
 		l = newRaftLog(1, s)
 	}
 	for index := first; index <= last; index++ {
-		l.append([]*raftpb.Entry{{Index: &index, Term: &term, Data: make([]byte, sectorBytes)}})
+		l.append([]*raftpb.Entry{{Index: &index, Term: &term, Data: make([]byte, wal.SectorBytes)}})
 		l.saveHead()
 	}
 	syncTestLog(t, s)
 	return s, l
 }
 
-func restartTestLog(t *testing.T, fs vfs.FS) (*logStore, *raftLog) {
+func restartTestLog(t *testing.T, fs vfs.FS) (*wal.Log, *raftLog) {
 	t.Helper()
 	return appendAtAStart(t, fs, 0, 1, 0)
 }
@@ -53,18 +55,18 @@ func failing(fs *memfs.FS, kind errorfs.OpKind, err error) vfs.FS {
 func TestALogOfOneSegmentOutlivesItsFirstRecord(t *testing.T) {
 	fs := memfs.New()
 	s, _ := appendAtAStart(t, fs, 1, 1, 5)
-	data, _ := fs.UnsafeGetFileDataBuffer(s.path(1))
+	data, _ := fs.UnsafeGetFileDataBuffer(s.Path(1))
 	data[3] ^= 1
 	s, l := restartTestLog(t, fs)
-	if s.lastGap != 1 || furthest(l) != 5 {
-		t.Fatalf("the last gap is in segment %d, and the last entry is %d", s.lastGap, furthest(l))
+	if s.AtOpen.LastGap != 1 || furthest(l) != 5 {
+		t.Fatalf("the last gap is in segment %d, and the last entry is %d", s.AtOpen.LastGap, furthest(l))
 	}
 }
 
 // furthest returns the index of the last entry of a log or its fragments.
 func furthest(l *raftLog) uint64 {
 	if l.hasGap() {
-		return l.fragments[len(l.fragments)-1].last().index
+		return l.fragments[len(l.fragments)-1].LastIndex()
 	}
 	return l.last().index
 }
@@ -72,7 +74,7 @@ func furthest(l *raftLog) uint64 {
 func TestAnEndThatCannotBeReadIsAGap(t *testing.T) {
 	fs := memfs.New()
 	appendAtAStart(t, fs, 1, 1, 5)
-	if s, _ := restartTestLog(t, failing(fs, errorfs.OpFileReadAt, syscall.EIO)); s.lastGap != 1 {
+	if s, _ := restartTestLog(t, failing(fs, errorfs.OpFileReadAt, syscall.EIO)); s.AtOpen.LastGap != 1 {
 		t.Fatal("the read errors passed for the end of the log")
 	}
 }
@@ -89,8 +91,8 @@ func offered(l *raftLog) int {
 func TestEntriesThatCanBeReadAgainAreOfferedToOthersOnly(t *testing.T) {
 	fs := memfs.New()
 	s, l := appendAtAStart(t, fs, 1, 1, 5)
-	data, _ := fs.UnsafeGetFileDataBuffer(s.path(1))
-	end := data[l.slot(3).at.offset:]
+	data, _ := fs.UnsafeGetFileDataBuffer(s.Path(1))
+	end := data[l.slot(3).At.Offset:]
 	sound := string(end)
 	clear(end)
 	restartTestLog(t, fs)
@@ -123,18 +125,18 @@ func TestASegmentThatTheDiskFailsIsAGapOnlyIfItWasRead(t *testing.T) {
 				if _, _, err := openLogStore(failing(fs, kind, syscall.EIO), "/", 1<<20, rand.Uint64, slog.New(slog.DiscardHandler)); !errors.Is(err, syscall.EIO) {
 					t.Fatalf("the start went on without the segment: %v", err)
 				}
-				if s, l := restartTestLog(t, fs); s.lastGap != 0 || l.last().index != 4 {
-					t.Fatalf("once the disk has recovered, the last gap is in segment %d and the log ends at %v", s.lastGap, l.last())
+				if s, l := restartTestLog(t, fs); s.AtOpen.LastGap != 0 || l.last().index != 4 {
+					t.Fatalf("once the disk has recovered, the last gap is in segment %d and the log ends at %v", s.AtOpen.LastGap, l.last())
 				}
 				return
 			}
 			s, l := restartTestLog(t, failing(fs, kind, syscall.EIO))
-			if s.lastGap != 1 || furthest(l) != 4 {
-				t.Fatalf("the last gap is in segment %d, and the last entry is %d", s.lastGap, furthest(l))
+			if s.AtOpen.LastGap != 1 || furthest(l) != 4 {
+				t.Fatalf("the last gap is in segment %d, and the last entry is %d", s.AtOpen.LastGap, furthest(l))
 			}
-			s.retire(1)
+			s.Retire(1)
 			syncTestLog(t, s)
-			if _, err := fs.Stat(s.path(1)); err == nil {
+			if _, err := fs.Stat(s.Path(1)); err == nil {
 				t.Fatal("the segment was kept for use again")
 			}
 		})
@@ -145,15 +147,15 @@ func TestASegmentThatReadsAsZerosAtOneStartIsNotDeleted(t *testing.T) {
 	fs := memfs.New()
 	appendAtAStart(t, fs, 1, 1, 2)
 	s, _ := appendAtAStart(t, fs, 1, 3, 5)
-	data, _ := fs.UnsafeGetFileDataBuffer(s.path(2))
+	data, _ := fs.UnsafeGetFileDataBuffer(s.Path(2))
 	sound := string(data)
 	clear(data)
-	if s, _ := restartTestLog(t, fs); s.replayed.segment != 1 {
-		t.Fatalf("the log would pass for current up to %v", s.replayed)
+	if s, _ := restartTestLog(t, fs); s.AtOpen.End.Segment != 1 {
+		t.Fatalf("the log would pass for current up to %v", s.AtOpen.End)
 	}
 	copy(data, sound)
-	if s, l := restartTestLog(t, fs); offered(l) != 2 || l.last() != (position{1, 2}) || s.lastGap != 0 {
-		t.Fatalf("the log ends at %v, offers %d entries, and has a gap in segment %d", l.last(), offered(l), s.lastGap)
+	if s, l := restartTestLog(t, fs); offered(l) != 2 || l.last() != (position{1, 2}) || s.AtOpen.LastGap != 0 {
+		t.Fatalf("the log ends at %v, offers %d entries, and has a gap in segment %d", l.last(), offered(l), s.AtOpen.LastGap)
 	}
 }
 
@@ -165,12 +167,12 @@ func TestASegmentThatCannotBeDeletedCostsOnlyItsRoom(t *testing.T) {
 	s, l := restartTestLog(t, failing(fs, errorfs.OpRemove, syscall.EIO))
 	l.truncateThrough(7)
 	l.saveHead()
-	s.retire(7)
+	s.Retire(7)
 	syncTestLog(t, s)
-	if s, l := restartTestLog(t, fs); s.lastGap != 0 || l.last().index != 8 {
-		t.Fatalf("the last gap is in segment %d, and the log ends at %v", s.lastGap, l.last())
+	if s, l := restartTestLog(t, fs); s.AtOpen.LastGap != 0 || l.last().index != 8 {
+		t.Fatalf("the last gap is in segment %d, and the log ends at %v", s.AtOpen.LastGap, l.last())
 	}
-	if _, err := fs.Stat(s.path(1)); err == nil {
+	if _, err := fs.Stat(s.Path(1)); err == nil {
 		t.Fatal("the next start did not delete it")
 	}
 }
@@ -181,10 +183,67 @@ func TestALogsLineageOutlivesAnyOneSector(t *testing.T) {
 		s, l := appendAtAStart(t, fs, 1, 1, 1)
 		l.saveHeadWith(&replicapb.Applied{Lineage: []uint64{7}})
 		syncTestLog(t, s)
-		data, _ := fs.UnsafeGetFileDataBuffer(s.path(1))
-		clear(data[sector*sectorBytes:][:sectorBytes])
-		if _, l := restartTestLog(t, fs); lastRestartID(l.state.GetLineage()) != 7 {
+		data, _ := fs.UnsafeGetFileDataBuffer(s.Path(1))
+		clear(data[sector*wal.SectorBytes:][:wal.SectorBytes])
+		if _, l := restartTestLog(t, fs); wal.LastRestartID(l.state.GetLineage()) != 7 {
 			t.Fatalf("without sector %d, the lineage is %v", sector, l.state.GetLineage())
 		}
 	}
+}
+
+func syncTestLog(t *testing.T, s *wal.Log) {
+	t.Helper()
+	work, done := s.Seal()
+	if err := work(); err != nil {
+		t.Fatal(err)
+	}
+	done()
+}
+
+// FuzzAlignment opens logs of any entries and heads, in any order, and makes each fit an empty state.
+func FuzzAlignment(f *testing.F) {
+	const entry, head, clearing, erasure = 0, 1, 2, 3
+	f.Add([]byte{6, entry, 1, 1, 1, 0, 0, 4, head, 1, 8, 1, 2, clearing, 1, 2, erasure, 1})
+	f.Add([]byte{6, entry, 1, 1, 1, 0, 0, 4, head, 1, 8, 1})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fs, quiet := memfs.New(), slog.New(slog.DiscardHandler)
+		s, _, err := openLogStore(fs, "/", 64, rand.Uint64, quiet)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for d := (codec.Decoder{Rest: data}); len(d.Rest) > 0; {
+			body := codec.Decoder{Rest: d.Bytes()}
+			kind, id := body.Number(), wal.GroupID(body.Number())
+			switch kind {
+			case entry:
+				s.WriteEntry(id, wal.DecodeEntry(&body, body.Number()), body.Number())
+			case head:
+				h := &replicapb.Head{}
+				_ = h.UnmarshalVT(body.Rest) // as much of it as makes sense
+				s.WriteHead(id, h)
+			case clearing:
+				s.Clear(id)
+			case erasure:
+				s.Erase(id)
+			}
+		}
+		syncTestLog(t, s)
+		_, logs, err := openLogStore(fs, "/", 64, rand.Uint64, quiet)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, l := range logs {
+			l.alignWith(&replicapb.Applied{})
+			l.load(&replicapb.Applied{}, l.readAtStart(0))
+		}
+	})
+}
+
+func openTestLog(t *testing.T, fs vfs.FS) (*wal.Log, map[GroupID]*raftLog) {
+	t.Helper()
+	s, logs, err := openLogStore(fs, "/", 1<<10, rand.Uint64, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s, logs
 }

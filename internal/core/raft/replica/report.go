@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 )
 
 // pollEvery is how often a replica that knows no leader, or should be leaving, asks for reports.
@@ -17,11 +18,13 @@ func (vf *verifier) report() *replicapb.Report {
 		lineage = nil
 	}
 	return &replicapb.Report{
-		Nonce: vf.nonce, RecoveryGeneration: vf.log.head.RecoveryGeneration, Term: vf.term(), LastIndex: last.index, LastTerm: last.term,
+		Nonce: vf.nonce, RecoveryGeneration: vf.log.head.RecoveryGeneration, Term: vf.term(), LastIndex: last.index,
+		LastTerm:   last.term,
 		Membership: membership, Pending: pending, Placement: vf.placement, Lineage: lineage, PendingLineage: pendingLineage,
 		Suspect: !vf.compared, Sound: vf.sound, Leading: vf.status.Leading, Intact: vf.intact && !vf.eraser.erasing,
 		PresumedIntact: vf.host.config.VouchAfter > 0 && vf.log.head.CaughtUp,
-		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.lacksValues(),
+		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(),
+		Damaged: vf.repairer.lacksValues(),
 		Renamed: vf.renamed, ForkedSince: vf.forkedSince,
 		Forked: vf.log.head.Forked && vf.unplaced(),
 		Stuck:  vf.holder.held != nil && vf.repairer.stuck(),
@@ -36,6 +39,7 @@ func (vf *verifier) sendReport(to *peer, ask bool) {
 	r.Ask, r.Echo = ask, vf.reports[to.name].GetNonce()
 	if r.Leading && !isMember(r.Membership, to.name) {
 		r.Holdings, r.MayBeReplaced = vf.eraser.holdings(), !vf.historian.ledSinceFork(to.name)
+		r.VoterUninformed = vf.memberKeeper.voterUninformed()
 	}
 	vf.pipeline.acked = position{} // the receiver may start counting afresh
 	to.send(envelope{group: vf.id, report: r})
@@ -84,7 +88,9 @@ func (vf *verifier) consulted() []string {
 // reportNoReplica answers for a group that this node has no replica of. It may be a voter that was wiped.
 func (h *Host) reportNoReplica(to *peer, question envelope) {
 	if question.report.GetAsk() {
-		r := &replicapb.Report{Echo: question.report.Nonce, RecoveryGeneration: question.report.RecoveryGeneration, Suspect: true}
+		r := &replicapb.Report{
+			Echo: question.report.Nonce, RecoveryGeneration: question.report.RecoveryGeneration, Suspect: true,
+		}
 		to.send(envelope{group: question.group, report: r})
 		h.turnSoon()
 	}
@@ -105,7 +111,7 @@ func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 		vf.historian.hearOfFork(from.name, r)
 	case r.Leading && r.Echo == vf.nonce && r.RecoveryGeneration.GetNumber() == vf.recoveryGeneration():
 		vf.hearLeader(from, r)
-	case from == vf.leader && (r.Suspect || !r.Elected && r.Term >= vf.term()):
+	case from == vf.leader && (r.Suspect || !r.Elected && r.Term >= vf.term() || vf.historian.mayBeRival(from.name)):
 		vf.elector.forgetLeader()
 	}
 	if !vf.eraser.erasing {
@@ -118,7 +124,7 @@ func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
 	switch {
 	case isMember(r.Membership, vf.host.name):
-		if vf.compared && r.Term >= vf.term() && !holdsRestartID(r, lastRestartID(vf.applied.Lineage)) && (!vf.historian.mayBeRival(from.name) || vf.historian.outvoted(r)) {
+		if vf.compared && vf.historian.givesWayTo(from.name, r) {
 			vf.historian.noteFork(r)
 			vf.eraser.erase("its leader has another history")
 		} else if from == vf.leader && vf.historian.mayBeRival(from.name) {
@@ -127,12 +133,13 @@ func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
 		}
 	case !r.MembershipAnnounced:
 		// The others may still need this replica, should the leader die now.
-	case vf.unplaced() && vf.log.last().index != 0 && !vf.historian.holdsRestartID(lastRestartID(r.Lineage)):
+	case vf.unplaced() && vf.log.last().index != 0 && !vf.historian.holdsRestartID(wal.LastRestartID(r.Lineage)):
 		// Its log may have writes that the group went on without. They are rescued only once they have been given up,
 		// and the leader's report may come before those that compare needs to do that.
 		vf.historian.noteFork(r)
 		vf.eraser.eraseOutdated("the group has restarted since this disk was part of it")
-	case vf.unplaced() && vf.historian.forkIsListed(r) && vf.eraser.hasSetAside(r.Holdings) && vf.logMender.rescued(from.name) && !r.Damaged:
+	case vf.unplaced() && vf.historian.forkIsListed(r) &&
+		vf.eraser.hasSetAside(r.Holdings) && vf.logMender.rescued(from.name) && !r.Damaged && !r.VoterUninformed:
 		vf.eraser.eraseKeysToo("it has moved away", r.Holdings)
 	case vf.compared && r.Term >= vf.term() && r.Membership.GetIndex() >= vf.membership().GetIndex():
 		// It gets no more entries, so it must stop answering. If it is wanted again it will be sent whole.

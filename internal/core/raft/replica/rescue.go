@@ -7,24 +7,26 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 )
 
-// The entries beyond a gap that nobody can fill cannot be applied: a condition or a quota in any of them may have depended
-// on what is missing, so they could get other answers than their clients were given. The group goes on without them. But they
-// may be acknowledged writes, and they are intact. So before a replica lets go of entries that it gave up (kept.go), it sends
-// their writes to the leader, whose state machine files those that the group lacks.
+// The entries beyond a gap that nobody can fill cannot be applied: a condition or a quota in any of them may have
+// depended on what is missing, so they could get other answers than their clients were given. The group goes on without
+// them. But they may be acknowledged writes, and they are intact. So before a replica lets go of entries that it gave
+// up (kept.go), it sends their writes to the leader, whose state machine files those that the group lacks.
 //
-// The writes go newest first, a piece at a time, and stop at the first that the group turns out to have: it then has all
-// the earlier ones too. Every replica sends its own, and starts over after a restart, so filing must be idempotent.
+// The writes go newest first, a piece at a time, and stop at the first that the group turns out to have: it then has
+// all the earlier ones too. Every replica sends its own, and starts over after a restart, so filing must be idempotent.
 
 // Rescuer is a state machine that can take in writes which its log has lost.
 type Rescuer interface {
-	// Extract yields the clients' writes in some proposals, in order, each in a form that needs no other entry.
-	// It blocks, and may run beside any other method. It must not need the state, which an erased replica may never have again.
-	// The tag is what Group.HistoryTag returned as the proposal was made, or zero if that is not known.
+	// Extract yields the clients' writes in some proposals, in order, each in a form that needs no other entry. It
+	// blocks, and may run beside any other method. It must not need the state, which an erased replica may never have
+	// again. The tag is what Group.HistoryTag returned as the proposal was made, or zero if that is not known.
 	Extract(proposals []Proposal, yield func(proposal int, tag uint32, write []byte)) error
-	// Rescue runs on the leader's loop, and is given some of those, oldest first. It calls done once: with ok if the state
-	// now has each of them for good, and with hadFirst if the first had reached it by some other way than this log.
+	// Rescue runs on the leader's loop, and is given some of those, oldest first. It calls done once: with ok if the
+	// state now has each of them for good, and with hadFirst if the first had reached it by some other way than this
+	// log.
 	Rescue(writes [][]byte, done func(ok, hadFirst bool))
 }
 
@@ -56,7 +58,8 @@ type rescue struct {
 }
 
 // HistoryTag names the history that a proposal made now would be part of. A Rescuer keeps it in each of its proposals,
-// because damage may take all else that could say so: the log's heads, its Restarts, and the record around the proposal.
+// because damage may take all else that could say so: the log's heads, its Restarts, and the record around the
+// proposal.
 func (g *Group) HistoryTag() uint32 { return historyTag(g.historian.newestRestartID()) }
 
 // endTerm runs before the first entry of another term is applied.
@@ -65,8 +68,9 @@ func endTerm(a *replicapb.Applied) {
 	a.TermEnds = append(ends, &replicapb.Source{HistoryTag: lastHistoryTag(a.Lineage), Term: a.Term, Index: a.Index})
 }
 
-// inHistory reports whether a write's entry is known to be one of those that a leader has applied, or will. A group that has gone back to
-// older disks, or has formed afresh, uses the same terms again. So a term counts only if it came under a Restart of the entry's own history.
+// inHistory reports whether a write's entry is known to be one of those that a leader has applied, or will. A group
+// that has gone back to older disks, or has formed afresh, uses the same terms again. So a term counts only if it came
+// under a Restart of the entry's own history.
 func inHistory(a *replicapb.Applied, w *replicapb.GivenUp) bool {
 	var tags []uint32
 	for _, restartID := range a.Lineage {
@@ -83,7 +87,9 @@ func inHistory(a *replicapb.Applied, w *replicapb.GivenUp) bool {
 func (lm *logMender) rescued(leader string) bool {
 	r, stretches := &lm.rescue, keptFor(lm.log.head.Kept, needRescue...)
 	state, can := lm.state.(Rescuer)
-	beforeALoss := func(k *replicapb.Kept) bool { return lastRestartID(k.Lineage) != lastRestartID(lm.applied.Lineage) }
+	beforeALoss := func(k *replicapb.Kept) bool {
+		return wal.LastRestartID(k.Lineage) != wal.LastRestartID(lm.applied.Lineage)
+	}
 	switch {
 	case !lm.filed(leader): // Those are the older writes, and their places are known.
 	case len(stretches) == 0:
@@ -117,31 +123,32 @@ func (lm *logMender) finishRescue() {
 }
 
 func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
-	reader, read := lm.host.logs.reader(), rescue{of: stretches, whole: true}
+	reader, read := lm.host.logs.Reader(), rescue{of: stretches, whole: true}
 	lm.rescue.busy = true
 	lm.host.offLoop(func() (err error) {
-		var found []*fragment
+		var found []*wal.Fragment
 		for _, k := range keptFor(stretches, givenUp, overtaken) {
-			more, whole := reader.readKept(lm.id, k)
+			more, whole := reader.ReadKept(lm.id.inLog(), k)
 			found, read.whole = append(found, more...), read.whole && whole
 		}
 		intact := slices.Clip(found)
 		for _, k := range stretches {
-			more, whole := reader.salvage(lm.id, k, intact)
+			more, whole := reader.Salvage(lm.id.inLog(), k, intact)
 			found, read.whole = append(found, more...), read.whole && whole
 		}
 		read.unsent, err = extractWrites(state, found)
 		return err
 	}, func(err error) {
-		if lm.rescue = read; err != nil {
+		lm.rescue = read
+		if err != nil {
 			lm.rescue = rescue{at: lm.host.now + second}
 		}
 	})
 }
 
 // extractWrites returns the writes of each run of consecutive entries that has any. It blocks.
-func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.GivenUp, err error) {
-	slices.SortStableFunc(fragments, func(a, b *fragment) int { return cmp.Compare(a.first, b.first) })
+func extractWrites(state Rescuer, fragments []*wal.Fragment) (unsent [][]*replicapb.GivenUp, err error) {
+	slices.SortStableFunc(fragments, func(a, b *wal.Fragment) int { return cmp.Compare(a.First, b.First) })
 	type source struct {
 		fragment int
 		entry    *replicapb.Position
@@ -150,12 +157,13 @@ func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.
 	var sources []source
 	run := 0
 	for i, f := range fragments {
-		if i > 0 && fragments[i-1].last() != (position{f.termBefore, f.first - 1}) {
+		if i > 0 && endOf(fragments[i-1]) != (position{f.TermBefore, f.First - 1}) {
 			run = i
 		}
-		for _, e := range f.entries {
-			order, from := e.GetIndex()<<placeBits, source{run, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}}
-			yieldProposals(e, func(data []byte) bool {
+		for _, e := range f.Entries {
+			order := e.GetIndex() << placeBits
+			from := source{run, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}}
+			wal.YieldProposals(e, func(data []byte) bool {
 				if len(data) > 0 { // or else it is lost
 					proposals, sources = append(proposals, Proposal{order, data}), append(sources, from)
 				}
@@ -189,7 +197,8 @@ func (lm *logMender) sendGivenUp(leader string) {
 			r.unsent[0] = writes[:n]
 		}
 	}
-	if r.busy = leader != ""; r.busy {
+	r.busy = leader != ""
+	if r.busy {
 		lm.handOver(leader, writes[n:], answered)
 	}
 }
@@ -198,7 +207,8 @@ func (lm *logMender) handOver(leader string, writes []*replicapb.GivenUp, answer
 	if h := lm.host; leader == h.name {
 		lm.answerRescue(writes, answered)
 	} else {
-		h.gaps.Ask(h.want(leader).address, &replicapb.GapRequest{Group: uint32(lm.id), GivenUp: writes}, h.m.Now().Add(rescueWait), answered)
+		h.gaps.Ask(h.want(leader).address, &replicapb.GapRequest{Group: uint32(lm.id), GivenUp: writes},
+			h.m.Now().Add(rescueWait), answered)
 	}
 }
 

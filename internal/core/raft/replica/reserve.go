@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"syscall"
 
 	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/vfs"
@@ -48,7 +47,7 @@ func releaseReserve(f *folder, memoryBytes int64) (*reserve, error) {
 func (r *reserve) demandRoom() error {
 	err := r.take(leastRoomBytes)
 	_ = r.folder.fs.Remove(r.folder.path(reserveFile)) // or the next start will
-	if noRoom(err) {
+	if vfs.NoRoom(err) {
 		return err
 	}
 	return nil // some file systems cannot hold room, and any other fault will show in the next write
@@ -64,15 +63,16 @@ func (r *reserve) renew(disk vfs.DiskUsage) (spent bool, err error) {
 	if disk.AvailBytes < 2*size {
 		return true, nil
 	}
-	if err = r.take(size); err == nil {
+	err = r.take(size)
+	if err == nil {
 		r.held = size
 		return false, nil
 	}
-	if !noRoom(err) {
+	if !vfs.NoRoom(err) {
 		r.wanted = 0 // this file system cannot hold room
 	}
 	_ = r.folder.fs.Remove(r.folder.path(reserveFile)) // or the next start will
-	return noRoom(err), fmt.Errorf("holding room in reserve: %w", err)
+	return vfs.NoRoom(err), fmt.Errorf("holding room in reserve: %w", err)
 }
 
 func (r *reserve) take(size uint64) error {
@@ -84,11 +84,9 @@ func (r *reserve) take(size uint64) error {
 	return errors.Join(err, file.Preallocate(0, int64(size)), file.Close())
 }
 
-func noRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
-
 // explain tells the operator what to do about an error, if it comes of a full disk.
 func explain(err error, dir string) error {
-	if !noRoom(err) {
+	if !vfs.NoRoom(err) {
 		return err
 	}
 	return fmt.Errorf("the disk is full; nothing is lost: make room, without touching %s, and start the node again "+

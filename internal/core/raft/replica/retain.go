@@ -1,6 +1,10 @@
 package replica
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"tidewell.dev/homeport/internal/core/raft/wal"
+)
 
 // A follower that was away catches up from a snapshot and then from the log after it. If the log were
 // trimmed meanwhile it would need another snapshot, and under a steady load another after that. Two rules
@@ -20,18 +24,16 @@ const awaitedFor = 60 * second
 
 // retentionBudget returns how many bytes of log may be kept for followers, beyond the usual.
 func (h *Host) retentionBudget() int64 {
-	usual := h.logs.usualBytes()
+	usual := h.logs.UsualBytes()
 	budget := 2 * usual
-	var logBytes, entries int64
+	var entries int64
 	for _, g := range h.sorted {
 		budget += int64(h.StoredBytes(g.id))
 		entries += int64(len(g.log.slots))
 	}
-	for _, seg := range h.logs.segments {
-		logBytes += int64(seg.size)
-	}
+	logBytes := h.logs.BytesThrough(h.logs.LastSegment())
 	// Every entry has a slot in memory, so a log of small ones must be shorter.
-	mostEntries := h.config.MemoryBytes / 4 / int64(unsafe.Sizeof(slot{}))
+	mostEntries := h.config.MemoryBytes / 4 / int64(unsafe.Sizeof(wal.Slot{}))
 	budget = min(budget, mostEntries*(logBytes/max(entries, 1)))
 	if p := h.pressure.Load(); p.DiskTotal > 0 {
 		// The log leaves as much for clients' writes as it takes.
@@ -66,8 +68,9 @@ func (cp *checkpointer) neededBy(node string) (segment uint32, needed bool) {
 		cp.lead.reached[node] = match
 	}
 	reached, p := cp.lead.reached[node], cp.host.peers[raftID(node)]
-	if p == nil || !p.up() && cp.host.now-p.changedAt > awaitedFor || reached < cp.log.head.BaseIndex || reached >= cp.log.last().index {
+	if p == nil || !p.up() && cp.host.now-p.changedAt > awaitedFor || reached < cp.log.head.BaseIndex ||
+		reached >= cp.log.last().index {
 		return 0, false
 	}
-	return cp.log.slot(reached + 1).at.segment, true
+	return cp.log.slot(reached + 1).At.Segment, true
 }

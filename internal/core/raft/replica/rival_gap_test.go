@@ -48,14 +48,14 @@ func rivalWithAGap(t *testing.T, gapFrom, gapTo uint64, writes int, more ...uint
 	c.elect()
 	c.write(20)
 	c.settle()
-	last, log, path := c.history[0][len(c.history[0])-1], a.lists[0].group.log, a.host.logs.path
+	last, log, path := c.history[0][len(c.history[0])-1], a.lists[0].group.log, a.host.logs.Path
 	c.kill(c.nodes...)
 	for i := gapFrom; i <= gapTo; i++ {
 		more = append(more, i)
 	}
 	for _, i := range more {
-		at := log.slot(parted + i).at
-		clear(a.file(t, path(at.segment))[at.offset:][:at.size])
+		at := log.slot(parted + i).At
+		clear(a.file(t, path(at.Segment))[at.Offset:][:at.Size])
 	}
 	rival = a.disk
 
@@ -70,8 +70,8 @@ func rivalWithAGap(t *testing.T, gapFrom, gapTo uint64, writes int, more ...uint
 	}
 	c.write(writes)
 	c.settle()
-	if next := parted + gapTo + 1; !c.leader(0).group.log.holds(position{log.slot(next).term, next}) {
-		t.Fatalf("the group has not used term %d at index %d\n%s", log.slot(next).term, next, c)
+	if next := parted + gapTo + 1; !c.leader(0).group.log.holds(position{log.slot(next).Term, next}) {
+		t.Fatalf("the group has not used term %d at index %d\n%s", log.slot(next).Term, next, c)
 	}
 	return c, rival, last
 }
@@ -132,16 +132,16 @@ func TestARivalsEntriesAreRescuedThoughItNeverAppliedItsRestartAndHasLostIt(t *t
 	held.lists[0].group.occupy(func(_, _ func()) {}, nil, nil) // Its worker never returns.
 	c.write(3)
 	c.Run(100 * time.Millisecond)
-	last, log, path := c.history[0][len(c.history[0])-1], held.lists[0].group.log, a.host.logs.path
+	last, log, path := c.history[0][len(c.history[0])-1], held.lists[0].group.log, a.host.logs.Path
 	if len(log.restarts) != 1 {
 		t.Fatalf("the replica has %d Restarts to apply", len(log.restarts))
 	}
 	if log.head.RestartId != log.restarts[0].restartID {
 		t.Error("the log's heads do not name its last Restart, so another history could fill the gap")
 	}
-	at := log.slot(log.restarts[0].index).at
+	at := log.slot(log.restarts[0].index).At
 	c.kill(c.nodes...)
-	held.file(t, path(at.segment))[at.offset+at.size-1] ^= 1
+	held.file(t, path(at.Segment))[at.Offset+at.Size-1] ^= 1
 	rival := held.disk
 
 	c.goBackTo(first, history)

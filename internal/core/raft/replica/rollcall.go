@@ -22,8 +22,9 @@ import (
 // that can commit nothing would keep its followers for ever, and what it had proposed would take
 // effect whenever the connection recovered, long after the client had given up.
 //
-// Lastly it tells a leader that it has been replaced, when nobody else will. The others may have removed it from the group
-// while it slept, and ignore all that it sends because it may be a rival (lineage.go). They are up, and follow another.
+// Lastly it tells a leader that it has been replaced, when nobody else will. The others may have removed it from the
+// group while it slept, and ignore all that it sends because it may be a rival (lineage.go). They are up, and follow
+// another.
 
 // cloggedAfter is how long a peer may leave roll calls unanswered. It is long, since they queue behind entries.
 const cloggedAfter = 3 * second
@@ -79,7 +80,8 @@ func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
 	for _, g := range p.host.sorted {
 		if g.lead != nil && slices.Contains(g.membership().GetVoters(), p.name) {
 			f := g.replicator.follower(p.name)
-			if f.askedAt = max(f.askedAt, asked); g.replicator.strays(f) {
+			f.askedAt = max(f.askedAt, asked)
+			if g.replicator.strays(f) {
 				g.wake()
 			}
 		}
@@ -89,7 +91,8 @@ func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
 // strays reports whether a voter has long answered roll calls without following this leader. One that is
 // being sent a snapshot is out of Raft until it has installed that, and must not cost its sender the lead.
 func (rep *replicator) strays(f *follower) bool {
-	return f.askedAt.Sub(max(f.followedAt, rep.lead.began)) > time.Duration(cloggedAfter)*tick && f.outgoing == nil && !f.sentWhole
+	return f.askedAt.Sub(max(f.followedAt, rep.lead.began)) > time.Duration(cloggedAfter)*tick && f.outgoing == nil &&
+		!f.sentWhole
 }
 
 // deserted reports whether so many voters stray that the rest are no majority.

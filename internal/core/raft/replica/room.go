@@ -9,12 +9,13 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
-// A disk is measured once a second, and shows only what has been written. But a write is accepted long before it is all on
-// the disk: its record and its entry of the outbox stay in memory until a checkpoint, which may bring 160 MiB at once.
-// A node that judged by the measurement alone would accept writes that it has no room to save, and stop when it tried.
-// So all that it has accepted counts as used.
+// A disk is measured once a second, and shows only what has been written. But a write is accepted long before it is all
+// on the disk: its record and its entry of the outbox stay in memory until a checkpoint, which may bring 160 MiB at
+// once. A node that judged by the measurement alone would accept writes that it has no room to save, and stop when it
+// tried. So all that it has accepted counts as used.
 
-// DiskCopies is how often a proposal's bytes come to lie on a disk: in the Raft log, in a record, and in an outbox or an inbox.
+// DiskCopies is how often a proposal's bytes come to lie on a disk: in the Raft log, in a record, and in an outbox or
+// an inbox.
 const DiskCopies = 3
 
 var errNoRoom = errors.New("the disk has no room that is not promised")
@@ -31,12 +32,16 @@ type accepted struct {
 	received int64
 	// extra and savedExtra are storage.Store.Extra.
 	extra, savedExtra int64
-	// extraCopies is how often the bytes that were last logged in any number have come to be extra. Only a measurement has it.
+	// extraCopies is how often the bytes that were last logged in any number have come to be extra. Only a measurement
+	// has it.
 	extraCopies int64
 }
 
 func (h *Host) accepted() accepted {
-	now := accepted{unsaved: int64(h.store.Unsaved()), logged: h.proposedBytes.Load() + h.logs.appended.Load(), compacted: h.store.Engine().CompactedBytes()}
+	now := accepted{
+		unsaved: int64(h.store.Unsaved()), logged: h.proposedBytes.Load() + h.logs.AppendedBytes(),
+		compacted: h.store.Engine().CompactedBytes(),
+	}
 	now.received = h.receivedBytes.Load()
 	now.extra, now.savedExtra = h.store.Extra()
 	return now
@@ -61,16 +66,18 @@ func (h *Host) unappliedBytes() (bytes int64) {
 	return bytes
 }
 
-// Room is how many more bytes of each kind a disk can take. A figure is negative once the disk is past that kind's limit.
+// Room is how many more bytes of each kind a disk can take. A figure is negative once the disk is past that kind's
+// limit.
 type Room struct {
 	// Writes stop first, and leave room for deletes, which take some before they free any.
 	Writes, Deletes int64
-	// Inbox is for the other region's entries. They stop last, since each that arrives lets that region free its own disks.
+	// Inbox is for the other region's entries. They stop last, since each that arrives lets that region free its own
+	// disks.
 	Inbox int64
 }
 
-// floorBytes is the room that nothing from a client may take, besides the reserve. Checkpoints, compactions, elections and the
-// lease need it.
+// floorBytes is the room that nothing from a client may take, besides the reserve. Checkpoints, compactions, elections
+// and the lease need it.
 func floorBytes(total uint64) int64 { return int64(min(total/64, 64<<20)) }
 
 // MeasuredRoom is the room that the disk had when it was measured.
@@ -85,7 +92,8 @@ func (p Pressure) roomWithout(owed int64) Room {
 	return Room{Writes: free - int64(leastFreeBytes(p.DiskTotal)), Deletes: usable - floor, Inbox: usable - floor/2}
 }
 
-// Room is what the disk will have once all that the node has accepted is on it. It errs on the low side, until the next measurement.
+// Room is what the disk will have once all that the node has accepted is on it. It errs on the low side, until the next
+// measurement.
 func (h *Host) Room() Room {
 	p := h.pressure.Load()
 	return p.roomWithout(h.owed(p))
@@ -100,8 +108,8 @@ func (h *Host) owed(p *Pressure) int64 {
 	return toSave + now.extra - p.accepted.savedExtra + now.compacted - p.accepted.compacted + now.received - p.accepted.received
 }
 
-// spareForCompaction returns how many more bytes a compaction may write. It may take the floor, since nothing else can free a full disk,
-// but for a little that elections need. Safe from any goroutine.
+// spareForCompaction returns how many more bytes a compaction may write. It may take the floor, since nothing else can
+// free a full disk, but for a little that elections need. Safe from any goroutine.
 func (h *Host) spareForCompaction() int64 {
 	p := h.pressure.Load()
 	if p.DiskTotal == 0 {
@@ -133,7 +141,8 @@ func (p *peer) hearRoom(heartbeat *replicapb.NodeHeartbeat) {
 	}
 }
 
-// roomLeft is the peer's room once it also has all that this node has proposed. Between two heartbeats that can be more than its margin.
+// roomLeft is the peer's room once it also has all that this node has proposed. Between two heartbeats that can be more
+// than its margin.
 func (p *peer) roomLeft() Room {
 	owed := DiskCopies * (p.host.proposedBytes.Load() - p.room.counted)
 	return Room{p.room.Writes - owed, p.room.Deletes - owed, p.room.Inbox - owed}
@@ -151,7 +160,8 @@ type Space struct {
 	Full bool
 	// Measured leaves out what has been accepted since the last measurement, and Room does not.
 	Measured, Room Room
-	// Kept is the end of the room for writes. It is kept for small tenants, and for the other region's backlog to pass through.
+	// Kept is the end of the room for writes. It is kept for small tenants, and for the other region's backlog to pass
+	// through.
 	Kept int64
 }
 
@@ -177,7 +187,8 @@ func (g *Group) Space() Space {
 		if node == h.name || p == nil || !p.up() {
 			continue
 		}
-		if isFull := p.handicaps[g.id].GetNearlyFull(); roomiest == nil || full && !isFull || full == isFull && p.room.Deletes > roomiest.room.Deletes {
+		if isFull := p.handicaps[g.id].GetNearlyFull(); roomiest == nil || full && !isFull ||
+			full == isFull && p.room.Deletes > roomiest.room.Deletes {
 			roomiest, full = p, isFull
 		}
 	}
@@ -188,18 +199,21 @@ func (g *Group) Space() Space {
 	if full && !space.Full || full == space.Full && left.Deletes < space.Room.Deletes {
 		space.Node = roomiest.name
 	}
-	if space.Room = space.Room.atMost(left); full {
+	space.Room = space.Room.atMost(left)
+	if full {
 		space.Full, space.Measured = true, space.Measured.atMost(roomiest.room.Room)
 	}
 	return space
 }
 
-// lacksRoomFor reports whether a follower should decline entries, and fall behind, because they would take the last of its disk.
-// Its node would otherwise stop, and with it its part in the directory. Its leader sends them again until there is room.
+// lacksRoomFor reports whether a follower should decline entries, and fall behind, because they would take the last of
+// its disk. Its node would otherwise stop, and with it its part in the directory. Its leader sends them again until
+// there is room.
 //
 // It declines with half as much left as the other region's entries leave, so it never holds up what Space has let in.
-// If the group has no majority with room, its leader proposes only what keeps it going, such as its first entry, or a trim that frees
-// the disks. The follower then takes whatever is tiny, or is new and may fit, and catches up for as long as it can without stopping.
+// If the group has no majority with room, its leader proposes only what keeps it going, such as its first entry, or a
+// trim that frees the disks. The follower then takes whatever is tiny, or is new and may fit, and catches up for as
+// long as it can without stopping.
 func (g *Group) lacksRoomFor(m *raftpb.Message) bool {
 	h := g.host
 	total := h.pressure.Load().DiskTotal
@@ -209,17 +223,21 @@ func (g *Group) lacksRoomFor(m *raftpb.Message) bool {
 	const fewBytes = 4 << 10
 	floor, bytes := floorBytes(total), dataBytes(m.Entries)
 	needs := int64(DiskCopies * bytes)
-	left := h.Room().Inbox + floor/2 - needs - DiskCopies*h.steppedBytes - h.logs.growth()
-	// A write that replaces a record also saves the old document, for its undo. And these records may be as tiny as the last ones.
-	if undo := (1 + h.pressure.Load().accepted.extraCopies) * (int64(bytes) + h.steppedBytes); left-undo < floor/4 && g.othersHaveRoom(needs+undo) {
+	left := h.Room().Inbox + floor/2 - needs - DiskCopies*h.steppedBytes - h.logs.Growth()
+	// A write that replaces a record also saves the old document, for its undo. And these records may be as tiny as the
+	// last ones.
+	if undo := (1 + h.pressure.Load().accepted.extraCopies) * (int64(bytes) + h.steppedBytes); left-undo < floor/4 &&
+		g.othersHaveRoom(needs+undo) {
 		return true
 	}
-	// To decline a new entry holds back the trims behind it too. So that is done only if it cannot fit even with one copy fewer.
+	// To decline a new entry holds back the trims behind it too. So that is done only if it cannot fit even with one
+	// copy fewer.
 	return bytes > fewBytes && (left+int64(bytes) < 0 || left < floor/16 && m.GetIndex() < m.GetCommit())
 }
 
 // othersHaveRoom reports whether a majority of the group can take entries that need so much room, without this replica.
-// If the size were left out, two followers could each decline a large entry, and count on the other. The leader has it already.
+// If the size were left out, two followers could each decline a large entry, and count on the other. The leader has it
+// already.
 func (g *Group) othersHaveRoom(needs int64) bool {
 	voters, able := g.membership().GetVoters(), 0
 	for _, node := range voters {

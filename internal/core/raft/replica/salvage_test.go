@@ -8,20 +8,21 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // sharedEntry is three acknowledged values in one entry, and its record in each node's log.
 type sharedEntry struct {
 	values  []string
-	records map[*node]location
+	records map[*node]wal.Location
 	path    func(segment uint32) string
 }
 
 func (c *cluster) writeSharedEntry(middle string) sharedEntry {
 	c.t.Helper()
 	leader, name := c.leader(0), fmt.Sprint(len(c.history[0]))
-	e := sharedEntry{[]string{"first " + name, "middle " + name + middle, "last " + name}, map[*node]location{}, leader.node.host.logs.path}
+	e := sharedEntry{[]string{"first " + name, "middle " + name + middle, "last " + name}, map[*node]wal.Location{}, leader.node.host.logs.Path}
 	index := leader.group.log.last().index + 1
 	leader.node.m.Post(func() {
 		for _, value := range e.values {
@@ -31,7 +32,7 @@ func (c *cluster) writeSharedEntry(middle string) sharedEntry {
 	c.Run(50 * time.Millisecond)
 	for _, n := range c.nodes {
 		if l := n.lists[0].group.log; l.last().index == index && c.acknowledged[0] == len(c.history[0]) {
-			e.records[n] = l.slot(index).at
+			e.records[n] = l.slot(index).At
 		} else {
 			c.t.Fatalf("the values do not share entry %d\n%s", index, c)
 		}
@@ -42,7 +43,7 @@ func (c *cluster) writeSharedEntry(middle string) sharedEntry {
 // damage gives hit each copy of the record, with all that follows it in its file.
 func (e sharedEntry) damage(t *testing.T, hit func(record []byte)) {
 	for n, at := range e.records {
-		hit(n.file(t, e.path(at.segment))[at.offset:])
+		hit(n.file(t, e.path(at.Segment))[at.Offset:])
 	}
 }
 
@@ -92,7 +93,7 @@ func TestWritesOutliveDamageToManyEntries(t *testing.T) {
 	c := checkpointed(t)
 	var entries []sharedEntry
 	var want []string
-	for range mostScraps + 2 {
+	for range wal.MostScraps + 2 {
 		e := c.writeSharedEntry("")
 		c.write(1)
 		entries, want = append(entries, e), append(append(want, e.others()...), c.history[0][len(c.history[0])-1])
@@ -128,7 +129,7 @@ func TestADocumentCannotPassForWrites(t *testing.T) {
 	other.write(50)
 	forged := other.writeSharedEntry(strings.Repeat(".", 10))
 	at := forged.records[other.node("a")]
-	document := string(other.node("a").file(t, forged.path(at.segment))[at.offset:][:at.size])
+	document := string(other.node("a").file(t, forged.path(at.Segment))[at.Offset:][:at.Size])
 
 	c := checkpointed(t)
 	e := c.writeSharedEntry(document)

@@ -81,8 +81,8 @@ func keepsItsLogUntilScrubbed(t *testing.T, usage *vfs.DiskUsage) {
 	c.mended()
 	c.Run(5 * time.Second)
 	for _, n := range c.nodes {
-		if len(n.host.logs.retired) > 0 {
-			t.Errorf("%s is sound, and still keeps %d retired files of its log", n.name, len(n.host.logs.retired))
+		if n.host.logs.RetiredCount() > 0 {
+			t.Errorf("%s is sound, and still keeps %d retired files of its log", n.name, n.host.logs.RetiredCount())
 		}
 	}
 }

@@ -10,9 +10,9 @@ import (
 // cluster's slowest percent. A commit can do without a slow follower but not without its leader. So a node
 // that is much slower than a peer says so, which is part of its handicap (succession.go).
 //
-// Callers must not be able to make a node say so. Their load falls mostly on the leader, and wherever its time is measured,
-// the mean includes waiting for a core or for the loop. But load delays most syncs, whereas a slow disk delays all of them.
-// So a node is slow only if even its quickest sync takes much longer than a peer's do on average.
+// Callers must not be able to make a node say so. Their load falls mostly on the leader, and wherever its time is
+// measured, the mean includes waiting for a core or for the loop. But load delays most syncs, whereas a slow disk
+// delays all of them. So a node is slow only if even its quickest sync takes much longer than a peer's do on average.
 const (
 	speedPeriod = second / 4
 	// A period with fewer syncs says nothing: the node is idle, or it is stalled and dealt with as such.
@@ -75,7 +75,8 @@ type respite struct {
 
 func (r *respite) pass(d ticks) { r.left -= d }
 
-// extend starts a rest, or starts the present one again. A node relapses if it was well for less time than it last rested.
+// extend starts a rest, or starts the present one again. A node relapses if it was well for less time than it last
+// rested.
 func (r *respite) extend() {
 	if r.left <= 0 {
 		relapsed := -r.left < r.length
@@ -114,8 +115,9 @@ func (h *Host) watchSpeed() {
 	case !outpaced:
 		r.slowFor = 0
 	case h.now < r.burdenedUntil:
-		// On some machines every sync may be slowest on whichever node leads. If a hands its groups to b, then b soon finds
-		// c much faster, and c would find the same of a. Slowness that came with the groups would go with them, so they stay.
+		// On some machines every sync may be slowest on whichever node leads. If a hands its groups to b, then b soon
+		// finds c much faster, and c would find the same of a. Slowness that came with the groups would go with them,
+		// so they stay.
 		r.burdenedUntil = h.now + probation
 	default:
 		r.slowFor += speedPeriod

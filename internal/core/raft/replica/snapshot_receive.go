@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
 	"tidewell.dev/homeport/internal/machine"
@@ -27,6 +28,8 @@ type incoming struct {
 	replacesNothing bool
 	writing         bool // off the loop
 	lastCopies      lastCopies
+	// writtenOff has the values that the sender has waited for in vain, and that this replica could not fill in.
+	writtenOff []*engine.Damage
 	// rebuild is for the damaged value of the chunk that is being written, or rehearsed.
 	rebuild func([]*engine.Damage) [][]byte
 }
@@ -39,7 +42,9 @@ func (h *Host) receiveTransfer(from machine.Sender, body []byte) {
 	switch g := h.groups[GroupID(t.Group)]; {
 	case g == nil || g.eraser.erasing:
 		if t.GetReply() == nil {
-			p.transfer(&replicapb.Transfer{Group: t.Group, Id: t.Id, Step: &replicapb.Transfer_Reply{Reply: &replicapb.Reply{}}})
+			p.transfer(&replicapb.Transfer{
+				Group: t.Group, Id: t.Id, Step: &replicapb.Transfer_Reply{Reply: &replicapb.Reply{}},
+			})
 		}
 	case t.GetOffer().GetApplied().GetMembership() != nil:
 		g.snapshotter.receiveOffer(p, t.Id, t.GetOffer())
@@ -58,7 +63,8 @@ func (sn *snapshotter) sendReply(to *peer, id uint64, verdict replicapb.Reply_Ve
 // judge decides on an offer, when it arrives and again just before it is installed.
 func (sn *snapshotter) judge(from *peer, o *replicapb.Offer) replicapb.Reply_Verdict {
 	switch {
-	case sn.installing || sn.eraser.waiting() || o.Term < sn.term() || o.RecoveryGeneration.GetNumber() != sn.recoveryGeneration():
+	case sn.installing || sn.eraser.waiting() || o.Term < sn.term() ||
+		o.RecoveryGeneration.GetNumber() != sn.recoveryGeneration():
 		return replicapb.Reply_REFUSED
 	case o.Seed && sn.votesUnderAnother(from):
 		// Either the group has moved here, and the sender and its quorum are back from disks older
@@ -79,14 +85,16 @@ func (sn *snapshotter) judge(from *peer, o *replicapb.Offer) replicapb.Reply_Ver
 }
 
 func (sn *snapshotter) votesUnderAnother(than *peer) bool {
-	return slices.Contains(sn.membership().GetVoters(), sn.host.name) && (sn.lead != nil || sn.leader != nil && sn.leader != than)
+	return slices.Contains(sn.membership().GetVoters(), sn.host.name) &&
+		(sn.lead != nil || sn.leader != nil && sn.leader != than)
 }
 
 func (sn *snapshotter) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
 	h := sn.host
 	sn.historian.followRecoveryGeneration(offer.RecoveryGeneration)
 	verdict := sn.judge(from, offer)
-	if verdict == replicapb.Reply_MORE && offer.Seed && sn.log.last().index != 0 && !sn.historian.holdsRestartID(lastRestartID(offer.Applied.Lineage)) {
+	if verdict == replicapb.Reply_MORE && offer.Seed && sn.log.last().index != 0 &&
+		!sn.historian.holdsRestartID(wal.LastRestartID(offer.Applied.Lineage)) {
 		// A seed would drop this log, which may have writes that the group went on without.
 		sn.historian.noteFork(&replicapb.Report{Lineage: offer.Applied.Lineage})
 		sn.eraser.erase("the group has restarted since this disk was part of it")
@@ -98,7 +106,8 @@ func (sn *snapshotter) receiveOffer(from *peer, id uint64, offer *replicapb.Offe
 			verdict = replicapb.Reply_REFUSED
 		} else {
 			h.receiving++
-			sn.incoming = &incoming{id: id, from: from, offer: offer, replacesNothing: sn.log.last().index == 0 && !sn.holder.stateless, deadline: h.now + transferTimeout}
+			sn.incoming = &incoming{id: id, from: from, offer: offer, replacesNothing: sn.log.last().index == 0 &&
+				!sn.holder.stateless, deadline: h.now + transferTimeout}
 			if !rehearse {
 				sn.incoming.builder, sn.incoming.lastCopies = sn.keys.NewBuilder(), lastCopies{}
 			}
@@ -129,10 +138,13 @@ func (sn *snapshotter) receiveChunk(from *peer, id uint64, chunk *replicapb.Chun
 }
 
 func (sn *snapshotter) writeChunk(in *incoming, chunk *replicapb.Chunk) {
-	h, from, id := sn.host, in.from, in.id
+	h := sn.host
+	from := in.from
+	id := in.id
 	in.writing = true
 	h.offLoop(func() error {
-		// The snapshot fitted when it was offered, but holds no room back: what the node has accepted since comes first.
+		// The snapshot fitted when it was offered, but holds no room back: what the node has accepted since comes
+		// first.
 		if int64(len(chunk.Pairs)) > h.Room().Inbox {
 			return errNoRoom
 		}
@@ -171,7 +183,8 @@ func (sn *snapshotter) install(in *incoming) {
 	sn.incoming = nil
 	var loadErr error
 	sn.eraser.destroy(successor{keys: in.builder, holdings: in.offer.Holdings, load: func() { loadErr = sn.state.Load() }}, func(destroyed bool) {
-		if h.receiving--; destroyed {
+		h.receiving--
+		if destroyed {
 			sn.installed(in, loadErr)
 		} else {
 			sn.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
@@ -180,8 +193,12 @@ func (sn *snapshotter) install(in *incoming) {
 }
 
 func (sn *snapshotter) installed(in *incoming, loadErr error) {
-	sn.installing, sn.holder.holding, sn.repairer.repair.source = false, holding{shown: max(sn.holder.shown, sn.applied.Index), spoiled: true}, ""
-	sn.applied, sn.checkpointer.sealed, sn.checkpointer.saved = in.offer.Applied, checkpoint{in.offer.Applied, sn.host.now}, in.offer.Applied.Index
+	sn.installing = false
+	sn.holder.holding = holding{shown: max(sn.holder.shown, sn.applied.Index), spoiled: true}
+	sn.repairer.repair.source = ""
+	sn.applied = in.offer.Applied
+	sn.checkpointer.sealed = checkpoint{in.offer.Applied, sn.host.now}
+	sn.checkpointer.saved = in.offer.Applied.Index
 	at := position{sn.applied.Term, sn.applied.Index}
 	sn.log.head.Abandoned = false
 	sn.log.adoptTerm(in.offer.Term)
@@ -193,11 +210,15 @@ func (sn *snapshotter) installed(in *incoming, loadErr error) {
 	}
 	if in.offer.Seed {
 		sn.verifier.suspect()
-		sn.verifier.compared, sn.verifier.bestLog, sn.seededIn = true, at, in.offer.Term
+		sn.verifier.compared = true
+		sn.verifier.bestLog = at
+		sn.seededIn = in.offer.Term
 	}
+	sn.repairer.cameWrittenOff = in.writtenOff
 	sn.holder.loaded(loadErr)
 	sn.logger().Info("installed a snapshot", "from", in.from.name, "index", at.index)
-	if sn.memberKeeper.meetPeers(); sn.verifier.compared {
+	sn.memberKeeper.meetPeers()
+	if sn.verifier.compared {
 		sn.startRaft()
 	}
 	sn.sendReply(in.from, in.id, replicapb.Reply_DONE)

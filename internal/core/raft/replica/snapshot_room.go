@@ -60,7 +60,8 @@ func (sn *snapshotter) rehearse(in *incoming, chunk *replicapb.Chunk) {
 	var needed bool
 	in.writing = true
 	sn.host.offLoop(func() error {
-		if needed = in.eachPair(sn.Group, chunk, func(_, _ []byte) {}) != nil; !needed && chunk.Damaged != nil {
+		needed = in.eachPair(sn.Group, chunk, func(_, _ []byte) {}) != nil
+		if !needed && chunk.Damaged != nil {
 			value, err := in.fillIn(sn.Group, chunk)
 			needed = value != nil || err != nil
 		}

@@ -64,8 +64,10 @@ func (sn *snapshotter) tendOutgoing(node string, f *follower, progress tracker.P
 		return
 	}
 	seed := sn.replicator.unseeded(node)
-	needed := seed && sn.status.Leading || !seed && (progress.Next <= max(sn.log.head.BaseIndex, sn.log.unreadable) || f.wantsSnapshot)
-	if !needed || sn.holder.spoiled || sn.holder.stateless || sn.holder.wantsSnapshot() || h.now < f.offerAt || len(h.sending) >= transfersAtOnce {
+	needed := seed && sn.status.Leading ||
+		!seed && (progress.Next <= max(sn.log.head.BaseIndex, sn.log.unreadable) || f.wantsSnapshot)
+	if !needed || sn.holder.spoiled || sn.holder.stateless || sn.holder.wantsSnapshot() || h.now < f.offerAt ||
+		len(h.sending) >= transfersAtOnce {
 		return
 	}
 	o := &outgoing{id: h.m.Random(), to: h.peer(node), seed: seed, next: sn.id.Prefix(), deadline: h.now + transferTimeout}
@@ -95,9 +97,12 @@ func (sn *snapshotter) offer(o *outgoing) {
 			return
 		}
 		o.view = sn.keys.Snapshot()
-		offer := &replicapb.Offer{RecoveryGeneration: sn.log.head.RecoveryGeneration, Term: sn.term(), Applied: sn.applied, Seed: o.seed, Bytes: sn.host.StoredBytes(sn.id)}
+		offer := &replicapb.Offer{
+			RecoveryGeneration: sn.log.head.RecoveryGeneration, Term: sn.term(), Applied: sn.applied, Seed: o.seed,
+			Bytes: sn.host.StoredBytes(sn.id),
+		}
 		offer.Holdings = sn.eraser.holdings()
-		o.index, o.logAt = sn.applied.Index, sn.host.logs.appended.Load()
+		o.index, o.logAt = sn.applied.Index, sn.host.logs.AppendedBytes()
 		o.sentAt = sn.host.m.Now()
 		o.to.transfer(&replicapb.Transfer{Group: uint32(sn.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})
 	})
@@ -123,7 +128,9 @@ func (sn *snapshotter) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 		sn.host.m.After(sn.rest(o), func() { sn.sendChunk(f, o) })
 	case r.Verdict == replicapb.Reply_DONE:
 		sn.abortOutgoing(f)
-		f.seeded, f.sentWhole, f.wantsSnapshot = f.seeded || o.seed, false, false
+		f.seeded = f.seeded || o.seed
+		f.sentWhole = false
+		f.wantsSnapshot = false
 		sn.replicator.resetProgress(from.name)
 	default:
 		sn.abortOutgoing(f)
@@ -138,7 +145,7 @@ func (sn *snapshotter) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 func (sn *snapshotter) overdue(o *outgoing) int64 {
 	h := sn.host
 	pace := max(2, 2*float64(h.StoredBytes(sn.id))/float64(h.retentionBudget()+1))
-	return int64(min(pace*float64(h.logs.appended.Load()-o.logAt), math.MaxInt64/2)) - o.sentBytes
+	return int64(min(pace*float64(h.logs.AppendedBytes()-o.logAt), math.MaxInt64/2)) - o.sentBytes
 }
 
 // chunkBytes returns the bounds of a chunk's size. Each waits for the reply to the last, so a transfer that is
@@ -181,8 +188,9 @@ func (sn *snapshotter) sendChunk(f *follower, o *outgoing) {
 			f.sentWhole = chunk.Last
 			if chunk.Damaged != nil {
 				_, chunk.WrittenOff = sn.LostValue(chunk.Damaged.Key)
-				// The follower may refuse to go past this value until it is written off, a minute after it was found. Any damage
-				// beyond it must be found meanwhile, or the group would wait a minute for each value in turn.
+				// The follower may refuse to go past this value until it is written off, a minute after it was found.
+				// Any damage beyond it must be found meanwhile, or the group would wait a minute for each value in
+				// turn.
 				sn.keys.Scrub()
 			}
 			o.to.transfer(&replicapb.Transfer{Group: uint32(sn.id), Id: o.id, Step: &replicapb.Transfer_Chunk{Chunk: chunk}})
@@ -192,7 +200,9 @@ func (sn *snapshotter) sendChunk(f *follower, o *outgoing) {
 
 // readChunk fills a chunk with about size bytes of pairs from a key on, and returns the key after them, if any.
 // A value that is damaged ends the chunk, and goes as its checksum.
-func (sn *snapshotter) readChunk(chunk *replicapb.Chunk, view *storage.Snapshot, from, end []byte, size int) (next []byte, err error) {
+func (sn *snapshotter) readChunk(
+	chunk *replicapb.Chunk, view *storage.Snapshot, from, end []byte, size int,
+) (next []byte, err error) {
 	pairs := make([]byte, 0, size+size/8)
 	err = storage.ScanPastDamage(view, from, end, func(key, value []byte, damage *engine.Damage) bool {
 		switch {
@@ -202,8 +212,9 @@ func (sn *snapshotter) readChunk(chunk *replicapb.Chunk, view *storage.Snapshot,
 		case damage != nil:
 			chunk.Damaged = wanted(damage)
 		default:
-			pairs = appendBytesField(appendBytesField(pairs, key), value)
-			if lost := sn.repairer.standsInFor(key, value); lost != nil && sn.repairer.recallFrom(view, lost.Key, lost.Checksum) != nil {
+			pairs = codec.AppendBytes(codec.AppendBytes(pairs, key), value)
+			if lost := sn.repairer.standsInFor(key, value); lost != nil &&
+				sn.repairer.recallFrom(view, lost.Key, lost.Checksum) != nil {
 				chunk.Carried = append(chunk.Carried, slices.Clone(key))
 			}
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"iter"
 
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
@@ -23,10 +24,13 @@ func (id GroupID) prefixEnd() []byte { return id.key('s' + 1) }
 // of the store is a whole copy, to be replaced or dropped in one step.
 func (id GroupID) appliedKey() []byte { return id.key('a') }
 
-// spareAppliedKey has the same, at the other end of the index. So a checkpoint that has lost its first page can still be merged (merge.go).
+// spareAppliedKey has the same, at the other end of the index. So a checkpoint that has lost its first page can still
+// be merged (merge.go).
 func (id GroupID) spareAppliedKey() []byte { return id.key('z') }
 
 func (id GroupID) space() engine.SpaceID { return engine.SpaceID(id) }
+
+func (id GroupID) inLog() wal.GroupID { return wal.GroupID(id) }
 
 func (id GroupID) key(kind byte) []byte { return []byte{byte(id >> 8), byte(id), kind} }
 
@@ -43,8 +47,9 @@ type StateMachine interface {
 	Load() error
 	// Loaded runs on the loop, and puts that state in use.
 	Loaded()
-	// Apply executes committed entries into a batch, the same way on every replica. It must take them all, unless
-	// one fails, and then it must stop at that one. Replicas differ in how many they are given at a time, and there may be none.
+	// Apply executes committed entries into a batch, the same way on every replica. It must take them all, unless one
+	// fails, and then it must stop at that one. Replicas differ in how many they are given at a time, and there may be
+	// none.
 	Apply(b storage.Batch, entries iter.Seq[Entry]) error
 	// Applied runs on the loop. It commits that batch, and puts the new state in use.
 	Applied(b storage.Batch)
@@ -66,9 +71,11 @@ type Entry struct {
 	// Branch or a Restart where they part, before any proposal. So a shard can give their entries
 	// different names, even if lost disks let one history take the other's place.
 	Branch uint64
-	// Reassembled is a random number, not zero. It says that the state, which has Holes, has had all the entries that it can. See reassemble.go.
+	// Reassembled is a random number, not zero. It says that the state, which has Holes, has had all the entries that
+	// it can. See reassemble.go.
 	Reassembled uint64
-	// Superseded tells a state with Holes that the entries from here on were applied to another, which was reassembled earlier.
+	// Superseded tells a state with Holes that the entries from here on were applied to another, which was reassembled
+	// earlier.
 	Superseded bool
 }
 

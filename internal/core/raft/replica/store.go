@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
@@ -11,7 +12,9 @@ import (
 )
 
 // openStore opens what holds every replica's state.
-func openStore(m machine.Machine, f *folder, c Config, saved []engine.SpaceID, secret uint64, spare func() int64) (*storage.Store, error) {
+func openStore(
+	m machine.Machine, f *folder, c Config, saved []engine.SpaceID, secret uint64, spare func() int64,
+) (*storage.Store, error) {
 	unsaved := int64(unsavedShare(c.MemoryBytes))
 	e, err := segments.Open(engine.Config{
 		FS: f.fs, Dir: f.path(storeFolder), MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved,
@@ -37,7 +40,8 @@ func appliedStates(e *segments.Store) (states map[GroupID]*replicapb.Applied, da
 	states, damage = map[GroupID]*replicapb.Applied{}, map[GroupID]error{}
 	for _, space := range spaces {
 		id := GroupID(space)
-		if states[id], damage[id] = readApplied(id, e.Space(space)); damage[id] != nil && !isDamage(damage[id]) {
+		states[id], damage[id] = readApplied(id, e.Space(space))
+		if damage[id] != nil && !isDamage(damage[id]) {
 			return nil, nil, damage[id]
 		}
 	}
@@ -58,6 +62,6 @@ func readApplied(id GroupID, from segments.Reader) (*replicapb.Applied, error) {
 	if value == nil || applied.UnmarshalVT(value) != nil {
 		return nil, fmt.Errorf("a bug: group %d has state but no applied index", id)
 	}
-	widenApplied(applied)
+	wal.WidenApplied(applied)
 	return applied, nil
 }

@@ -94,7 +94,8 @@ type backoff struct {
 	idle     bool
 }
 
-// wait returns how long a claim must stand. Each try refuses proposals for a while, so the wait doubles with each failure.
+// wait returns how long a claim must stand. Each try refuses proposals for a while, so the wait doubles with each
+// failure.
 //
 // It also doubles with each return. Suppose that a's link fails for three seconds in every six. Leadership has to
 // leave a, but nothing needs it to come back, and without the doubling it would move twenty times a minute for ever.

@@ -19,7 +19,7 @@ func TestACheckpointPutsItsSummaryInTheLog(t *testing.T) {
 		g.checkpointer.seal()
 	})
 	c.Run(time.Second)
-	_, logs, err := openLogStore(a.copyOfDisk(), "/data/"+logFolder, a.host.logs.segmentBytes, rand.Uint64, slog.New(slog.DiscardHandler))
+	_, logs, err := openLogStore(a.copyOfDisk(), "/data/"+logFolder, a.host.logs.SegmentBytes, rand.Uint64, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -29,7 +29,7 @@ type syncer struct {
 	open     uint64 // the sync that will cover what is written now
 	wanted   uint64
 	durable  uint64
-	followUp uint64 // one that is wanted only to follow another (torn.go)
+	followUp uint64 // one that is wanted only to follow another (wal/torn.go)
 	bytes    int    // written and not yet durable
 	held     []heldMessage
 
@@ -96,7 +96,7 @@ func (s *syncer) start() {
 	s.open++
 	s.busySince, s.began = h.now, began
 
-	sync, synced := h.logs.seal()
+	sync, synced := h.logs.Seal()
 	var ended machine.Instant
 	h.offLoop(func() error {
 		defer func() { ended = h.m.Now() }()
@@ -104,7 +104,7 @@ func (s *syncer) start() {
 	}, func(err error) {
 		h.must(err, "syncing the log")
 		synced()
-		h.watermark.raise(h.logs.written)
+		h.watermark.raise(h.logs.Written())
 		s.durable, s.bytes, s.busySince = number, s.bytes-bytes, 0
 		if mustBeFollowed {
 			s.durable--
@@ -159,3 +159,11 @@ func (s *syncer) stall() {
 }
 
 func (s *syncer) stalled() bool { return s.host.now < s.stalledUntil }
+
+// follow sees that another write follows the one that has just been synced.
+func (s *syncer) follow() {
+	s.host.logs.WriteFollowUp()
+	if s.wanted < s.open {
+		s.wanted, s.followUp = s.open, s.open
+	}
+}

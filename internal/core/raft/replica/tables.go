@@ -26,9 +26,9 @@ func (in *incoming) eachPair(g *Group, chunk *replicapb.Chunk, visit func(key, v
 	for _, key := range chunk.Carried {
 		carried[string(key)] = true
 	}
-	for d := (decoder{rest: pairs}); len(d.rest) > 0; {
-		key, value := d.bytes(), d.bytes()
-		if d.bad || !bytes.HasPrefix(key, prefix) {
+	for d := (codec.Decoder{Rest: pairs}); len(d.Rest) > 0; {
+		key, value := d.Bytes(), d.Bytes()
+		if d.Bad || !bytes.HasPrefix(key, prefix) {
 			return errBadChunk
 		}
 		if !carried[string(key)] && in.wouldLoseValueOf(&g.repairer, key, value) {
@@ -55,7 +55,8 @@ func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
 		switch value, err := in.fillIn(g, chunk); {
 		case err != nil:
 			return err
-		case in.wouldLoseValueOf(&g.repairer, w.Key, value): // It has made the stand-in from the very record that it would give up.
+		case in.wouldLoseValueOf(&g.repairer, w.Key, value):
+			// It has made the stand-in from the very record that it would give up.
 			return errMayHold
 		case value != nil:
 			in.builder.Set(w.Key, value)

@@ -2,14 +2,11 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
-	"log/slog"
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
-	"tidewell.dev/homeport/internal/vfs/memfs"
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 )
 
 // spoilAWriteOfB has only a and b log some values, cuts the power, and damages b's last write of an entry. It is the last write of b's log
@@ -19,33 +16,33 @@ func spoilAWriteOfB(t *testing.T, more bool) (c *cluster, a, b, third *node) {
 	c.Run(time.Second)
 	c.isolate(third)
 	store, log := b.host.logs, b.lists[0].group.log
-	logAValue := func() location {
+	logAValue := func() wal.Location {
 		next := log.last().index + 1
 		c.burst(0, 1)
 		c.await("b to log the value", time.Second, func() bool {
-			return log.last().index >= next && store.readable(log.slot(next).at)
+			return log.last().index >= next && store.Readable(log.slot(next).At)
 		})
-		return log.slot(next).at
+		return log.slot(next).At
 	}
 	at := logAValue()
-	if store.written.segment != at.segment { // That write filled its segment.
+	if store.Written().Segment != at.Segment { // That write filled its segment.
 		at = logAValue()
 	}
 	if more {
-		store.segmentBytes = 1 << 20
+		store.SegmentBytes = 1 << 20
 		c.write(2)
 	}
-	if store.written.segment != at.segment {
+	if store.Written().Segment != at.Segment {
 		t.Fatal("the write was to lie in the last segment, since no other can be torn")
 	}
 	c.kill(c.nodes...)
 	c.heal()
 	if !more {
-		dropLaterWrites(b.file(t, store.path(at.segment))[at.offset:])
+		dropLaterWrites(b.file(t, store.Path(at.Segment))[at.Offset:])
 	}
-	b.file(t, store.path(at.segment))[at.offset+at.size-1] ^= 1
+	b.file(t, store.Path(at.Segment))[at.Offset+at.Size-1] ^= 1
 	c.start(b, third)
-	if b.host.logs.lastGap == 0 {
+	if b.host.logs.AtOpen.LastGap == 0 {
 		t.Fatal("b was to find a gap")
 	}
 	return c, a, b, third
@@ -53,10 +50,11 @@ func spoilAWriteOfB(t *testing.T, more bool) (c *cluster, a, b, third *node) {
 
 // dropLaterWrites leaves a segment, from one of its records on, as it was when that record's write had ended.
 func dropLaterWrites(data []byte) {
+	const recordPadding = 8
 	for {
-		end := recordHeader + binary.LittleEndian.Uint32(data[8:])
-		d := decoder{rest: data[recordHeader:end]}
-		kind, _, began := d.number(), d.number(), d.number()
+		end := wal.RecordHeader + binary.LittleEndian.Uint32(data[8:])
+		d := codec.Decoder{Rest: data[wal.RecordHeader:end]}
+		kind, _, began := d.Number(), d.Number(), d.Number()
 		if data = data[end:]; kind == recordPadding && began != 0 {
 			clear(data)
 			return
@@ -90,7 +88,7 @@ func TestAStandingWordCoversATornWriteThroughARestartOfTheProcess(t *testing.T) 
 	}
 	c.kill(a)
 	c.killProcess(b)
-	if c.start(b); b.host.logs.lastGap == 0 {
+	if c.start(b); b.host.logs.AtOpen.LastGap == 0 {
 		t.Fatal("b was to find the gap again")
 	}
 	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil && b.lists[0].group.status.Ready })
@@ -105,14 +103,14 @@ func TestAStandingWordDoesNotCoverALastWriteThatTheWatermarkShowsSynced(t *testi
 	last := log.last().index
 	b.syncTime = 20 * time.Millisecond // so that it dies before the write that follows, and its log reaches the watermark
 	c.burst(0, 1)
-	c.await("b to log the value", time.Second, func() bool { return log.last().index > last && store.readable(log.slot(last+1).at) })
-	at := log.slot(last + 1).at
+	c.await("b to log the value", time.Second, func() bool { return log.last().index > last && store.Readable(log.slot(last+1).At) })
+	at := log.slot(last + 1).At
 	c.kill(a, third)
 	c.killProcess(b)
 	c.heal()
-	dropLaterWrites(b.file(t, store.path(at.segment))[at.offset:])
-	b.file(t, store.path(at.segment))[at.offset+at.size-1] ^= 1
-	if c.start(b, third); len(b.host.logs.tears) == 0 {
+	dropLaterWrites(b.file(t, store.Path(at.Segment))[at.Offset:])
+	b.file(t, store.Path(at.Segment))[at.Offset+at.Size-1] ^= 1
+	if c.start(b, third); len(b.host.logs.AtOpen.Tears) == 0 {
 		t.Fatal("the damage was to look like a tear")
 	}
 	c.wantWaiting(b, third)
@@ -127,10 +125,10 @@ func TestAStandingWordDoesNotCoverTheLastWriteThatWasAcknowledged(t *testing.T) 
 	last := log.last().index
 	c.burst(0, 1)
 	c.await("the value to be committed", time.Second, func() bool { return a.lists[0].group.log.head.Commit > last })
-	at := log.slot(last + 1).at
+	at := log.slot(last + 1).At
 	c.kill(c.nodes...)
 	c.heal()
-	b.file(t, store.path(at.segment))[at.offset+at.size-1] ^= 1
+	b.file(t, store.Path(at.Segment))[at.Offset+at.Size-1] ^= 1
 	c.start(b, third)
 	c.wantWaiting(b, third)
 	c.start(a)
@@ -158,7 +156,7 @@ func TestAStandingWordCoversAReplicaThatHasCaughtUpSinceATornWrite(t *testing.T)
 		t.Fatal("b did not catch up")
 	}
 	c.kill(a, b)
-	if c.start(b); b.host.logs.lastGap == 0 {
+	if c.start(b); b.host.logs.AtOpen.LastGap == 0 {
 		t.Fatal("b was to find the gap again")
 	}
 	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil && b.lists[0].group.status.Ready })
@@ -171,42 +169,4 @@ func TestAStandingWordIsNoProofThoughAllReturn(t *testing.T) {
 	c.start(c.nodes...)
 	c.write(1)
 	c.wantLossy(1)
-}
-
-// A start has recovered the later records of a torn write, and may have acknowledged them.
-func TestLaterDamageToTheRestOfATornWriteIsNoTear(t *testing.T) {
-	fs := memfs.New()
-	restart := func(write func(*logStore)) *logStore {
-		s, _, err := openLogStore(fs, "/", 1<<20, func() uint64 { return 1 }, slog.New(slog.DiscardHandler))
-		if err != nil {
-			t.Fatal(err)
-		}
-		write(s)
-		sync, _ := s.seal()
-		if err := errors.Join(sync(), s.close()); err != nil {
-			t.Fatal(err)
-		}
-		return s
-	}
-	var records []location
-	s := restart(func(s *logStore) {
-		for i := range uint64(4) {
-			records = append(records, s.writeEntry(0, &raftpb.Entry{Index: new(i + 1), Term: new(uint64(1))}, 1))
-		}
-	})
-	spoil := func(at location) {
-		if err := fs.Spoil(s.path(at.segment), func(data []byte) { data[at.offset] ^= 1 }); err != nil {
-			t.Fatal(err)
-		}
-	}
-	spoil(records[1])
-	for range 2 {
-		if s := restart(func(*logStore) {}); s.damaged || len(s.tears) != 1 {
-			t.Fatal("the gap was to pass for a tear")
-		}
-	}
-	spoil(records[3])
-	if !restart(func(*logStore) {}).damaged {
-		t.Fatal("the damage passed for the tear")
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -151,8 +152,11 @@ func (pl *pipeline) send(m *raftpb.Message) {
 		return
 	}
 	e := envelope{group: pl.id, recoveryGeneration: pl.recoveryGeneration(), suspectedLoss: pl.verifier.suspectedLoss, message: m}
+	if m.GetType() == raftpb.MsgApp {
+		e.restartID = pl.historian.historyAt(m.GetIndex())
+	}
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
-		e.sound, e.wantsSnapshot, e.restartID = pl.verifier.sound && pl.holder.serving(), pl.holder.wantsSnapshot(), lastRestartID(pl.applied.Lineage)
+		e.sound, e.wantsSnapshot, e.restartID = pl.verifier.sound && pl.holder.serving(), pl.holder.wantsSnapshot(), wal.LastRestartID(pl.applied.Lineage)
 		m.Commit = new(pl.log.head.Commit) // tells the leader when it may fall silent
 		if e.sound && e.suspectedLoss.term == 0 {
 			// The voter that suspected it may have been erased before the leader heard. The Restart must not wait until this replica leads.

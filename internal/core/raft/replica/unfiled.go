@@ -1,12 +1,8 @@
 package replica
 
 import (
-	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"io/fs"
 	"iter"
 	"path/filepath"
@@ -17,10 +13,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
-	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/core/storage/engine"
-	"tidewell.dev/homeport/internal/vfs"
 )
 
 // Keys that are about to be destroyed may have the only copy of acknowledged writes:
@@ -29,8 +24,9 @@ import (
 //  2. East starts once with its volumes not mounted, and West re-seeds it.
 //  3. One real disk is put back. Its replica is of a history that the group has left, and a snapshot replaces it.
 //
-// The replica cannot keep its keys until the writes are in the ledger, since the leader may need it to commit them. So it sets
-// them aside in a file, which outlives the keys. It hands the file's writes to its leader (rescue.go), and only then deletes the file.
+// The replica cannot keep its keys until the writes are in the ledger, since the leader may need it to commit them. So
+// it sets them aside in a file, which outlives the keys. It hands the file's writes to its leader (rescue.go), and only
+// then deletes the file.
 
 const (
 	// unfiledFolder has those files. Each is named for its group, and has a checksum before each write.
@@ -49,32 +45,35 @@ type Auditor interface {
 	HasGaps(holdings []byte) bool
 	// Lacks reports whether a state with these holdings lacks an entry that keys with this summary have not trimmed.
 	Lacks(holdings, summary []byte) bool
-	// Owed yields the writes of some old keys that the holdings lack, in the form that Rescue takes. It blocks, and leaves the state machine
-	// unfit for anything but Load. It reports whether it has accounted for all that the keys and the entries ever wrote. It goes on past
-	// damage that will last, and returns any other error. With each write it gives the Order of the entry by which this region
-	// accepted it, or zero if that is not certain.
+	// Owed yields the writes of some old keys that the holdings lack, in the form that Rescue takes. It blocks, and
+	// leaves the state machine unfit for anything but Load. It reports whether it has accounted for all that the keys
+	// and the entries ever wrote. It goes on past damage that will last, and returns any other error. With each write
+	// it gives the Order of the entry by which this region accepted it, or zero if that is not certain.
 	Owed(old OldKeys, holdings []byte, yield func(order uint64, write []byte)) (whole bool, _ error)
 }
 
 // OldKeys is a replica that is about to be destroyed. The store has its last checkpoint.
 type OldKeys struct {
-	// Entries follow that checkpoint, and may be applied to Batch, which is never committed. They are nil if they are not known.
-	// Each comes with the Order of the first proposal of its Raft entry.
+	// Entries follow that checkpoint, and may be applied to Batch, which is never committed. They are nil if they are
+	// not known. Each comes with the Order of the first proposal of its Raft entry.
 	Entries iter.Seq2[uint64, Entry]
 	Batch   storage.Batch
 	// Proposals are all that its log has.
 	Proposals []Proposal
 	// Summary is the checkpoint's, as the log has it.
 	Summary []byte
-	// Unindexed reports whether the index has been found damaged. SearchLabels yields the values that have labels, in force or not.
+	// Unindexed reports whether the index has been found damaged. SearchLabels yields the values that have labels, in
+	// force or not.
 	Unindexed    func() bool
 	SearchLabels func(yield func(key, value []byte)) error
-	// Reassembled says that the checkpoint may have holes (reassemble.go). KeepFiles has the files copied though their index is sound.
+	// Reassembled says that the checkpoint may have holes (reassemble.go). KeepFiles has the files copied though their
+	// index is sound.
 	Reassembled bool
 	KeepFiles   func()
 	// Extents has one for all the keys, unless they were reassembled or their checkpoint cannot be told.
 	Extents []*replicapb.Extent
-	// Undated says that their checkpoint cannot be told, and that neither the log nor a list of holes says that they were reassembled.
+	// Undated says that their checkpoint cannot be told, and that neither the log nor a list of holes says that they
+	// were reassembled.
 	Undated bool
 }
 
@@ -85,9 +84,10 @@ func (er *eraser) holdings() []byte {
 	return nil
 }
 
-// mayOwe reports whether the keys may have writes that the holdings lack. Keys of the group's own history have only what the
-// group has applied too, so they owe nothing unless it has lost some of that. A reassembly does so if no index locates an
-// entry, and cannot yet say which (reassemble.go). So keys whose index is in doubt owe whatever their successor is not sure to have.
+// mayOwe reports whether the keys may have writes that the holdings lack. Keys of the group's own history have only
+// what the group has applied too, so they owe nothing unless it has lost some of that. A reassembly does so if no index
+// locates an entry, and cannot yet say which (reassemble.go). So keys whose index is in doubt owe whatever their
+// successor is not sure to have.
 func (er *eraser) mayOwe(holdings []byte) bool {
 	a, can := er.state.(Auditor)
 	if er.abandoned() {
@@ -103,7 +103,7 @@ func (er *eraser) mayOwe(holdings []byte) bool {
 func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 	h, l := er.host, er.log
 	er.whenIdle(func() {
-		var ownLog *fragment
+		var ownLog *wal.Fragment
 		var kept *replicapb.Kept
 		var last position
 		if !er.abandoned() {
@@ -115,17 +115,19 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			kept = l.head.Kept[i]
 			last = position{kept.Last.Term, kept.Last.Index}
 		}
-		reader, file, whole := h.logs.reader(), h.newUnfiled(er.id), false
+		reader := h.logs.Reader()
+		file := h.newUnfiled(er.id)
+		whole := false
 		unindexed, reassembled := "", l.state.GetReassembled()
 		old := OldKeys{Summary: l.state.GetSummary(), Unindexed: er.indexDamaged, SearchLabels: er.searchLabels}
 		er.keys.Rewind()
 		er.occupy(h.m.Go, func() (err error) {
-			var fragments []*fragment
+			var fragments []*wal.Fragment
 			if ownLog != nil {
-				reader.fill(ownLog)
-				fragments = readable([]*fragment{ownLog})
+				reader.Fill(ownLog)
+				fragments = wal.Readable([]*wal.Fragment{ownLog})
 			} else if kept != nil {
-				fragments, _ = reader.readKept(er.id, kept) // what it misses stays kept
+				fragments, _ = reader.ReadKept(er.id.inLog(), kept) // what it misses stays kept
 			}
 			var sources map[uint64]*replicapb.Source
 			old.Entries, sources = er.entriesAfterCheckpoint(fragments, last)
@@ -137,7 +139,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			old.Undated = saved == nil && len(old.Summary) > 0 && !reassembled && !awaitsMarker(er.id, er.repairer.savedKeys())
 			for _, e := range entriesOf(fragments) {
 				order := e.GetIndex() << placeBits
-				yieldProposals(e, func(data []byte) bool {
+				wal.YieldProposals(e, func(data []byte) bool {
 					old.Proposals, order = append(old.Proposals, Proposal{order, data}), order+1
 					return true
 				})
@@ -161,7 +163,9 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			if h.noteUnfiled(er.id, file); kept != nil && whole && old.Entries != nil {
 				// Its proposals are known by their places now, so they need not be rescued as requests.
 				others := slices.DeleteFunc(slices.Clone(l.head.Kept), func(k *replicapb.Kept) bool { return k == kept })
-				l.setKept(append(others, &replicapb.Kept{Reason: replaced, From: kept.From, To: kept.To, Lineage: kept.Lineage}))
+				l.setKept(append(others, &replicapb.Kept{
+					Reason: replaced, From: kept.From, To: kept.To, Lineage: kept.Lineage,
+				}))
 				h.syncer.request()
 				h.turnSoon()
 			}
@@ -171,28 +175,31 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 	})
 }
 
-// entriesAfterCheckpoint returns those that lead from the keys' checkpoint to the last entry of their log. It returns nil
-// if one is missing, or if damage had a say in how they were applied. It also names each by its index. It blocks.
+// entriesAfterCheckpoint returns those that lead from the keys' checkpoint to the last entry of their log. It returns
+// nil if one is missing, or if damage had a say in how they were applied. It also names each by its index. It blocks.
 //
-// Some may never have been committed. Any history that parts from them has a Branch or a Restart there, so the state machine
-// does not take what it makes of them for what it made of others.
-func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) (iter.Seq2[uint64, Entry], map[uint64]*replicapb.Source) {
+// Some may never have been committed. Any history that parts from them has a Branch or a Restart there, so the state
+// machine does not take what it makes of them for what it made of others.
+func (er *eraser) entriesAfterCheckpoint(
+	fragments []*wal.Fragment, last position,
+) (iter.Seq2[uint64, Entry], map[uint64]*replicapb.Source) {
 	applied := &replicapb.Applied{}
-	if value, err := er.keys.Get(er.id.appliedKey()); err != nil || applied.UnmarshalVT(value) != nil || applied.Marker != nil {
+	if value, err := er.keys.Get(er.id.appliedKey()); err != nil || applied.UnmarshalVT(value) != nil ||
+		applied.Marker != nil {
 		return nil, nil
 	}
-	widenApplied(applied)
+	wal.WidenApplied(applied)
 	var entries []*raftpb.Entry
 	for last.index > applied.Index {
-		i := slices.IndexFunc(fragments, func(f *fragment) bool { return f.termAt(last.index) == last.term })
+		i := slices.IndexFunc(fragments, func(f *wal.Fragment) bool { return f.TermAt(last.index) == last.term })
 		if i < 0 || last.term == 0 {
 			return nil, nil
 		}
-		e := fragments[i].entries[last.index-fragments[i].first]
+		e := fragments[i].Entries[last.index-fragments[i].First]
 		if voidIn(e) != nil || nonceIn(e, kindMarker) != 0 {
 			return nil, nil
 		}
-		entries, last = append(entries, e), position{fragments[i].termFollowedBy(last.index), last.index - 1}
+		entries, last = append(entries, e), position{fragments[i].TermFollowedBy(last.index), last.index - 1}
 	}
 	if last != (position{applied.Term, applied.Index}) {
 		return nil, nil
@@ -207,14 +214,14 @@ func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) (
 	}, sourcesOf(applied, entries)
 }
 
-// SetAsideOnce makes the writes that fill yields durable, to be handed to the group's leader. It does nothing if this node has done so
-// under that name. It is for StateMachine.Load and Apply, and blocks.
+// SetAsideOnce makes the writes that fill yields durable, to be handed to the group's leader. It does nothing if this
+// node has done so under that name. It is for StateMachine.Load and Apply, and blocks.
 func (g *Group) SetAsideOnce(name string, fill func(yield func(write []byte))) error {
 	return g.setAsideOnce(name, func(file *fieldFile) error { fill(file.addChecked); return nil })
 }
 
-// SetAsideIfRoom is SetAsideOnce for a caller that can do without. It keeps nothing if fill fails, or if the writes would
-// take room that the node has promised. It is safe from any goroutine.
+// SetAsideIfRoom is SetAsideOnce for a caller that can do without. It keeps nothing if fill fails, or if the writes
+// would take room that the node has promised. It is safe from any goroutine.
 func (g *Group) SetAsideIfRoom(name string, fill func(yield func(write []byte)) error) error {
 	return g.setAsideOnce(name, func(file *fieldFile) error {
 		return fill(func(write []byte) {
@@ -282,7 +289,8 @@ func (h *Host) noteUnfiled(id GroupID, file *fieldFile) {
 func (h *Host) findUnfiled() error {
 	folder := h.folder.path(unfiledFolder)
 	names, err := h.folder.fs.List(folder)
-	if h.unfiled = map[GroupID][]string{}; errors.Is(err, fs.ErrNotExist) {
+	h.unfiled = map[GroupID][]string{}
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
@@ -327,7 +335,8 @@ func (lm *logMender) filed(leader string) bool {
 	path, offset := f.path, f.offset
 	f.busy = true
 	h.offLoop(func() (err error) {
-		if writes, next, err = readUnfiled(h.folder.fs, path, offset); len(writes) > 0 {
+		writes, next, err = readUnfiled(h.folder.fs, path, offset)
+		if len(writes) > 0 {
 			return nil
 		} else if err == nil {
 			err = h.folder.fs.Remove(path)
@@ -337,14 +346,16 @@ func (lm *logMender) filed(leader string) bool {
 		others := slices.DeleteFunc(slices.Clone(h.unfiled[lm.id]), func(other string) bool { return other == path })
 		switch f.busy = false; {
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
-			lm.logger().Error("could not read writes that were set aside; see docs/runbooks/damaged-data.md", "file", path, "error", err)
+			lm.logger().Error("could not read writes that were set aside; see docs/runbooks/damaged-data.md", "file",
+				path, "error", err)
 			f.failure, f.at, h.unfiled[lm.id] = err, h.now+rereadAfter, append(others, path)
 		case len(writes) == 0:
 			f.failure, h.unfiled[lm.id] = nil, others
 		default:
 			f.busy = true
 			lm.handOver(leader, writes, func(reply *replicapb.GapReply) {
-				if f.busy = false; reply.GetRescued() {
+				f.busy = false
+				if reply.GetRescued() {
 					f.offset = next
 					lm.filed(leader)
 				} else {
@@ -354,84 +365,4 @@ func (lm *logMender) filed(leader string) bool {
 		}
 	})
 	return false
-}
-
-var errUnfiledDamaged = errors.New("a write fails its checksum")
-
-// readUnfiled returns some of a file's writes from an offset on, and the offset after them. It blocks.
-func readUnfiled(from vfs.FS, path string, offset int64) (writes []*replicapb.GivenUp, next int64, _ error) {
-	file, err := from.Open(path)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, 0, err
-	}
-	r := bufio.NewReader(io.NewSectionReader(file, offset, info.Size()-offset))
-	for next = offset; next < info.Size() && next-offset < rescueBytes; {
-		size, err := binary.ReadUvarint(r)
-		if err != nil || size <= crc32.Size || size > uint64(info.Size()-next) {
-			return writes, next, errors.Join(errUnfiledDamaged, err)
-		}
-		field := make([]byte, size)
-		if _, err := io.ReadFull(r, field); err != nil || binary.LittleEndian.Uint32(field) != crc32.ChecksumIEEE(field[crc32.Size:]) {
-			return writes, next, errors.Join(errUnfiledDamaged, err)
-		}
-		write, err := parseSetAside(field[crc32.Size:])
-		if err != nil {
-			return writes, next, err
-		}
-		writes = append(writes, write)
-		next += int64(len(binary.AppendUvarint(nil, size))) + int64(size)
-	}
-	return writes, next, nil
-}
-
-// unfinished ends the name of a fieldFile until it is durable.
-const unfinished = ".new"
-
-// fieldFile writes a file of fields, each after its length as a varint. It is created with the first. Its methods block.
-type fieldFile struct {
-	fs   vfs.FS
-	path string
-	file vfs.File
-	w    *bufio.Writer
-	err  error
-}
-
-func (f *fieldFile) create() {
-	if f.err = durable.MakeFolder(f.fs, filepath.Dir(f.path)); f.err != nil {
-		return
-	}
-	if file, err := f.fs.Create(f.path + unfinished); err != nil {
-		f.err = err
-	} else {
-		f.file, f.w = file, bufio.NewWriter(file)
-	}
-}
-
-func (f *fieldFile) add(field []byte) {
-	if f.file == nil && f.err == nil {
-		f.create()
-	}
-	if f.err == nil {
-		_, f.err = f.w.Write(appendBytesField(nil, field))
-	}
-}
-
-func (f *fieldFile) addChecked(write []byte) {
-	f.add(append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(write)), write...))
-}
-
-// finish makes the file durable under its name, or removes it if there has been an error.
-func (f *fieldFile) finish(err error) error {
-	if err = errors.Join(err, f.err); f.file == nil {
-		return err
-	}
-	if err := errors.Join(err, f.w.Flush(), f.file.Sync(), f.file.Close()); err != nil {
-		return errors.Join(err, f.fs.Remove(f.path+unfinished))
-	}
-	return durable.Switch(f.fs, f.path)
 }

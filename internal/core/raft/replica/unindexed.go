@@ -7,9 +7,10 @@ import (
 	"slices"
 )
 
-// Keys that have lost their index, or a page of it, cannot say all that they owe (unfiled.go). Their segments are searched for the values
-// that have labels. What is left of other writes may be there too, so the segments are also copied before the keys are destroyed.
-// No node reads or deletes the copy, and an alarm names it until it is taken away.
+// Keys that have lost their index, or a page of it, cannot say all that they owe (unfiled.go). Their segments are
+// searched for the values that have labels. What is left of other writes may be there too, so the segments are also
+// copied before the keys are destroyed. No node reads or deletes the copy, and an alarm names it until it is taken
+// away.
 
 // unindexedInfix is in the name of each such copy, after its group. They are folders in unfiledFolder.
 const unindexedInfix = "-unindexed-"
@@ -29,7 +30,8 @@ func (er *eraser) searchLabels(yield func(key, value []byte)) error {
 
 // copyFiles returns the copy's folder, or nothing if there are no files. It blocks.
 func (er *eraser) copyFiles() (string, error) {
-	return er.repairer.savedKeys().CopyFiles(er.host.folder.path(fmt.Sprintf("%s/%d%s", unfiledFolder, er.id, unindexedInfix)))
+	return er.repairer.savedKeys().CopyFiles(er.host.folder.path(fmt.Sprintf("%s/%d%s", unfiledFolder, er.id,
+		unindexedInfix)))
 }
 
 func (h *Host) noteUnindexed(dir string) {

@@ -53,11 +53,13 @@ func (g *Group) metMajorityAt() machine.Instant {
 	return met[needed-1]
 }
 
-// votersJustHeard goes by the clock, since no tick passes while the process is paused.
+// justHeard goes by the clock, since no tick passes while the process is paused.
+func (p *peer) justHeard() bool { return p.heard && p.host.m.Now().Sub(p.calendar.at) < time.Second }
+
 func (g *Group) votersJustHeard() (heard []*peer) {
 	for _, name := range g.membership().GetVoters() {
 		p := g.host.peers[raftID(name)]
-		if p != nil && p.heard && g.host.m.Now().Sub(p.calendar.at) < time.Second {
+		if p != nil && p.justHeard() {
 			heard = append(heard, p)
 		}
 	}

@@ -15,7 +15,8 @@ import (
 // A proposal may be committed that no replica can apply, since it needs a value that is damaged on them all. Waiting
 // would then cost the whole group, for the sake of one value. But if no replica has ever applied the proposal, nobody
 // has been told that it took effect, and it may as well have been lost on its way to the leader. So the leader commits
-// a void: an entry which says that every replica is to skip that one proposal. Held replicas look ahead in the log for it.
+// a void: an entry which says that every replica is to skip that one proposal. Held replicas look ahead in the log for
+// it.
 //
 // All rests on "no replica has ever". Every member must say that it is held on that very proposal, and that it met it
 // for the first time: not while it applied its log again, after a restart or a hold, since it may have acknowledged
@@ -71,8 +72,11 @@ var errDiverged = errors.New("its state is not the group's: it has applied a pro
 
 // pass takes the void's own entry.
 func (j *applyJob) pass(v *void) bool {
-	if j.diverged = !slices.Contains(j.applied.Heeded, v.index) && j.applied.Marker == nil; !j.diverged {
-		j.applied.Heeded = slices.DeleteFunc(slices.Clone(j.applied.Heeded), func(index uint64) bool { return index == v.index })
+	j.diverged = !slices.Contains(j.applied.Heeded, v.index) && j.applied.Marker == nil
+	if !j.diverged {
+		j.applied.Heeded = slices.DeleteFunc(slices.Clone(j.applied.Heeded), func(index uint64) bool {
+			return index == v.index
+		})
 	}
 	return !j.diverged
 }
@@ -120,18 +124,21 @@ func (hd *holder) nextEntry() position {
 	return position{hd.term(), hd.log.last().index + 1}
 }
 
-// proposeVoid does so if every other member has promised, in its present boot, and nothing has changed here since they were asked.
+// proposeVoid does so if every other member has promised, in its present boot, and nothing has changed here since they
+// were asked.
 func (round *repairRound) proposeVoid() {
 	g := round.group
 	if round.voidAt == (position{}) || round.voidAt != g.holder.nextEntry() {
 		return
 	}
 	for _, node := range g.repairer.fellows() {
-		if reply := round.replies[node]; proposalIDOf(reply.GetVoidable()) != g.holder.failedOn || reply.BootId != g.host.peer(node).bootID {
+		if reply := round.replies[node]; proposalIDOf(reply.GetVoidable()) != g.holder.failedOn ||
+			reply.BootId != g.host.peer(node).bootID {
 			return
 		}
 	}
-	g.logger().Error("no replica can apply a write, which was never acknowledged; dropping it", "index", g.holder.failedOn.index, "error", g.holder.held)
+	g.logger().Error("no replica can apply a write, which was never acknowledged; dropping it", "index",
+		g.holder.failedOn.index, "error", g.holder.held)
 	g.holder.promise(round.voidAt)
 	_ = g.node.Propose(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kindVoid}, g.holder.failedOn.index), g.holder.failedOn.place))
 	g.pipeline.touch()

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage/durable"
 )
 
@@ -21,10 +22,11 @@ const WatermarkBytes = 32
 // original disk, which had reached 30, is then put back: it passes 20, and lacks the backup's writes. So
 // a disk that is not proved current gets a new random name, and the watermark holds the name too.
 //
-// The proof speaks only of what ran with this memory. That the node has not run elsewhere meanwhile is for its peers to say (namesake.go).
+// The proof speaks only of what ran with this memory. That the node has not run elsewhere meanwhile is for its peers to
+// say (namesake.go).
 type watermark struct {
-	// memory holds the disk's name, or zeros while the watermark proves nothing, then the position, and then the revision of the disk records.
-	// The rest is uptime_mark.go's.
+	// memory holds the disk's name, or zeros while the watermark proves nothing, then the position, and then the
+	// revision of the disk records. The rest is uptime_mark.go's.
 	memory []byte
 	// inherited says that an earlier process had armed it.
 	inherited bool
@@ -36,32 +38,32 @@ type watermark struct {
 // Where the memory's second and third numbers begin.
 const diskNameBytes, revisionAt = 8, 16
 
-func (l location) position() uint64 { return uint64(l.segment)<<32 | uint64(l.offset) }
-
 // openWatermark reports whether the replicas that were just read hold all that this node ever acknowledged.
 func (h *Host) openWatermark(replicas []storedReplica) (current bool) {
 	w := &h.watermark
-	if w.memory = h.config.Watermark; w.memory == nil {
+	w.memory = h.config.Watermark
+	if w.memory == nil {
 		w.memory = make([]byte, WatermarkBytes)
 	}
 	w.inherited = !w.blank()
 	h.loadDiskRecords()
 	w.name = h.ownDisk().name // a disk without one is not proved current
 	durableTo := binary.LittleEndian.Uint64(w.memory[diskNameBytes:])
-	reaches := h.logs.replayed.position() >= durableTo && h.disks.saved >= binary.LittleEndian.Uint64(w.memory[revisionAt:])
+	reaches := h.logs.AtOpen.End.Position() >= durableTo && h.disks.saved >= binary.LittleEndian.Uint64(w.memory[revisionAt:])
 	reaches = reaches && w.armed() && !slices.ContainsFunc(replicas, func(c storedReplica) bool { return c.shortened })
-	if reaches && h.logs.lastGap == 0 {
+	if reaches && h.logs.AtOpen.LastGap == 0 {
 		return true
 	}
-	// A write that was torn before this machine booted leaves the disk unproved, but is no sign that it lacks anything since.
-	old := !w.blank() && (!reaches || h.logs.tornSince(durableTo))
-	if old || h.logs.damaged { // the disk is not merely unproved but known to lack something, which no standing word covers
+	// A write that was torn before this machine booted leaves the disk unproved, but is no sign that it lacks anything
+	// since.
+	old := !w.blank() && (!reaches || h.logs.AtOpen.TornSince(durableTo))
+	if old || h.logs.AtOpen.Damaged { // the disk is not merely unproved but known to lack something, which no standing word covers
 		for _, c := range replicas {
 			c.log.noteForgotten()
 		}
 		// The watermark is the only evidence of that until the notes are durable, so it is cleared only afterwards.
 		// A gap is no lasting evidence either: with more damage after it, it passes for the torn end of the log.
-		sync, synced := h.logs.seal()
+		sync, synced := h.logs.Seal()
 		if err := sync(); err != nil {
 			h.m.Soon(func() { h.must(err, "syncing the log") })
 			return false
@@ -78,8 +80,8 @@ func (w *watermark) armed() bool { return !w.blank() && binary.LittleEndian.Uint
 func (w *watermark) blank() bool { return binary.LittleEndian.Uint64(w.memory) == 0 }
 
 // raise records that the log is durable up to a location.
-func (w *watermark) raise(to location) {
-	binary.LittleEndian.PutUint64(w.memory[diskNameBytes:], to.position())
+func (w *watermark) raise(to wal.Location) {
+	binary.LittleEndian.PutUint64(w.memory[diskNameBytes:], to.Position())
 }
 
 // noteRevision records that the disk records are durable up to a revision.

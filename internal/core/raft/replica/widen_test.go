@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 )
 
 // One replica applied a Restart before the upgrade, and another finds it in its log afterwards.
@@ -23,7 +24,7 @@ func TestARestartOfFormat16HasOneIDOnEveryReplica(t *testing.T) {
 		State:           &replicapb.Applied{NarrowLineage: narrow},
 		Kept:            []*replicapb.Kept{{NarrowLineage: narrow}},
 	}
-	widenHead(head)
+	wal.WidenHead(head)
 	for _, stored := range [][]uint64{{head.RestartId}, head.State.Lineage, head.Kept[0].Lineage} {
 		if want := inLog(flagLossy); !slices.Equal(stored, want) {
 			t.Errorf("the disk has the lineage %x, and the log %x", stored, want)

@@ -29,7 +29,8 @@ func (s *Service) Audit(actor, action, detail string) {
 	s.AuditAndAnswer(actor, action, detail, func(*pb.Response) {})
 }
 
-// AuditAndAnswer is Audit for an action that commits nothing after it. It answers done only once the trail has the record.
+// AuditAndAnswer is Audit for an action that commits nothing after it. It answers done only once the trail has the
+// record.
 func (s *Service) AuditAndAnswer(actor, action, detail string, reply func(*pb.Response)) {
 	record := s.auditRecord(actor, action, detail)
 	s.logAudit(record)
@@ -58,7 +59,8 @@ func (s *state) listAudit(r *pb.ListAuditRequest) (*pb.ListAuditResponse, error)
 	before := uint64(math.MaxUint64)
 	if r.Cursor != "" {
 		var err error
-		if before, err = strconv.ParseUint(r.Cursor, 10, 64); err != nil {
+		before, err = strconv.ParseUint(r.Cursor, 10, 64)
+		if err != nil {
 			return nil, pb.Errorf(pb.Code_CODE_INVALID, "the cursor is not one that the audit trail gave")
 		}
 	}

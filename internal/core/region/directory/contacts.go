@@ -25,7 +25,8 @@ type contact struct {
 	sequence uint64
 	editions *directorypb.Editions // that it has, unless a message was lost
 
-	// instant is the node's clock in its latest message. By credentialLeaseEnd, on the controller's, its credential lease has run out.
+	// instant is the node's clock in its latest message. By credentialLeaseEnd, on the controller's, its credential
+	// lease has run out.
 	instant, credentialLeaseEnd machine.Instant
 
 	holdings *directorypb.Holdings // nil until it reports
@@ -177,7 +178,9 @@ func (st *controller) admit() {
 
 func (st *controller) update(c *contact) {
 	c.sequence++
-	u := &directorypb.Update{Ticket: c.ticket, Sequence: c.sequence, Revision: c.holdings.GetRevision(), Editions: &directorypb.Editions{}}
+	u := &directorypb.Update{
+		Ticket: c.ticket, Sequence: c.sequence, Revision: c.holdings.GetRevision(), Editions: &directorypb.Editions{},
+	}
 	if st.published {
 		u.Near, u.Editions.Near = st.near.since(c.editions.Near), st.near.edition
 		c.editions.Near, u.CredentialLeaseUntil = st.near.edition, st.grant(c)

@@ -28,7 +28,8 @@ import (
 //
 // namesakes.go has the rules for a region that has two directories.
 
-// caughtUpName names the document that has the nonce of the last restart after which the directory caught up on credentials.
+// caughtUpName names the document that has the nonce of the last restart after which the directory caught up on
+// credentials.
 const caughtUpName = "credentials/caught-up"
 
 // grantor is the controller's part in that.
@@ -63,7 +64,8 @@ type spreading struct {
 	version uint64
 	// expires is when every credential lease that was granted before the change has run out.
 	expires machine.Instant
-	// name is what was changed, and entries has all that is known of it. The other region has until remoteBy to show that it agrees.
+	// name is what was changed, and entries has all that is known of it. The other region has until remoteBy to show
+	// that it agrees.
 	name     string
 	entries  []*credential
 	remoteBy machine.Instant
@@ -74,7 +76,8 @@ type spreading struct {
 // and of whether an operator has vouched for its disks.
 func (s *Service) SetAlone(alone func() (alone, vouched bool)) { s.alone = alone }
 
-// AwaitsCredentials reports whether this node leads the directory, and has waited for some seconds to learn what the other region revoked.
+// AwaitsCredentials reports whether this node leads the directory, and has waited for some seconds to learn what the
+// other region revoked.
 func (s *Service) AwaitsCredentials() bool {
 	st := s.controller
 	return st != nil && st.grantor.catchUp != nil && s.m.Now().Sub(st.grantor.catchUp.began) >= 2*remoteWait
@@ -106,7 +109,8 @@ func (s *Service) noticeFreeze() {
 
 // credentialLease takes a grant. The node's list must already be the one that came with it.
 func (a *agent) credentialLease(until int64) {
-	if a.noticeFreeze(); machine.Instant(until) > a.voidUntil {
+	a.noticeFreeze()
+	if machine.Instant(until) > a.voidUntil {
 		a.credentialLeaseUntil.Store(max(a.credentialLeaseUntil.Load(), until))
 	}
 }
@@ -119,7 +123,8 @@ func (st *controller) renewCredentialLease(asked machine.Instant) {
 	}
 	g.renewing = true
 	st.Barrier(func(err error) {
-		if g.renewing = false; err != nil || !st.current() {
+		g.renewing = false
+		if err != nil || !st.current() {
 			return
 		}
 		st.noticeFreeze()
@@ -129,7 +134,8 @@ func (st *controller) renewCredentialLease(asked machine.Instant) {
 		}
 		switch speaks := st.foundings().Speaks; {
 		case now < g.until && !st.mayHaveForgotten():
-			if g.catchUp = nil; speaks && len(revokedIn(st.mergeCredentials())) == 0 {
+			g.catchUp = nil
+			if speaks && len(revokedIn(st.mergeCredentials())) == 0 {
 				g.until = asked.Add(credentialLeaseLength(len(st.roll())))
 			}
 		case g.catchUp == nil || now.Sub(g.renewed) > silence(0):
@@ -161,7 +167,8 @@ func (st *controller) caughtUp(now machine.Instant) bool {
 	return c.answered || now.Sub(c.began) >= remoteWait && alone && (vouched || !st.mayHaveForgotten())
 }
 
-// mayHaveForgotten reports whether the directory has yet to catch up on credentials since it last restarted on unproved disks.
+// mayHaveForgotten reports whether the directory has yet to catch up on credentials since it last restarted on unproved
+// disks.
 func (st *controller) mayHaveForgotten() bool {
 	recorded, _ := st.Document(caughtUpName)
 	nonce, _ := binary.Uvarint(recorded)
@@ -218,18 +225,20 @@ func (st *controller) publishedAll() bool {
 	return st.published && st.near.clusterMap.Version == st.clusterMap().Version
 }
 
-// answerCatchUp repeats a pull's nonce, with what has changed since an edition. It needs a barrier: a controller that was replaced,
-// and does not know it yet, lacks what its successor has revoked. A region that was never founded has revoked nothing.
+// answerCatchUp repeats a pull's nonce, with what has changed since an edition. It needs a barrier: a controller that
+// was replaced, and does not know it yet, lacks what its successor has revoked. A region that was never founded has
+// revoked nothing.
 func (st *controller) answerCatchUp(to machine.Peer, edition, nonce uint64) {
 	st.Barrier(func(err error) {
-		if err == nil && st.current() && (st.publishedAll() || len(st.clusterMap().Groups) == 0 && st.census.remembered == 0) {
+		if err == nil && st.current() &&
+			(st.publishedAll() || len(st.clusterMap().Groups) == 0 && st.census.remembered == 0) {
 			st.offer(to, edition, nonce)
 		}
 	})
 }
 
-// spread calls done once no node can judge a caller by an older cluster map than the committed one.
-// The change of a name's entries is provisional unless the other region has shown that it honours no earlier secret of that name.
+// spread calls done once no node can judge a caller by an older cluster map than the committed one. The change of a
+// name's entries is provisional unless the other region has shown that it honours no earlier secret of that name.
 func (st *controller) spread(name string, done func(provisional bool, err error)) {
 	if !st.current() {
 		done(false, ErrUnknown)
@@ -281,7 +290,8 @@ func entriesOf(list []*credential, name string) []*credential {
 	return slices.DeleteFunc(slices.Clone(list), func(c *credential) bool { return c.Name != name })
 }
 
-// credentialLeaseEndsBefore returns when the last credential lease runs out among the nodes that have not reported a version of the cluster map.
+// credentialLeaseEndsBefore returns when the last credential lease runs out among the nodes that have not reported a
+// version of the cluster map.
 func (st *controller) credentialLeaseEndsBefore(version uint64) machine.Instant {
 	ends := st.grantor.forgotten
 	for _, c := range st.contacts {

@@ -98,12 +98,15 @@ func (st *controller) putCredential(c *credential) (*clusterMap, error) {
 	if len(list) >= limits.Credentials {
 		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "the cluster has issued its limit of %d credentials", limits.Credentials)
 	}
-	put := &credential{Name: c.Name, Role: c.Role, Tenant: c.Tenant, SecretHash: c.SecretHash, CreatedUnixMs: st.m.Wall().UnixMilli()}
+	put := &credential{
+		Name: c.Name, Role: c.Role, Tenant: c.Tenant, SecretHash: c.SecretHash, CreatedUnixMs: st.m.Wall().UnixMilli(),
+	}
 	put.TenantFirstHome, put.TenantCreation = c.TenantFirstHome, c.TenantCreation
 	change := &clusterMap{Credentials: []*credential{put}}
 	valid := newestSecrets(list)[c.Name]
 	if c.Tenant != "" && valid.GetTenant() == c.Tenant &&
-		(valid.TenantCreation != c.TenantCreation || valid.TenantFirstHome.Valid() && valid.TenantFirstHome != c.TenantFirstHome) {
+		(valid.TenantCreation != c.TenantCreation ||
+			valid.TenantFirstHome.Valid() && valid.TenantFirstHome != c.TenantFirstHome) {
 		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was made for an earlier tenant named %q, and this one may be somebody else's: "+
 			"if it is the same client's, make a credential of another name", c.Name, c.Tenant)
 	}

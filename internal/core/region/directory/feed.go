@@ -48,7 +48,9 @@ func (f *feed) follow(deltas []*directorypb.Delta) {
 	for _, d := range deltas {
 		switch d.From {
 		case 0:
-			f.clusterMap, f.edition, f.history = amended(&clusterMap{}, d.Change), d.To, nil
+			f.clusterMap = amended(&clusterMap{}, d.Change)
+			f.edition = d.To
+			f.history = nil
 		case f.edition:
 			f.clusterMap, f.edition = amended(f.clusterMap, d.Change), d.To
 			f.remember(d)

@@ -58,9 +58,12 @@ func (s *Service) Allows(feature release.Level, what string) *pb.Error {
 	case feature <= v.levels.inUse:
 		return nil
 	case v.near == nil || v.remote == nil:
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s needs feature level %d, and this node has yet to learn the cluster's: try again", what, feature)
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+			"%s needs feature level %d, and this node has yet to learn the cluster's: try again", what, feature)
 	case feature <= v.levels.required:
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s needs feature level %d, which not every node has recorded yet: try again, or see `homeport status`", what, feature)
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+			"%s needs feature level %d, which not every node has recorded yet: try again, or see `homeport status`",
+			what, feature)
 	}
 	return pb.Errorf(pb.Code_CODE_CONFLICT, "%s needs feature level %d, and the cluster is at %d: finish the upgrade first, with `homeport upgrade finish`",
 		what, feature, v.levels.inUse)
@@ -69,7 +72,10 @@ func (s *Service) Allows(feature release.Level, what string) *pb.Error {
 // Versions describes the members' binaries and the cluster's level, in both regions. Safe from any goroutine.
 func (s *Service) Versions() *pb.Versions {
 	v := s.view.Load()
-	versions := &pb.Versions{FeatureLevel: uint32(v.levels.inUse), RequiredLevel: uint32(v.levels.required), AvailableLevel: uint32(v.levels.required)}
+	versions := &pb.Versions{
+		FeatureLevel: uint32(v.levels.inUse), RequiredLevel: uint32(v.levels.required),
+		AvailableLevel: uint32(v.levels.required),
+	}
 	members := slices.Concat(v.nearMap.Members, v.remoteMap.Members)
 	for _, m := range members {
 		neverCalled := m.Away && m.Version == ""
@@ -114,7 +120,8 @@ func (a *agent) recordLevel() {
 func (st *controller) finishUpgrade() (*clusterMap, error) {
 	near, remote := st.observed(), st.remote.clusterMap
 	if len(remote.Members) == 0 || st.link.heard == 0 || st.m.Now().Sub(st.link.heard) > 3*pullGap {
-		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s cannot be reached, so what its nodes run is not known: try again when it can", st.remoteSite())
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+			"%s cannot be reached, so what its nodes run is not known: try again when it can", st.remoteSite())
 	}
 	members, l := slices.Concat(near.Members, remote.Members), agreedLevels(near, remote)
 	target := l.required
@@ -124,8 +131,10 @@ func (st *controller) finishUpgrade() (*clusterMap, error) {
 	if target == l.required && l.inUse < l.required {
 		return nil, nil // a repeat, while the second step is awaited
 	}
-	// Even a release with no new level must be on every node before programs use it, and this answer is taken to say that it is.
-	mixed := target == l.required && slices.ContainsFunc(members, func(m *member) bool { return !m.Down && !m.Away && m.Version != st.config.Version })
+	// Even a release with no new level must be on every node before programs use it, and this answer is taken to say
+	// that it is.
+	mixed := target == l.required &&
+		slices.ContainsFunc(members, func(m *member) bool { return !m.Down && !m.Away && m.Version != st.config.Version })
 	var obstacles []string
 	for _, m := range members {
 		switch {

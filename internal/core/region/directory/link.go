@@ -86,14 +86,17 @@ func (st *controller) pushRemote() {
 }
 
 func (s *Service) offer(to machine.Peer, edition, nonce uint64) {
-	e := &directorypb.Exchange{Deltas: s.near.since(edition), Edition: s.near.edition, Leading: s.controller != nil, Nonce: nonce}
+	e := &directorypb.Exchange{
+		Deltas: s.near.since(edition), Edition: s.near.edition, Leading: s.controller != nil, Nonce: nonce,
+	}
 	if s.controller != nil {
 		s.controller.describeFounding(e)
 	}
 	s.m.Send(to, machine.TopicTopology, codec.Encode(e))
 }
 
-// RemoteIsLed reports whether the other region's directory has lately looked for this one's leader here. It asks one node after another.
+// RemoteIsLed reports whether the other region's directory has lately looked for this one's leader here. It asks one
+// node after another.
 func (s *Service) RemoteIsLed() bool {
 	return s.pulledAt != 0 && s.m.Now().Sub(s.pulledAt) < 10*pullGap
 }
@@ -143,8 +146,11 @@ func (st *controller) offered(from machine.Peer, e *directorypb.Exchange) {
 	} else if st.remote.edition != before {
 		l.founding = remoteFounding{}
 	}
-	if c := st.grantor.catchUp; c != nil && e.Nonce == c.nonce && (e.Edition == st.remote.edition || e.Edition == 0) && st.dealsWith(e.Founding) {
-		c.answered, c.answerer, c.told = true, e.Founding, st.remote.clusterMap.Credentials
+	if c := st.grantor.catchUp; c != nil && e.Nonce == c.nonce && (e.Edition == st.remote.edition || e.Edition == 0) &&
+		st.dealsWith(e.Founding) {
+		c.answered = true
+		c.answerer = e.Founding
+		c.told = st.remote.clusterMap.Credentials
 	}
 	if st.remote.edition != before {
 		st.stale, st.unplanned = true, true

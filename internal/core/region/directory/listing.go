@@ -14,7 +14,10 @@ import (
 func (st *controller) listNodes() *pb.ListNodesResponse {
 	list, items := &pb.ListNodesResponse{}, map[string]*pb.Node{}
 	show := func(m *member, state string) {
-		n := &pb.Node{Name: m.Name, Zone: m.Zone, Peer: m.Peer, Grpc: m.Grpc, Http: m.Http, State: state, Version: m.Version, NewestLevel: m.NewestLevel}
+		n := &pb.Node{
+			Name: m.Name, Zone: m.Zone, Peer: m.Peer, Grpc: m.Grpc, Http: m.Http, State: state, Version: m.Version,
+			NewestLevel: m.NewestLevel,
+		}
 		if c := st.contacts[m.Name]; c != nil {
 			n.DiskFreeBytes, n.DiskTotalBytes = c.report.GetDiskFreeBytes(), c.report.GetDiskTotalBytes()
 		}
@@ -71,6 +74,8 @@ func (st *controller) hasReady(name string, group uint32) bool {
 	if c == nil {
 		return false
 	}
-	at, ok := slices.BinarySearchFunc(c.holdings.Replicas, group, func(c *directorypb.Replica, id uint32) int { return cmp.Compare(c.Group, id) })
+	at, ok := slices.BinarySearchFunc(c.holdings.Replicas, group, func(c *directorypb.Replica, id uint32) int {
+		return cmp.Compare(c.Group, id)
+	})
 	return ok && c.holdings.Replicas[at].Ready
 }

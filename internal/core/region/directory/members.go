@@ -90,16 +90,19 @@ func (st *controller) add(r *pb.ChangeNodeRequest, m *member) (*clusterMap, erro
 	c, address := st.reporting(r.Name), cmp.Or(r.Peer, m.GetPeer())
 	if c != nil {
 		if r.Peer != "" && r.Peer != c.peer.Address {
-			return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "a node named %s is running at %s, not %s", r.Name, c.peer.Address, r.Peer)
+			return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "a node named %s is running at %s, not %s", r.Name,
+				c.peer.Address, r.Peer)
 		}
 		address = c.peer.Address
 	}
 	if _, _, err := net.SplitHostPort(address); c == nil && err != nil {
-		return nil, pb.Errorf(pb.Code_CODE_INVALID, "no node named %s has called: start it first, or give its peer address as host:port", r.Name)
+		return nil, pb.Errorf(pb.Code_CODE_INVALID,
+			"no node named %s has called: start it first, or give its peer address as host:port", r.Name)
 	}
 	members := st.clusterMap().Members
 	if at := slices.IndexFunc(members, func(o *member) bool { return o.Peer == address && o.Name != r.Name }); at >= 0 {
-		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is the address of %s: remove that node first", address, members[at].Name)
+		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is the address of %s: remove that node first", address,
+			members[at].Name)
 	}
 	if m == nil && (r.Name == "" || len(members) >= limits.Nodes) {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a node needs a name, and a region has at most %d", limits.Nodes)
@@ -130,7 +133,8 @@ func (st *controller) canSpare(m *member, groups []*group) error {
 		voters := st.likelyHolders(g)
 		if down := slices.DeleteFunc(slices.Clone(voters), st.up); 2*len(down) >= len(voters) {
 			return pb.Errorf(pb.Code_CODE_CONFLICT,
-				"shard %d has no leader while %s are down, so its copies cannot be moved: start those nodes first", g.Id, strings.Join(down, " and "))
+				"shard %d has no leader while %s are down, so its copies cannot be moved: start those nodes first",
+				g.Id, strings.Join(down, " and "))
 		}
 	}
 	return nil

@@ -7,21 +7,27 @@ import (
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 )
 
-// A region can have two directories at once: one on the machines that it has moved to, and a namesake on empty or old disks elsewhere.
-// Neither sees the other's nodes or credentials. The lease decides which of them speaks for the region, and credentials follow it:
+// A region can have two directories at once: one on the machines that it has moved to, and a namesake on empty or old
+// disks elsewhere. Neither sees the other's nodes or credentials. The lease decides which of them speaks for the
+// region, and credentials follow it:
 //
-//  1. A directory that does not speak for its region grants no credential lease, and acknowledges no change of credentials.
+//  1. A directory that does not speak for its region grants no credential lease, and acknowledges no change of
+//     credentials.
 //  2. Only the founding that this region deals with can say that it has caught up, or that a change is final.
-//  3. A directory that was replaced while it was cut off may never learn of that, and goes on judging those who read from it.
-//     Until an operator says that its machines are stopped, neither region acknowledges a change of credentials.
+//  3. A directory that was replaced while it was cut off may never learn of that, and goes on judging those who read
+//     from it. Until an operator says that its machines are stopped, neither region acknowledges a change of
+//     credentials.
 //
-// A revocation is recorded even so, since it can only do good. A put is not, since its caller would never be shown the new secret.
+// A revocation is recorded even so, since it can only do good. A put is not, since its caller would never be shown the
+// new secret.
 
 // Foundings is what the lease knows of that, at the directory's leader.
 type Foundings struct {
-	// Speaks says that the directory has been confirmed or vouched for, and has no sign that another has taken its place.
+	// Speaks says that the directory has been confirmed or vouched for, and has no sign that another has taken its
+	// place.
 	Speaks bool
-	// Remote is the incarnation of the other region's directory that this one deals with, or zero if there has been none.
+	// Remote is the incarnation of the other region's directory that this one deals with, or zero if there has been
+	// none.
 	Remote uint64
 	// NamesakeMayRun says that a directory of either region was replaced, and that nobody has seen its machines stop.
 	NamesakeMayRun bool
@@ -30,7 +36,8 @@ type Foundings struct {
 // SetFoundings names the source of that.
 func (s *Service) SetFoundings(foundings func() Foundings) { s.foundings = foundings }
 
-// remoteFounding is what the other region's leader said of itself, with the edition of its cluster map that this controller has.
+// remoteFounding is what the other region's leader said of itself, with the edition of its cluster map that this
+// controller has.
 type remoteFounding struct {
 	incarnation            uint64
 	speaks, namesakeMayRun bool
@@ -38,7 +45,9 @@ type remoteFounding struct {
 
 func (st *controller) describeFounding(e *directorypb.Exchange) {
 	f := st.foundings()
-	e.Founding, e.Speaks, e.NamesakeMayRun = st.Restart().Nonce, f.Speaks && st.published, f.NamesakeMayRun
+	e.Founding = st.Restart().Nonce
+	e.Speaks = f.Speaks && st.published
+	e.NamesakeMayRun = f.NamesakeMayRun
 }
 
 func (st *controller) dealsWith(incarnation uint64) bool {
@@ -46,7 +55,8 @@ func (st *controller) dealsWith(incarnation uint64) bool {
 	return named == 0 || named == incarnation
 }
 
-// remoteSpeaks reports whether the other region's cluster map, as this controller has it, is from the directory that speaks for that region.
+// remoteSpeaks reports whether the other region's cluster map, as this controller has it, is from the directory that
+// speaks for that region.
 func (st *controller) remoteSpeaks() bool {
 	return st.link.founding.speaks && st.dealsWith(st.link.founding.incarnation)
 }

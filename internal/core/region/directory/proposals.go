@@ -73,7 +73,9 @@ func (st *controller) amendNext() {
 			change = nil
 		}
 		st.amending = true
-		st.propose(&directorypb.Command{Amendment: change, Audit: a.audit}, func(err error) { st.m.Soon(func() { st.amended(a, err) }) })
+		st.propose(&directorypb.Command{Amendment: change, Audit: a.audit}, func(err error) {
+			st.m.Soon(func() { st.amended(a, err) })
+		})
 	}
 }
 

@@ -79,9 +79,11 @@ func (st *controller) order(record *pb.AuditRecord, done func(error), change fun
 	})
 }
 
-// orderCredential changes a name's credentials, and answers once that has spread. It looks at all that is known of that name, and
-// not at the change alone, since the repeat of a rotation changes nothing.
-func (st *controller) orderCredential(record *pb.AuditRecord, name string, reply func(*pb.Response), change func() (*clusterMap, error)) {
+// orderCredential changes a name's credentials, and answers once that has spread. It looks at all that is known of that
+// name, and not at the change alone, since the repeat of a rotation changes nothing.
+func (st *controller) orderCredential(
+	record *pb.AuditRecord, name string, reply func(*pb.Response), change func() (*clusterMap, error),
+) {
 	st.order(record, func(err error) {
 		if err != nil || !st.current() {
 			reply(refusal(cmp.Or(err, ErrUnknown)))

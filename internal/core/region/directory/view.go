@@ -22,14 +22,16 @@ func (s *Service) Near() *Topology { return s.view.Load().near }
 // does not count, since it may be old. Safe from any goroutine.
 func (s *Service) KnowsPlace() bool { return s.knowsPlace.Load() }
 
-// ShardsOn returns the shards that are both meant to be on a member and known to be there, if it is at that address. Safe from any goroutine.
+// ShardsOn returns the shards that are both meant to be on a member and known to be there, if it is at that address.
+// Safe from any goroutine.
 func (s *Service) ShardsOn(name, address string) (shards []uint32) {
 	c := s.view.Load().nearMap
 	if findMember(c, name).GetPeer() != address {
 		return nil
 	}
 	for _, g := range c.Groups {
-		if replica.GroupID(g.Id) != replica.DirectoryGroup && !g.Unsure && slices.Contains(g.Nodes, name) && slices.Contains(holders(g), name) {
+		if replica.GroupID(g.Id) != replica.DirectoryGroup && !g.Unsure && slices.Contains(g.Nodes, name) &&
+			slices.Contains(holders(g), name) {
 			shards = append(shards, g.Id)
 		}
 	}

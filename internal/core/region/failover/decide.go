@@ -45,8 +45,9 @@ const (
 
 // Decide says whether a shard takes over, goes on with its rejoin, or resumes alone. It is a pure function.
 //
-// Two decisions come before it. Package lease decides that the region takes over (lease/takeover.go), and says so in the standing.
-// A rejoin begins when the shard hears of the takeover from its peer shard, which package ownership judges.
+// Two decisions come before it. Package lease decides that the region takes over (lease/takeover.go), and says so in
+// the standing. A rejoin begins when the shard hears of the takeover from its peer shard, which package ownership
+// judges.
 func Decide(f Facts) Decision {
 	a, due := f.Shard, f.takeoverDue()
 	needsNoPeer := f.mayGoOnAlone() || f.provedCurrent() || f.presumedCurrent()
@@ -72,11 +73,13 @@ func Decide(f Facts) Decision {
 	}
 }
 
-// takeoverDue reports whether the region has taken over, the other's last lease has expired, and this shard has yet to follow.
+// takeoverDue reports whether the region has taken over, the other's last lease has expired, and this shard has yet to
+// follow.
 func (f Facts) takeoverDue() bool {
 	a, standing := f.Shard, f.Standing
 	behind := uint64(ownership.TermOf(standing.Term, a.Region)) > a.Term
-	return standing.OldLeaseExpired && standing.Survivor == a.Region && behind && !standing.Skip.Miscounts(ownership.Term(a.Term).Number())
+	return standing.OldLeaseExpired && standing.Survivor == a.Region && behind &&
+		!standing.Skip.Miscounts(ownership.Term(a.Term).Number())
 }
 
 func (f Facts) peerGone() bool { return f.PeerSilent && !f.Standing.LinkUp }
@@ -89,7 +92,8 @@ func (f Facts) allThatIsLeft() bool {
 	return f.PeerSilent && f.DisksVouchedIn == f.Standing.Term && f.Standing.DisksVouchedAt > f.Opened
 }
 
-// NeedsNewTerm reports whether a takeover waits because the shard may have carried it out from the same old records, and forgotten that.
+// NeedsNewTerm reports whether a takeover waits because the shard may have carried it out from the same old records,
+// and forgotten that.
 func (f Facts) NeedsNewTerm() bool {
 	mayHaveUsedWord := f.Standing.DisksVouched && f.Standing.DisksVouchedAt <= f.Opened
 	return mayHaveUsedWord && f.takeoverDue() && f.PeerSilent && (f.Shard.MayBeOld() || f.Shard.AwaitsSeed())
@@ -97,25 +101,26 @@ func (f Facts) NeedsNewTerm() bool {
 
 // mayGoOnAlone reports whether an operator's word stands in for the peer shard's.
 //
-// A restarted shard may be missing writes, so it normally waits for its peer shard to confirm it. If that is gone, it goes
-// on only on an operator's word. Not even its own takeover is enough: these disks could be older than writes that it has
-// since acknowledged, or sent to the peer shard, and a later takeover would strand those. An order to take over is no such word,
-// even for a shard that was rejoining: its disks may have been copied during a rejoin of long ago.
+// A restarted shard may be missing writes, so it normally waits for its peer shard to confirm it. If that is gone, it
+// goes on only on an operator's word. Not even its own takeover is enough: these disks could be older than writes that
+// it has since acknowledged, or sent to the peer shard, and a later takeover would strand those. An order to take over
+// is no such word, even for a shard that was rejoining: its disks may have been copied during a rejoin of long ago.
 //
-// A vouch holds even if the link is up, since the peer shard's replicas may be waiting for a machine that will never return.
-// What they hold cannot confirm this shard in its place: the missing machine may have a write that they lack.
+// A vouch holds even if the link is up, since the peer shard's replicas may be waiting for a machine that will never
+// return. What they hold cannot confirm this shard in its place: the missing machine may have a write that they lack.
 //
-// The region's vouch stands until the other region answers, which may be days. It speaks only of the disks that there were when it
-// was given, so a replica that has opened since may not use it: its shard may have written meanwhile, and come back on old disks.
+// The region's vouch stands until the other region answers, which may be days. It speaks only of the disks that there
+// were when it was given, so a replica that has opened since may not use it: its shard may have written meanwhile, and
+// come back on old disks.
 func (f Facts) mayGoOnAlone() bool {
 	return f.PeerSilent && f.Standing.Vouched && f.Standing.VouchedAt > f.Opened
 }
 
 // provedCurrent reports whether a restarted shard needs nobody's word.
 //
-// A shard on proved disks is no worse off than one that was frozen. It has listened for its peer shard only so as not to
-// serve records that a takeover has outdated. A lease rules that out. Between two sites nothing can, and a cut must not stop reads.
-// But one that has met a fork goes on waiting, since the other side may be serving the same tenants.
+// A shard on proved disks is no worse off than one that was frozen. It has listened for its peer shard only so as not
+// to serve records that a takeover has outdated. A lease rules that out. Between two sites nothing can, and a cut must
+// not stop reads. But one that has met a fork goes on waiting, since the other side may be serving the same tenants.
 func (f Facts) provedCurrent() bool {
 	notDeposed := f.HoldsLease || f.Standing.Witness == "none" && f.Standing.Deposed != f.Shard.Region
 	return f.Shard.Proved && !f.Shard.Forked && f.PeerSilent && notDeposed

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/region/failover/failoverpb"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -47,13 +48,13 @@ func (l *leadership) awaitsPurge(j *job) bool {
 
 // deleteTenant begins a deletion, unless the request repeats one.
 func (l *leadership) deleteTenant(actor string, r *pb.DeleteTenantRequest, reply func(*pb.Response)) {
-	l.lookUp(actor, r.Tenant, func(tenant *pb.Tenant, err *pb.Error) {
+	l.lookUp(actor, r, func(tenant *pb.Tenant, err *pb.Error) {
 		if l.over() {
 			reply(leaderChanged().Response())
 			return
 		}
 		if first := l.storedDeletion(r); first != nil {
-			reply(operationResponse(first))
+			l.confirmDeletion(first, r, reply)
 			return
 		}
 		if err != nil && err.Code != pb.Code_CODE_TENANT_NOT_FOUND { // A running deletion may be an earlier tenant's.
@@ -67,7 +68,7 @@ func (l *leadership) deleteTenant(actor string, r *pb.DeleteTenantRequest, reply
 				reply(refusal.Response())
 				return
 			}
-			j = l.beginDeletion(actor, tenant)
+			j = l.beginDeletion(actor, tenant, shard.DeletionOf(r))
 		}
 		if refusal := j.noteKey(r.IdempotencyKey); refusal != nil {
 			reply(refusal.Response())
@@ -98,24 +99,39 @@ func (l *leadership) acceptDeletion(j *job, r *pb.DeleteTenantRequest, reply fun
 			reply(accepted)
 		case r.IdempotencyKey != "" && l.storedDeletion(r) == nil: // That save had begun before the request came.
 			l.acceptDeletion(j, r, reply)
-		default: // The caller's next request should find the tenant gone. If this try fails, others follow.
-			l.condemn(j, func() { reply(accepted) })
+		default:
+			l.confirmDeletion(l.load(recordName(j.serial)), r, reply)
 		}
 	})
 	j.dirty = true
 	l.save(j)
 }
 
+// confirmDeletion answers with a stored operation once its shard has the request. The caller's next request then finds
+// the tenant condemned, and a repeat is known in both regions.
+func (l *leadership) confirmDeletion(record *failoverpb.Record, r *pb.DeleteTenantRequest, reply func(*pb.Response)) {
+	step := record.Deletion.CloneVT()
+	step.Request = shard.DeletionOf(r)
+	l.condemn(record.Actor, step, func(err *pb.Error) {
+		if err != nil {
+			reply(pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "operation %s deletes the tenant, but its shard has not confirmed "+
+				"this request: %s", record.Operation.Id, err.Detail).Response())
+			return
+		}
+		reply(operationResponse(record.Operation))
+	})
+}
+
 // lookUp also asks the other region, which may have created the tenant a moment ago.
-func (l *leadership) lookUp(actor, name string, done func(*pb.Tenant, *pb.Error)) {
+func (l *leadership) lookUp(actor string, r *pb.DeleteTenantRequest, done func(*pb.Tenant, *pb.Error)) {
 	ask := func(far bool, answered func(*pb.Response)) {
-		body := &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name, Latest: true}}
-		l.ask(actor, &pb.Request{Far: far, Body: body}, answered)
+		get := &pb.GetTenantRequest{Tenant: r.Tenant, Latest: true, DeletedBy: shard.DeletionOf(r)}
+		l.ask(actor, &pb.Request{Far: far, Body: &pb.Request_GetTenant{GetTenant: get}}, answered)
 	}
 	conclude := func(answer *pb.Response) {
 		if answer.Unconfirmed {
 			done(nil, pb.Errorf(pb.Code_CODE_FENCED, "a region without its lease cannot tell whose tenant %q is; "+
-				"send this to the other region, or try again", name))
+				"send this to the other region, or try again", r.Tenant))
 		} else {
 			done(answer.GetTenant(), answer.GetError())
 		}
@@ -139,15 +155,15 @@ func (l *leadership) ask(actor string, request *pb.Request, answered func(*pb.Re
 	})
 }
 
-// storedDeletion returns the operation that a request's key has begun or joined, or nil.
-func (l *leadership) storedDeletion(r *pb.DeleteTenantRequest) *pb.Operation {
+// storedDeletion returns the record of the operation that a request's key has begun or joined, or nil.
+func (l *leadership) storedDeletion(r *pb.DeleteTenantRequest) *failoverpb.Record {
 	if r.IdempotencyKey == "" {
 		return nil
 	}
 	for _, name := range l.directory.Documents(recordPrefix) {
 		record := l.load(name)
 		if slices.Contains(record.IdempotencyKeys, r.IdempotencyKey) && record.Deletion.GetTenant() == r.Tenant {
-			return record.Operation
+			return record
 		}
 	}
 	return nil
@@ -181,22 +197,24 @@ func (l *leadership) refusalToDelete(tenant *pb.Tenant) *pb.Error {
 	}
 }
 
-func (l *leadership) beginDeletion(actor string, tenant *pb.Tenant) *job {
+func (l *leadership) beginDeletion(actor string, tenant *pb.Tenant, request uint64) *job {
 	record := &failoverpb.Record{
 		Operation: &pb.Operation{
 			Kind: kindDelete, Tenant: tenant.Name, Creation: tenant.Creation, Total: 1, Purged: new(false),
 		},
-		Deletion: &pb.DeletionStep{Tenant: tenant.Name, FirstHome: tenant.FirstHome, Creation: tenant.Creation},
-		Actor:    actor,
+		Deletion: &pb.DeletionStep{
+			Tenant: tenant.Name, FirstHome: tenant.FirstHome, Creation: tenant.Creation, Request: request,
+		},
+		Actor: actor,
 	}
 	j := l.begin(record, nil)
 	l.directory.Audit(actor, "delete_tenant", fmt.Sprintf("%s, as operation %s", tenant.Name, record.Operation.Id))
 	return j
 }
 
-func (l *leadership) condemn(j *job, done func()) {
-	step := &pb.Request{Body: &pb.Request_DeletionStep{DeletionStep: j.record.Deletion}}
-	l.ask(j.record.Actor, step, func(*pb.Response) { done() })
+func (l *leadership) condemn(actor string, step *pb.DeletionStep, done func(*pb.Error)) {
+	request := &pb.Request{Body: &pb.Request_DeletionStep{DeletionStep: step}}
+	l.ask(actor, request, func(answer *pb.Response) { done(answer.GetError()) })
 }
 
 // advanceDeletion asks this region and then the other, if that is due.
@@ -208,7 +226,7 @@ func (l *leadership) advanceDeletion(j *job) {
 	d.asking, d.began = true, cmp.Or(d.began, l.m.Now())
 	l.askAboutDeletion(j, false, func(near *pb.Response) {
 		if progress := near.GetDeletionProgress(); progress != nil && !progress.Condemned {
-			l.condemn(j, func() { d.asking = false })
+			l.condemn(j.record.Actor, j.record.Deletion, func(*pb.Error) { d.asking = false })
 			return
 		}
 		l.askAboutDeletion(j, true, func(far *pb.Response) {

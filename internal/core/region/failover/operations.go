@@ -79,7 +79,7 @@ func operationResponse(o *pb.Operation) *pb.Response {
 func (l *leadership) begin(record *failoverpb.Record, tenants []string) *job {
 	l.serial++
 	o := record.GetOperation()
-	o.Id = fmt.Sprintf("%s-%d", l.region.Name(), l.serial)
+	o.Id = l.latestID()
 	o.State, o.StartedUnixMs = stateRunning, l.m.Wall().UnixMilli()
 	j := &job{serial: l.serial, record: record, dirty: true}
 	for names := range slices.Chunk(tenants, namesPerDocument) {
@@ -88,6 +88,11 @@ func (l *leadership) begin(record *failoverpb.Record, tenants []string) *job {
 	j.tenants = l.byShard(tenants)
 	l.jobs = append(l.jobs, j)
 	return j
+}
+
+// latestID ends with a mark of the leadership, since a directory that is back on old disks gives out its serials again.
+func (l *leadership) latestID() string {
+	return fmt.Sprintf("%s-%d-%08x", l.region.Name(), l.serial, uint32(l.m.Self().BootID+l.raftTerm))
 }
 
 // resume takes up what earlier leaders left running.
@@ -168,7 +173,8 @@ func (l *leadership) sweep() {
 
 // Operation answers from the directory, so that what a caller has seen never goes back.
 func (d *Driver) Operation(id string) *pb.Response {
-	digits, ours := strings.CutPrefix(id, d.region.Name()+"-")
+	rest, ours := strings.CutPrefix(id, d.region.Name()+"-")
+	digits, _, _ := strings.Cut(rest, "-") // Those of release 0.1.0 have no mark.
 	if serial, err := strconv.ParseUint(digits, 10, 64); ours && err == nil {
 		if o := d.load(recordName(serial)).GetOperation(); o.GetId() == id {
 			return operationResponse(o)

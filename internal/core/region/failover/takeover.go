@@ -70,40 +70,51 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 				return
 			}
 			standing := l.lease.Standing()
-			if l.gaveTenantsBack(standing, shards) || word != lease.NoWord && l.mayHaveForgottenItsWrites(standing, shards) || l.vouchIsSpent(standing, word, shards) {
+			if l.gaveTenantsBack(standing, shards) ||
+				word != lease.NoWord && l.mayHaveForgottenItsWrites(standing, shards) ||
+				l.vouchIsSpent(standing, word, shards) {
 				l.lease.Miscounted(standing.Term)
 			}
-			l.lease.TakeOver(reason, word, lease.DateOf(r.GetUnixMs()), func(err *pb.Error) { l.ordered(actor, reason, err, reply) })
+			l.lease.TakeOver(reason, word, lease.DateOf(r.GetUnixMs()), func(err *pb.Error) {
+				l.ordered(actor, reason, err, reply)
+			})
 		})
 	}
 }
 
-// gaveTenantsBack reports whether some shard of this survivor has been re-seeded since it took over. That gave its tenants to
-// the deposed region, which cannot write them. The other directory answers, and would have told of a rival takeover.
+// gaveTenantsBack reports whether some shard of this survivor has been re-seeded since it took over. That gave its
+// tenants to the deposed region, which cannot write them. The other directory answers, and would have told of a rival
+// takeover.
 func (l *leadership) gaveTenantsBack(standing lease.Standing, shards []*pb.ShardStatus) bool {
-	return standing.Deposed == l.region.Other() && standing.RemoteDirectoryUp && slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
-		return s.GetTerm() >= standing.Term && s.GetTenantsOwned() < s.GetTenants()
-	})
+	return standing.Deposed == l.region.Other() && standing.RemoteDirectoryUp &&
+		slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
+			return s.GetTerm() >= standing.Term && s.GetTenantsOwned() < s.GetTenants()
+		})
 }
 
-// mayHaveForgottenItsWrites reports whether some shard of this survivor has restarted since it took over, and cannot be confirmed. If its
-// disks are old, a vouch for the region is false. It can go on as all that is left only by a takeover, which raises its epochs.
+// mayHaveForgottenItsWrites reports whether some shard of this survivor has restarted since it took over, and cannot be
+// confirmed. If its disks are old, a vouch for the region is false. It can go on as all that is left only by a
+// takeover, which raises its epochs.
 //
-// That takeover needs a new term even if the shard has forgotten this one. It may have carried this one out from the same old disks, under the same epochs.
+// That takeover needs a new term even if the shard has forgotten this one. It may have carried this one out from the
+// same old disks, under the same epochs.
 func (l *leadership) mayHaveForgottenItsWrites(standing lease.Standing, shards []*pb.ShardStatus) bool {
 	allTookOver := l.takeover != nil && l.takeover.record.GetTerm() == standing.Term && !l.takeover.running()
-	return standing.Deposed == l.region.Other() && !standing.RemoteDirectoryUp && slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
-		return (allTookOver || s.GetTerm() >= standing.Term) && s.GetState() == "waiting"
-	})
+	return standing.Deposed == l.region.Other() && !standing.RemoteDirectoryUp &&
+		slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
+			return (allTookOver || s.GetTerm() >= standing.Term) && s.GetState() == "waiting"
+		})
 }
 
-// vouchIsSpent reports whether some shard lacks a takeover that shards have been vouched for in, and so may need a new term: see Facts.NeedsNewTerm.
-// No rival can be outranked by that if the other region is down, or its directory answers.
+// vouchIsSpent reports whether some shard lacks a takeover that shards have been vouched for in, and so may need a new
+// term: see Facts.NeedsNewTerm. No rival can be outranked by that if the other region is down, or its directory
+// answers.
 func (l *leadership) vouchIsSpent(standing lease.Standing, word lease.Word, shards []*pb.ShardStatus) bool {
 	noRival := word != lease.NoWord || standing.RemoteDirectoryUp
-	return standing.Deposed == l.region.Other() && standing.DisksVouched && noRival && slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
-		return s != nil && ownership.TermOf(s.GetTerm(), s.GetRuler()) < ownership.TermOf(standing.Term, l.region)
-	})
+	return standing.Deposed == l.region.Other() && standing.DisksVouched && noRival &&
+		slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
+			return s != nil && ownership.TermOf(s.GetTerm(), s.GetRuler()) < ownership.TermOf(standing.Term, l.region)
+		})
 }
 
 // ordered answers an operator's order. If the region ruled already, it is with that takeover.
@@ -136,7 +147,8 @@ func (l *leadership) recordTakeover(standing lease.Standing) *job {
 		o := &pb.Operation{Kind: kindFailover, Total: l.theirs, Detail: standing.Reason}
 		l.takeover = l.begin(&failoverpb.Record{Operation: o, Term: standing.Term, To: l.region}, nil)
 	}
-	l.directory.Audit(self, "takeover", fmt.Sprintf("term %d, from %s: %s", standing.Term, l.region.Other().Name(), standing.Reason))
+	l.directory.Audit(self, "takeover", fmt.Sprintf("term %d, from %s: %s", standing.Term, l.region.Other().Name(),
+		standing.Reason))
 	l.advance(l.takeover)
 	return l.takeover
 }
@@ -202,11 +214,12 @@ func (l *leadership) survey(done func([]*pb.ShardStatus)) {
 
 // refuses reports whether a shard that is below this region's takeover will not carry it out. See lease.Skip.
 func (l *leadership) refuses(s *pb.ShardStatus, standing lease.Standing) bool {
-	return standing.Skip.Miscounts(s.GetTerm()) && ownership.TermOf(s.GetTerm(), s.GetRuler()) < ownership.TermOf(standing.Term, l.region)
+	return standing.Skip.Miscounts(s.GetTerm()) &&
+		ownership.TermOf(s.GetTerm(), s.GetRuler()) < ownership.TermOf(standing.Term, l.region)
 }
 
-// outranks reports whether a shard has ignored this region's takeover because its own term is as high. That is no
-// fault while the other region's directory answers: it either tells of a later failover term, or is reinstated and writes.
+// outranks reports whether a shard has ignored this region's takeover because its own term is as high. That is no fault
+// while the other region's directory answers: it either tells of a later failover term, or is reinstated and writes.
 func (l *leadership) outranks(s *pb.ShardStatus, standing lease.Standing) bool {
 	theirs, ours := ownership.TermOf(s.GetTerm(), s.GetRuler()), ownership.TermOf(standing.Term, l.region)
 	undone := s.GetTenantsOwned() < s.GetTenants() || standing.Skip.Fences(s.GetTakeoverId())
@@ -216,14 +229,16 @@ func (l *leadership) outranks(s *pb.ShardStatus, standing lease.Standing) bool {
 // reinstate ends a takeover once no shard has anything of it left to exchange. A region whose directory
 // is silent stays deposed, or it would be taken over again at once.
 //
-// A shard that has no leader here is not awaited for ever, since its peer shard may be the only sound copy, and a deposed region cannot take
-// over. That peer shard stays fenced by its own term: see mirror/upkeep.go. If the takeover left out terms, so does the shard here: see lease.Standing.PassedOver.
+// A shard that has no leader here is not awaited for ever, since its peer shard may be the only sound copy, and a
+// deposed region cannot take over. That peer shard stays fenced by its own term: see mirror/upkeep.go. If the takeover
+// left out terms, so does the shard here: see lease.Standing.PassedOver.
 func (l *leadership) reinstate(standing lease.Standing, shards []*pb.ShardStatus) {
 	unsettled := func(s *pb.ShardStatus) bool {
 		lostTie := s.GetTerm() == standing.Term && s.GetRuler() == pb.West && l.region == pb.East // it is yet to take over
 		return s != nil && (s.GetTerm() < standing.Term || lostTie || !s.GetSettled())
 	}
-	if !standing.OldLeaseExpired || !standing.RemoteDirectoryUp || len(shards) == 0 || slices.ContainsFunc(shards, unsettled) {
+	if !standing.OldLeaseExpired || !standing.RemoteDirectoryUp || len(shards) == 0 ||
+		slices.ContainsFunc(shards, unsettled) {
 		l.reinstatable = 0
 		return
 	}
@@ -235,14 +250,17 @@ func (l *leadership) reinstate(standing lease.Standing, shards []*pb.ShardStatus
 	l.lease.Reinstate(standing.Term, leaderless)
 	if l.reinstated != standing.Term {
 		l.reinstated = standing.Term
-		l.directory.Audit(self, "reinstatement", fmt.Sprintf("%s has rejoined in term %d", l.region.Other().Name(), standing.Term))
+		l.directory.Audit(self, "reinstatement",
+			fmt.Sprintf("%s has rejoined in term %d", l.region.Other().Name(), standing.Term))
 	}
 }
 
 // follow records how far the shards have taken over.
 func (l *leadership) follow(j *job, shards []*pb.ShardStatus) {
 	var left uint64
-	finished, reseeding, restarted := len(shards) > 0, false, false
+	finished := len(shards) > 0
+	reseeding := false
+	restarted := false
 	for _, s := range shards {
 		finished = finished && !s.GetHandoversPending()
 		if s.GetTerm() < j.record.GetTerm() {
@@ -255,7 +273,8 @@ func (l *leadership) follow(j *job, shards []*pb.ShardStatus) {
 		l.finish(j)
 		return
 	}
-	if standing := l.lease.Standing(); !standing.Deposed.Valid() && standing.Term == j.record.GetTerm() && !slices.Contains(shards, nil) {
+	if standing := l.lease.Standing(); !standing.Deposed.Valid() && standing.Term == j.record.GetTerm() &&
+		!slices.Contains(shards, nil) {
 		j.end(stateFailed, fmt.Sprintf("some shards had no leader until %s was back, and their tenants have stayed where they were", l.region.Other().Name()))
 		l.save(j)
 		return
@@ -263,7 +282,9 @@ func (l *leadership) follow(j *job, shards []*pb.ShardStatus) {
 	o := j.record.GetOperation()
 	total := max(o.GetTotal(), left)
 	if done := total - left; !slices.Contains(shards, nil) && (done > o.GetDone() || total > o.GetTotal()) {
-		o.Done, o.Total, j.dirty = max(done, o.GetDone()), total, true
+		o.Done = max(done, o.GetDone())
+		o.Total = total
+		j.dirty = true
 	}
 	detail := o.GetDetail()
 	if reseeding {

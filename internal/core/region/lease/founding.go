@@ -261,7 +261,8 @@ func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb
 	if b.Stranger || heldOff {
 		b.Disowned = append(b.Disowned, k.answerer.GetIncarnation())
 	}
-	disowned := now < k.disownedUntil || now < k.witnessDisownedUntil && now >= k.share.expires
+	bothWait := k.waiting() && k.lastAnswer.GetWaiting() // as after any power loss, each names the other's last history
+	disowned := now < k.disownedUntil && !bothWait || now < k.witnessDisownedUntil && now >= k.share.expires
 	b.IsDisowned = disowned && now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout || k.namesakeWrites(now) || k.supplanted()
 	return b
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"math/bits"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
@@ -30,7 +31,8 @@ func (k *keeper) noteLapse(now machine.Instant, date time.Time, a *amendment) {
 		return
 	}
 	c.DoubtedDowntime = c.Lapse
-	c.DoubtedDowntime.Restart = c.GetRemoteFounding().GetIncarnation() ^ k.incarnation
+	// The other region may note a lapse at the same meeting, and its losses need other ids.
+	c.DoubtedDowntime.Restart = c.GetRemoteFounding().GetIncarnation() ^ bits.RotateLeft64(k.incarnation, 1)
 	c.DoubtedDowntime.ToUnixMs = date.UnixMilli()
 	c.Lapse = nil
 }

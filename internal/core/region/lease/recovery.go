@@ -31,14 +31,6 @@ import (
 // differ.
 const dateSlack = uint64(2 * time.Minute / generation.Period)
 
-// RecoverAt asks the directory for a generation above any that was used by an operator's date, unless that is zero.
-// Call it on the loop.
-func (s *Service) RecoverAt(unixMs int64) {
-	if unixMs != 0 {
-		s.WantEpochBumps(generation.Next(generation.OfDate(unixMs)))
-	}
-}
-
 // DateOf returns the date of a word or an order, which is zero if it has none.
 func DateOf(unixMs int64) time.Time {
 	if unixMs == 0 {

@@ -130,7 +130,7 @@ func (k *keeper) mustRetake(now machine.Instant) bool {
 func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.LeaseRecord) {
 	r := c.FailoverTerm
 	switch untilDate := generation.TermsUntil(unixMsOf(k.order.date), r.Term); {
-	case !k.share.present(now):
+	case !k.share.present(now) || k.waiting(): // A node that stayed up passes its uptime on, but not what was forgotten.
 		r.Dated = untilDate > 0
 		leaveOut(r, cmp.Or(untilDate, skippedIfAbsent))
 		k.recoverByOrder(c)

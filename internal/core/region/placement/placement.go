@@ -171,7 +171,9 @@ func best[T any](items []T, rank func(T) []int) (winner T, found bool) {
 	var highest []int
 	for _, item := range items {
 		if r := rank(item); r != nil && (!found || slices.Compare(r, highest) > 0) {
-			winner, highest, found = item, r, true
+			winner = item
+			highest = r
+			found = true
 		}
 	}
 	return winner, found

@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// Cells that have as many shards need not have as much to do, or to hold. A shard changes cells for that only if
-// the change would have been right all along: in every period of a time that grows with what there is to copy.
-// So a burst, or a hot spot that wanders, moves nothing, and no caller can make a region spend most of its time copying.
+// Cells that have as many shards need not have as much to do, or to hold. A shard changes cells for that only if the
+// change would have been right all along: in every period of a time that grows with what there is to copy. So a burst,
+// or a hot spot that wanders, moves nothing, and no caller can make a region spend most of its time copying.
 
 const (
 	// Period is the time over which a shard's work is measured.

@@ -31,14 +31,15 @@ type side struct {
 	// attempt never falls. voted says that a vote is held for it.
 	attempt uint64
 	voted   bool
-	// ordered is when a directory that waits last told of an order to take over, or zero once its outcome has been read.
-	// It fences the other region as a vote does. See lease/takeover_unconfirmed.go.
+	// ordered is when a directory that waits last told of an order to take over, or zero once its outcome has been
+	// read. It fences the other region as a vote does. See lease/takeover_unconfirmed.go.
 	ordered machine.Instant
 
 	// heard is when the region last showed that it both speaks and hears, as it has done without a
 	// Gap from since. asked is when it last asked for a lease.
 	heard, since, asked machine.Instant
-	// pinged is when any of its nodes last said that it runs, as the directory's always do, and others while their lease is not being renewed.
+	// pinged is when any of its nodes last said that it runs, as the directory's always do, and others while their
+	// lease is not being renewed.
 	pinged machine.Instant
 	// length is that of the leases that it last asked for. All that it may hold are over by outstanding.
 	length      lease.Length
@@ -49,7 +50,8 @@ type side struct {
 	// backlog is from its latest ask, and is only passed on.
 	backlog *uint64
 
-	// disowns are the incarnations of the other region's directory that this one has replaced, as of so many replacements.
+	// disowns are the incarnations of the other region's directory that this one has replaced, as of so many
+	// replacements.
 	disowns      []uint64
 	replacements uint64
 	// names is the founding that it deals with instead, as this boot has known since named.
@@ -63,20 +65,23 @@ type side struct {
 	// word is no later than an operator's word for the incarnation wordFor of this region's directory, or zero.
 	word    machine.Instant
 	wordFor uint64
-	// waited is when a directory of the region last asked while it waited, or zero if one that is confirmed has asked since.
+	// waited is when a directory of the region last asked while it waited, or zero if one that is confirmed has asked
+	// since.
 	waited machine.Instant
 	// waitingSince is when that wait was first heard of.
 	waitingSince machine.Instant
 	// seats are all that the region's directories have told this boot of, sorted. See lease/seats.go.
 	seats []string
-	// writerSeats are those of the region's founding that was last seen to be able to get a lease. Any that it had is over by writerUntil.
+	// writerSeats are those of the region's founding that was last seen to be able to get a lease. Any that it had is
+	// over by writerUntil.
 	writerSeats []string
 	writerUntil machine.Instant
 }
 
 // noteWriter runs for an ask from a founding that may hold a lease. See namesakeWrites in lease/founding.go.
 func (s *side) noteWriter(now machine.Instant, ask *leasepb.Ask) {
-	if s.writerUntil = now.Add(lease.Announced(ask.GetLength()).WaitOut()); len(ask.GetSeats()) > 0 {
+	s.writerUntil = now.Add(lease.Announced(ask.GetLength()).WaitOut())
+	if len(ask.GetSeats()) > 0 {
 		s.writerSeats = ask.GetSeats()
 	}
 }
@@ -88,8 +93,9 @@ func (l *boot) noteSurvivor(now machine.Instant, r pb.Region, ask *leasepb.Ask) 
 	}
 }
 
-// noteWord runs for every ask. It keeps the best date, since an age tells less as it grows. An ask may have been under way
-// for any length of time, so only its echo of this boot's clock can date it. The word may also have waited before it was recorded.
+// noteWord runs for every ask. It keeps the best date, since an age tells less as it grows. An ask may have been under
+// way for any length of time, so only its echo of this boot's clock can date it. The word may also have waited before
+// it was recorded.
 func (l *boot) noteWord(r pb.Region, ask *leasepb.Ask) {
 	s, echo := l.side(r), ask.GetEcho()
 	if ask.WordAge == nil || echo.GetBootId() != l.id {
@@ -108,7 +114,9 @@ func (l *boot) notePair(now machine.Instant, r pb.Region, ask *leasepb.Ask) {
 	if ask.GetWaiting() {
 		return
 	}
-	s, other, c := l.side(r), l.side(r.Other()), ask.GetLeaseRecord()
+	s := l.side(r)
+	other := l.side(r.Other())
+	c := ask.GetLeaseRecord()
 	s.pair = &leasepb.Choice{Chooser: c.GetIncarnation(), Chosen: c.GetRemoteFounding().GetIncarnation()}
 	mutual := other.pair.GetChosen() == s.pair.Chooser && other.pair.GetChooser() == s.pair.Chosen
 	unread := s.pair.Chooser != s.incarnation && s.pair.Chosen != other.incarnation
@@ -175,8 +183,8 @@ func (l *boot) disowned(r pb.Region, ask *leasepb.Ask) bool {
 	return forgotten || slices.Contains(other.disowns, f.GetIncarnation())
 }
 
-// namesAnother reports whether this region deals with a founding that may be running beside the confirmed one that asks.
-// The same addresses do not rule that out, unless the asker came after it.
+// namesAnother reports whether this region deals with a founding that may be running beside the confirmed one that
+// asks. The same addresses do not rule that out, unless the asker came after it.
 func (s *side) namesAnother(ask *leasepb.Ask) bool {
 	if ask.GetWaiting() || s.names == nil || ask.GetFounding().GetIncarnation() == s.names.GetIncarnation() {
 		return false
@@ -185,12 +193,16 @@ func (s *side) namesAnother(ask *leasepb.Ask) bool {
 	return !follows || lease.HasQuorumBeyond(ask.GetSeats(), s.names.GetSeats())
 }
 
-// hearMove notes an ask's seats, and returns them if it has. It notes no new ones while the other region waits, since that acts on
-// those that it has been told of, and may be about to deal with a second founding there. A directory that has left them gets no lease meanwhile.
+// hearMove notes an ask's seats, and returns them if it has. It notes no new ones while the other region waits, since
+// that acts on those that it has been told of, and may be about to deal with a second founding there. A directory that
+// has left them gets no lease meanwhile.
 //
-// The asker counts as the region's writer even if it is granted nothing now. It may be granted a lease later, or take over on a word and grant its own.
+// The asker counts as the region's writer even if it is granted nothing now. It may be granted a lease later, or take
+// over on a word and grant its own.
 func (l *boot) hearMove(r pb.Region, ask *leasepb.Ask) (noted []string, mayHold bool) {
-	s, other, f := l.side(r), l.side(r.Other()), ask.GetFounding()
+	s := l.side(r)
+	other := l.side(r.Other())
+	f := ask.GetFounding()
 	isNew := func(seat string) bool { return !slices.Contains(s.seats, seat) }
 	switch held := other.waited != 0 && !s.hasWordSince(other.waitingSince, ask); {
 	case held && lease.HasQuorumBeyond(ask.GetSeats(), s.writerSeats):
@@ -213,7 +225,9 @@ func (l *boot) displaced(r pb.Region, ask *leasepb.Ask) bool {
 }
 
 func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *leasepb.WitnessAnswer {
-	s, other, leaseRecord := l.side(r), l.side(r.Other()), ask.GetLeaseRecord()
+	s := l.side(r)
+	other := l.side(r.Other())
+	leaseRecord := ask.GetLeaseRecord()
 	if leaseRecord.GetFailoverTerm().Outranks(l.failoverTerm) {
 		l.failoverTerm = leaseRecord.GetFailoverTerm()
 	}
@@ -283,11 +297,12 @@ func (l *boot) answerWaiting(now machine.Instant, r pb.Region, ask *leasepb.Ask,
 // reach the witness. Attempts compare only within one incarnation of a directory. The survivor granted its own
 // lease until it raised its attempt, and for how long is not known.
 //
-// The vote may be all that fences a founding which the survivor has replaced meanwhile. So it ends only on a failover term that
-// says which founding was reinstated, and which were replaced.
+// The vote may be all that fences a founding which the survivor has replaced meanwhile. So it ends only on a failover
+// term that says which founding was reinstated, and which were replaced.
 func (l *boot) releaseVote(now machine.Instant, survivor pb.Region, t *leasepb.FailoverTerm) {
 	s := l.side(survivor)
-	if t.GetSurvivor() == survivor && t.GetIncarnation() == s.incarnation && t.GetNextAttempt() > s.attempt && t.GetRemoteFounding() != nil {
+	if t.GetSurvivor() == survivor && t.GetIncarnation() == s.incarnation && t.GetNextAttempt() > s.attempt &&
+		t.GetRemoteFounding() != nil {
 		s.readFoundings(now, t.GetRemoteFounding(), t.GetReplacedFoundings(), t.GetReplacements())
 		s.attempt, s.voted, s.outstanding = t.GetNextAttempt(), false, now.Add(lease.Longest.WaitOut())
 	}
@@ -304,14 +319,18 @@ func (s *side) readFoundings(now machine.Instant, names *leasepb.Founding, disow
 	if c := (&leasepb.Choice{Chooser: s.incarnation, Replacements: replacements, Chosen: names.GetIncarnation()}); !proto.Equal(c, s.choice) {
 		s.choice, s.chosen = c, now
 	}
-	s.disowns, s.names, s.replacements = disowns, names, replacements
+	s.disowns = disowns
+	s.names = names
+	s.replacements = replacements
 }
 
 // read takes in a lease record: its registration, its attempt and its decision.
 func (l *boot) read(now machine.Instant, r pb.Region, c *leasepb.LeaseRecord) {
 	s := l.side(r)
 	if c.GetIncarnation() != s.incarnation {
-		s.incarnation, s.switched, s.replacements = c.GetIncarnation(), now, 0
+		s.incarnation = c.GetIncarnation()
+		s.switched = now
+		s.replacements = 0
 	}
 	s.readFoundings(now, c.GetRemoteFounding(), c.GetReplacedFoundings(), c.GetReplacements())
 	if s.replaces == nil {
@@ -336,7 +355,9 @@ func (l *boot) read(now machine.Instant, r pb.Region, c *leasepb.LeaseRecord) {
 
 // judge casts the vote if the region asks for it and may have it, and says whether to grant its lease.
 func (l *boot) judge(now machine.Instant, r pb.Region, ask *leasepb.Ask) (granted bool) {
-	s, other, leaseRecord := l.side(r), l.side(r.Other()), ask.GetLeaseRecord()
+	s := l.side(r)
+	other := l.side(r.Other())
+	leaseRecord := ask.GetLeaseRecord()
 	if !l.active() || l.failoverTerm.Outranks(leaseRecord.GetFailoverTerm()) {
 		return false
 	}

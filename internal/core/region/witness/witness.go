@@ -6,8 +6,10 @@
 //   - While it holds a vote for one region it grants nothing to the other, and casts no vote for it
 //     except to record an operator's word. So its grant proves that the asker has not been taken over.
 //   - A vote is released only when the region that asked for it has committed a later attempt.
-//   - It serves no founding of a region that the other region has replaced, and gives up no vote without reading which those are.
-//   - What it tells a region that waits of the other's seats stays true until that region is confirmed, but for an operator's word that is given meanwhile.
+//   - It serves no founding of a region that the other region has replaced, and gives up no vote without reading which
+//     those are.
+//   - What it tells a region that waits of the other's seats stays true until that region is confirmed, but for an
+//     operator's word that is given meanwhile.
 //   - It serves no history that it has retired, and answers no ask until its list of those is durable.
 //   - A boot grants and votes only after both directories have registered it, and so after it has
 //     read every decision that an earlier boot's vote allowed.
@@ -63,7 +65,8 @@ func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	region, ask := from.Site.Region(), e.GetAsk()
 	if e.GetPing() != nil && region.Valid() {
 		w.boot.side(region).pinged = w.m.Now()
-		w.m.Send(from.Peer, machine.TopicGrant, codec.Encode(&leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: e.GetPing()}}))
+		w.m.Send(from.Peer, machine.TopicGrant,
+			codec.Encode(&leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: e.GetPing()}}))
 	}
 	if ask != nil && region.Valid() {
 		w.answer(from, ask)
@@ -114,5 +117,7 @@ func (w *Witness) answer(from machine.Sender, ask *leasepb.Ask) {
 }
 
 func (w *Witness) reply(to machine.Sender, a *leasepb.WitnessAnswer) {
-	w.m.Send(to.Peer, machine.TopicGrant, codec.Encode(&leasepb.Envelope{Body: &leasepb.Envelope_WitnessAnswer{WitnessAnswer: a}}))
+	w.m.Send(to.Peer, machine.TopicGrant, codec.Encode(&leasepb.Envelope{
+		Body: &leasepb.Envelope_WitnessAnswer{WitnessAnswer: a},
+	}))
 }

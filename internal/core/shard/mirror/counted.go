@@ -81,6 +81,12 @@ func (b *backlogs) review(now machine.Instant) {
 	b.excused, b.trialBegan = b.written, now
 }
 
+// CountsWrites reports whether a shard's next write is likely to count.
+func (mr *Mirror) CountsWrites(id uint32) bool {
+	s := mr.stream(id)
+	return s != nil && (s.counted.keepsUp || mr.backlogs.outgrown() && s.flowing())
+}
+
 // Committed tells of the entry that an admitted write has made in a shard's outbox.
 func (mr *Mirror) Committed(id uint32, offset uint64, pass admission.Pass) {
 	s := mr.stream(id)

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -15,16 +16,25 @@ import (
 type lossSharing struct {
 	peerLosses    []*shardpb.LossRecord
 	mergingLosses bool
+	// peerWaitedAt is when the last hello came, if its shard could send no entries.
+	peerWaitedAt machine.Instant
 	// beforeRestart is the last that the peer shard had heard of the outbox, before this shard restarted.
 	beforeRestart lagProbe
 	// firstEnd is where the outbox ended when this leader first looked.
 	firstEnd *uint64
 	// listedRestart is the last doubted restart that it found listed.
 	listedRestart uint64
+	// coveringLoss is the open loss that it last saw stand for a lapse of the lease, and coveredLapse is that lapse.
+	coveringLoss string
+	coveredLapse uint64
 }
 
 func (s *stream) hearLosses(h *mirrorpb.Hello, sent dating) {
 	s.peerLosses = h.Losses
+	s.peerWaitedAt = 0
+	if !h.ShardState.Readable() {
+		s.peerWaitedAt = s.m.Now()
+	}
 	// A shard that waits has made no lag probe since it restarted. A later lag probe would hide the window.
 	if m := sent.decode(h.Received); s.shard.ShardState().Waiting && m.newerThan(s.beforeRestart) {
 		s.beforeRestart = m
@@ -32,6 +42,15 @@ func (s *stream) hearLosses(h *mirrorpb.Hello, sent dating) {
 }
 
 func (s *stream) lossesShared() bool { return sameLosses(s.shard.State().Losses, s.peerLosses) }
+
+// helloOvertakenFor is how long entries may run ahead of the hello that tells of their shard's confirmation.
+const helloOvertakenFor = 10 * time.Second
+
+// heardACopy reports whether the last hello cannot be from the shard whose entries flow. Copies at one address are one
+// peer, so the originals may lack the losses that it listed.
+func (s *stream) heardACopy() bool {
+	return s.peerWaitedAt != 0 && s.flowing() && s.m.Now().Sub(s.peerWaitedAt) >= helloOvertakenFor
+}
 
 func sameLosses(a, b []*shardpb.LossRecord) bool {
 	return slices.EqualFunc(a, b, func(a, b *shardpb.LossRecord) bool {
@@ -67,6 +86,12 @@ func (s *stream) unlistedDowntime() []*shardpb.LossRecord {
 		s.firstEnd = new(s.shard.ShardState().Outbox.End)
 	}
 	down := s.mirror.lease.DoubtedDowntime()
+	if record := s.shard.NamingLapse(s.coveringLoss, s.coveredLapse); record != nil {
+		return []*shardpb.LossRecord{record} // or the next leader would list that lapse after all
+	}
+	if down.GetOpen() {
+		s.noteCover(down.Restart, down.ToUnixMs)
+	}
 	if down == nil || down.Restart == s.listedRestart {
 		return nil
 	}
@@ -83,6 +108,13 @@ func (s *stream) unlistedDowntime() []*shardpb.LossRecord {
 	}
 	s.listedRestart = down.Restart
 	return nil
+}
+
+func (s *stream) noteCover(lapse uint64, endUnixMs int64) {
+	if loss := s.shard.OpenLossUpTo(endUnixMs); loss != "" {
+		s.coveringLoss = loss
+		s.coveredLapse = lapse
+	}
 }
 
 // mayDate reports whether a record is this shard's to date, and there is no more to learn by waiting.

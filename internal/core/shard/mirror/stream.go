@@ -160,6 +160,7 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	mayGiveWay := s.shard.CannotSeed() || s.shard.ShardState().HaltedBehind() // which only the answer to a hello can decide
 	shared := s.lossesShared() && s.recoveryShared()
 	mustGreet := !s.flowing() || !s.heardWithin(searchAfter) || !shared || mayGiveWay
+	mustGreet = mustGreet || s.heardACopy()
 	if mustGreet && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet()
 	}

@@ -80,18 +80,22 @@ func (mr *Mirror) VouchDisks(word *pb.VouchRequest) {
 
 // noticeRestart keeps a replica that stayed up from using a vouch that was given before its shard lost entries.
 func (k *lagProbes) noticeRestart(now machine.Instant) {
-	if a := k.shard.ShardState(); k.shard.Status().Ready {
-		switch {
-		case !a.Waiting && !a.NeedsEpochBump || k.incarnation == a.Incarnation:
-		case k.incarnation == 0, k.shard.Hurried():
-			// This replica has been out of touch since it opened. The others may have used the vouch meanwhile, and then lost their disks.
-			// Or a vouch has itself brought the Restart about, and covers the machines that were running when it was given.
-			k.opened = max(k.opened, k.shard.VotersMetAt())
-		default:
-			k.opened = now
-		}
-		k.incarnation = a.Incarnation
+	if !k.shard.Status().Ready {
+		return
 	}
+	a := k.shard.ShardState()
+	switch {
+	case !a.Waiting && !a.NeedsEpochBump || k.incarnation == a.Incarnation:
+	case !k.wentOn, k.shard.Hurried():
+		// A shard that waits begins an incarnation at each election too, and a vouch can itself bring a Restart about.
+		// Either way the vouch covers the machines that were running when it was given. But this replica may have been
+		// out of touch, while the others used the vouch and then lost their disks.
+		k.opened = max(k.opened, k.shard.VotersMetAt())
+	default:
+		k.opened = now
+	}
+	k.incarnation = a.Incarnation
+	k.wentOn = !a.Waiting
 }
 
 // lostItsDisks reports whether the shard has formed from nothing, though it had served.

@@ -73,13 +73,15 @@ func (l *Log) StrandedBy(offset uint64) (by Term, through uint64) {
 	return 0, through
 }
 
-// StrandPast marks every entry past the fork offset that is not yet stranded as stranded by a term, and as still to undo.
+// StrandPast marks every entry past the fork offset that is not yet stranded as stranded by a term, and as still to
+// undo.
 func (l *Log) StrandPast(forkOffset uint64, term Term) {
 	for first := forkOffset + 1; first <= l.End; {
 		by, last := l.StrandedBy(first)
 		if by == 0 {
 			l.Strandings = append(l.Strandings, &Stranding{
-				Incarnation: l.SpanAt(first).Incarnation, First: first, Last: last, Term: uint64(term), ToUndo: last - first + 1,
+				Incarnation: l.SpanAt(first).Incarnation, First: first, Last: last, Term: uint64(term),
+				ToUndo: last - first + 1,
 			})
 		}
 		first = last + 1

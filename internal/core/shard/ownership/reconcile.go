@@ -17,14 +17,15 @@ const (
 	Reseed
 	// Surrender stops serving, and asks the peer shard to take this one shard over.
 	Surrender
-	// TakeOver answers a surrender. The peer shard has fenced itself, so only the lease of an earlier founding of its region is waited out.
+	// TakeOver answers a surrender. The peer shard has fenced itself, so only the lease of an earlier founding of its
+	// region is waited out.
 	TakeOver
 	// AwaitChoice keeps the shard from serving until an operator has chosen between two sides of a fork.
 	AwaitChoice
 )
 
-// Reconcile judges a peer shard's state, b. It is fresh if the peer shard gave it after committing this shard's incarnation.
-// It is for two shards of one history. fork.go has the rule for others.
+// Reconcile judges a peer shard's state, b. It is fresh if the peer shard gave it after committing this shard's
+// incarnation. It is for two shards of one history. fork.go has the rule for others.
 //
 // A shard state may arrive very late, so a shard only ever judges itself, and only by what stays true:
 // if the peer shard once held an entry of this log that is not here now, this shard has lost it.
@@ -59,8 +60,8 @@ const (
 //	  being re-seeded
 //	(any)                             (any)                                   CarryOn    unchanged
 //
-// A shard that has already surrendered to the peer shard's term gets CarryOn in place of a second Surrender. One that is
-// undoing or seeding becomes sound by finishing that work, which needs no verdict.
+// A shard that has already surrendered to the peer shard's term gets CarryOn in place of a second Surrender. One that
+// is undoing or seeding becomes sound by finishing that work, which needs no verdict.
 func (a *ShardState) Reconcile(b *ShardState, fresh bool) Verdict {
 	switch {
 	case a.Phase == Phase_PHASE_UNDOING:
@@ -93,8 +94,8 @@ func (a *ShardState) Reconcile(b *ShardState, fresh bool) Verdict {
 	return CarryOn
 }
 
-// ReconcileWithoutUndo is Reconcile for a shard that has lost some of its writes, or what would undo them. It gives up a rejoin only
-// for a survivor that is ready to re-seed it.
+// ReconcileWithoutUndo is Reconcile for a shard that has lost some of its writes, or what would undo them. It gives up
+// a rejoin only for a survivor that is ready to re-seed it.
 func (a *ShardState) ReconcileWithoutUndo(b *ShardState, fresh bool) Verdict {
 	if a.Phase == Phase_PHASE_UNDOING && b.Term >= a.Term && b.ForkOpen() && b.Writable() {
 		return Reseed
@@ -137,20 +138,25 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 	return Surrender
 }
 
-// yieldsTo reports whether a shard that has taken over must give way whatever the terms. The peer shard has
-// trimmed entries that never came here, or that were lost with this region's disks. So its records
-// are the only copy of those writes, which could reach the ledger only in part, while all that this one would give up can go there whole.
-// That does not count if the peer shard is on former disks, whose writes were lost before this shard's were made.
+// yieldsTo reports whether a shard that has taken over must give way whatever the terms. The peer shard has trimmed
+// entries that never came here, or that were lost with this region's disks. So its records are the only copy of those
+// writes, which could reach the ledger only in part, while all that this one would give up can go there whole. That
+// does not count if the peer shard is on former disks, whose writes were lost before this shard's were made.
 //
-// It gives way too if it has restarted, and the peer shard has raised its epochs for an epoch bump that these disks never
-// saw. They were lost with their takeover and have been put back, and the peer shard has gone on under higher epochs.
-// A peer shard that has rejoined this very takeover has not gone on without it: its raise has yet to arrive here.
+// It gives way too if it has restarted, and the peer shard has raised its epochs for an epoch bump that these disks
+// never saw. They were lost with their takeover and have been put back, and the peer shard has gone on under higher
+// epochs. A peer shard that has rejoined this very takeover has not gone on without it: its raise has yet to arrive
+// here. Nor does a bump outweigh the only copy of some writes, on disks that lack nothing which both regions had:
 //
-// And it gives way if it was vouched for as current, and the peer shard shows that word false: these disks lack entries that both regions
-// had. Some may have been acknowledged for that reason, as no write of a region that is alone can be.
+//  1. East takes over, abandons its log, and goes down.
+//  2. West is recovered alone. Its shards raise their epochs, and East is back before they have taken over.
+//
+// And it gives way if it was vouched for as current, and the peer shard shows that word false: these disks lack entries
+// that both regions had. Some may have been acknowledged for that reason, as no write of a region that is alone can be.
 func (a *ShardState) yieldsTo(b *ShardState) bool {
 	forgot := !a.Outbox.Extends(b.Inbox) || b.Outbox.Common(a.Inbox) < b.UndoFloor
-	missedBump := b.Outbox.EpochBumps > a.Outbox.EpochBumps
+	irreplaceable := a.TrimmedPast(b) && !forgot
+	missedBump := b.Outbox.EpochBumps > a.Outbox.EpochBumps && !irreplaceable
 	peerPutBack := !b.Outbox.Extends(a.Inbox)
 	vouchedFalsely := a.PresumedCurrent && forgot && !peerPutBack
 	putBack := (a.Waiting && missedBump || vouchedFalsely) && !b.rejoined(a)

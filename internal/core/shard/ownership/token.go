@@ -92,7 +92,8 @@ func ParseToken(tenant, token string) (Position, bool) {
 	}
 	b = b[:len(b)-macBytes]
 	p := Position{Origin: pb.Region(b[0]), Incarnation: binary.BigEndian.Uint64(b[1:])}
-	if p.Offset, n = binary.Uvarint(b[9:]); n <= 0 {
+	p.Offset, n = binary.Uvarint(b[9:])
+	if n <= 0 {
 		return Position{}, false
 	}
 	term, m := binary.Uvarint(b[9+n:])

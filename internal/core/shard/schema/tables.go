@@ -8,6 +8,8 @@ var (
 	Records = declare('r', "records", Shared, ByTenant, Labelled, Dispensable)
 	// History maps a tenant to its latest epochs.
 	History = declare('h', "history", Shared, ByTenant, Unlabelled, Essential)
+	// CreatedHere maps a tenant that this region created to the offset of that in the outbox.
+	CreatedHere = declare('H', "created_here", Regional, ByTenant, Unlabelled, Essential)
 	// Settings maps a tenant, 0 and a Kind to the Decision that is in force.
 	Settings = declare('s', "settings", Shared, ByTenant, Labelled, Essential)
 	// IdempotencyRecords maps a generation, and the hash of a tenant and an idempotency key, to the write's answer.

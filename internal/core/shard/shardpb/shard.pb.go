@@ -1173,10 +1173,9 @@ type Create struct {
 	Actor string `protobuf:"bytes,5,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Unless zero, the memory that the leader has for handing over a shard's tenants. Replicas must agree on it, even while their budgets differ.
 	RoomBytes uint64 `protobuf:"varint,6,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
-	// It begins above the epochs of the name's stranded writes. Only commands of earlier releases lack this.
+	// These two are always set, and not read.
 	AboveStranded bool `protobuf:"varint,120,opt,name=above_stranded,json=aboveStranded,proto3" json:"above_stranded,omitempty"`
-	// Takeovers and epoch bumps count on top of those epochs. Likewise.
-	OnOneScale bool `protobuf:"varint,210,opt,name=on_one_scale,json=onOneScale,proto3" json:"on_one_scale,omitempty"`
+	OnOneScale    bool `protobuf:"varint,210,opt,name=on_one_scale,json=onOneScale,proto3" json:"on_one_scale,omitempty"`
 	// As in the Handover.
 	Creation      uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1344,7 +1343,7 @@ type Move struct {
 	Cancel bool `protobuf:"varint,8,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// It decides the homes of the tenants that it names, even of those that it leaves as they are. See lost_decisions.go.
 	DecidesHomes bool `protobuf:"varint,9,opt,name=decides_homes,json=decidesHomes,proto3" json:"decides_homes,omitempty"`
-	// Its outcome goes into the outbox, whatever that is. Only commands of earlier releases lack this. See orders.go.
+	// Always set, and not read.
 	Logged bool `protobuf:"varint,10,opt,name=logged,proto3" json:"logged,omitempty"`
 	// The peer shard's, as the proposer last heard it.
 	InboxKey      uint64 `protobuf:"fixed64,11,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
@@ -2261,7 +2260,7 @@ type Takeover struct {
 	CountedFrom uint64 `protobuf:"varint,5,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`
 	// Set on an operator's word that these disks are all that is left. They may be older than epochs that were used.
 	OldRecords bool `protobuf:"varint,120,opt,name=old_records,json=oldRecords,proto3" json:"old_records,omitempty"`
-	// Its margins are counted as raise.go says. Only commands of earlier releases lack this.
+	// Always set, and not read.
 	OnOneScale bool `protobuf:"varint,210,opt,name=on_one_scale,json=onOneScale,proto3" json:"on_one_scale,omitempty"`
 	// It may have been decided before the shard last restarted, and so have been carried out once already.
 	MayBeRepeated bool `protobuf:"varint,310,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
@@ -3098,9 +3097,12 @@ type Entry struct {
 	// The first of those becomes the tenant's.
 	RenewsDictionary bool `protobuf:"varint,40,opt,name=renews_dictionary,json=renewsDictionary,proto3" json:"renews_dictionary,omitempty"`
 	// Set once the entry is stranded. Until then it is kept apart, and does not cross the link.
-	Undo        *Undo         `protobuf:"bytes,8,opt,name=undo,proto3" json:"undo,omitempty"`
-	Handovers   []*Handover   `protobuf:"bytes,9,rep,name=handovers,proto3" json:"handovers,omitempty"`
-	Resolutions []*Resolution `protobuf:"bytes,10,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	Undo *Undo `protobuf:"bytes,8,opt,name=undo,proto3" json:"undo,omitempty"`
+	// Set once a write is stranded: the tenant that it was made in. See scope.go.
+	FirstHome   homeportv1.Region `protobuf:"varint,24,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	Creation    uint64            `protobuf:"fixed64,25,opt,name=creation,proto3" json:"creation,omitempty"`
+	Handovers   []*Handover       `protobuf:"bytes,9,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	Resolutions []*Resolution     `protobuf:"bytes,10,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	// Of a write: as in its commit. See resolves.go.
 	Resolves []string `protobuf:"bytes,23,rep,name=resolves,proto3" json:"resolves,omitempty"`
 	// Unless zero, this entry and all later ones come after that offset of the other log. See feed_order.go.
@@ -3289,6 +3291,20 @@ func (x *Entry) GetUndo() *Undo {
 		return x.Undo
 	}
 	return nil
+}
+
+func (x *Entry) GetFirstHome() homeportv1.Region {
+	if x != nil {
+		return x.FirstHome
+	}
+	return homeportv1.Region(0)
+}
+
+func (x *Entry) GetCreation() uint64 {
+	if x != nil {
+		return x.Creation
+	}
+	return 0
 }
 
 func (x *Entry) GetHandovers() []*Handover {
@@ -3588,6 +3604,8 @@ type Removal struct {
 	// Of an erasure: the tenants that it condemns, and the names of the ledger's items that it erases.
 	Condemned []*Identity `protobuf:"bytes,1,rep,name=condemned,proto3" json:"condemned,omitempty"`
 	Items     [][]byte    `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	// The request that condemns them, as in a DeletionStep.
+	Request uint64 `protobuf:"fixed64,7,opt,name=request,proto3" json:"request,omitempty"`
 	// Of a deletion or a purge: the name's Deletion before it, if any, and after it.
 	Was *Deletion `protobuf:"bytes,3,opt,name=was,proto3" json:"was,omitempty"`
 	Now *Deletion `protobuf:"bytes,4,opt,name=now,proto3" json:"now,omitempty"`
@@ -3640,6 +3658,13 @@ func (x *Removal) GetItems() [][]byte {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *Removal) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
 }
 
 func (x *Removal) GetWas() *Deletion {
@@ -4338,7 +4363,7 @@ type Decision struct {
 	Term   uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	// The entry that last made it again, if any. It has no serial.
 	Again *Decision `protobuf:"bytes,6,opt,name=again,proto3" json:"again,omitempty"`
-	// The tenant that it was for, and the quota or the home that it chose. Decisions of earlier releases lack these.
+	// The tenant that it was for, and the quota or the home that it chose.
 	FirstHome homeportv1.Region `protobuf:"varint,7,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
 	Creation  uint64            `protobuf:"fixed64,8,opt,name=creation,proto3" json:"creation,omitempty"`
 	MaxBytes  *uint64           `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
@@ -5684,6 +5709,8 @@ type State struct {
 	OwedBytes uint64 `protobuf:"varint,20,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
 	// How far the other region had the outbox when the rest was abandoned. It is set until that region has reached the undo floor.
 	DeliveredBeforeAbandoning *uint64 `protobuf:"varint,290,opt,name=delivered_before_abandoning,json=deliveredBeforeAbandoning,proto3,oneof" json:"delivered_before_abandoning,omitempty"`
+	// How far the other region was known to have the outbox when it was last taken over.
+	DeliveredBeforeTakeover uint64 `protobuf:"varint,704,opt,name=delivered_before_takeover,json=deliveredBeforeTakeover,proto3" json:"delivered_before_takeover,omitempty"`
 	// The undo floor at the last tick.
 	UndosDropped uint64 `protobuf:"varint,25,opt,name=undos_dropped,json=undosDropped,proto3" json:"undos_dropped,omitempty"`
 	// No undo refers to this entry of the outbox, or an earlier one.
@@ -6101,6 +6128,13 @@ func (x *State) GetOwedBytes() uint64 {
 func (x *State) GetDeliveredBeforeAbandoning() uint64 {
 	if x != nil && x.DeliveredBeforeAbandoning != nil {
 		return *x.DeliveredBeforeAbandoning
+	}
+	return 0
+}
+
+func (x *State) GetDeliveredBeforeTakeover() uint64 {
+	if x != nil {
+		return x.DeliveredBeforeTakeover
 	}
 	return 0
 }
@@ -6943,8 +6977,10 @@ type LossRecord struct {
 	KeysDoubtedIn uint64 `protobuf:"varint,440,opt,name=keys_doubted_in,json=keysDoubtedIn,proto3" json:"keys_doubted_in,omitempty"`
 	// That holds though the loss is cleared. Release 0.1.0 ended the doubt then, and its logs must apply as they did.
 	KeysStayDoubted bool `protobuf:"varint,3,opt,name=keys_stay_doubted,json=keysStayDoubted,proto3" json:"keys_stay_doubted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The lapse of the lease that this loss stood for as it was cleared, or zero. See downtime.go.
+	CoversLapse   uint64 `protobuf:"varint,4,opt,name=covers_lapse,json=coversLapse,proto3" json:"covers_lapse,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LossRecord) Reset() {
@@ -7003,6 +7039,13 @@ func (x *LossRecord) GetKeysStayDoubted() bool {
 		return x.KeysStayDoubted
 	}
 	return false
+}
+
+func (x *LossRecord) GetCoversLapse() uint64 {
+	if x != nil {
+		return x.CoversLapse
+	}
+	return 0
 }
 
 type Losses struct {
@@ -7543,7 +7586,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\x8e\x0f\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xde\x0f\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -7558,7 +7601,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\brestored\x18y \x01(\bR\brestored\x12\"\n" +
 	"\fdictionaries\x18\x11 \x03(\fR\fdictionaries\x12+\n" +
 	"\x11renews_dictionary\x18( \x01(\bR\x10renewsDictionary\x12(\n" +
-	"\x04undo\x18\b \x01(\v2\x14.homeport.shard.UndoR\x04undo\x126\n" +
+	"\x04undo\x18\b \x01(\v2\x14.homeport.shard.UndoR\x04undo\x122\n" +
+	"\n" +
+	"first_home\x18\x18 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
+	"\bcreation\x18\x19 \x01(\x06R\bcreation\x126\n" +
 	"\thandovers\x18\t \x03(\v2\x18.homeport.shard.HandoverR\thandovers\x12<\n" +
 	"\vresolutions\x18\n" +
 	" \x03(\v2\x1a.homeport.shard.ResolutionR\vresolutions\x12\x1a\n" +
@@ -7607,10 +7653,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bIdentity\x122\n" +
 	"\n" +
 	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
-	"\bcreation\x18\x02 \x01(\x06R\bcreation\"\xee\x01\n" +
+	"\bcreation\x18\x02 \x01(\x06R\bcreation\"\x88\x02\n" +
 	"\aRemoval\x126\n" +
 	"\tcondemned\x18\x01 \x03(\v2\x18.homeport.shard.IdentityR\tcondemned\x12\x14\n" +
-	"\x05items\x18\x02 \x03(\fR\x05items\x12*\n" +
+	"\x05items\x18\x02 \x03(\fR\x05items\x12\x18\n" +
+	"\arequest\x18\a \x01(\x06R\arequest\x12*\n" +
 	"\x03was\x18\x03 \x01(\v2\x18.homeport.shard.DeletionR\x03was\x12*\n" +
 	"\x03now\x18\x04 \x01(\v2\x18.homeport.shard.DeletionR\x03now\x12\x10\n" +
 	"\x03row\x18\x05 \x01(\fR\x03row\x12+\n" +
@@ -7791,7 +7838,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xf8\x16\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xb5\x17\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -7862,7 +7909,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"secondBank\x12\x1d\n" +
 	"\n" +
 	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\x12D\n" +
-	"\x1bdelivered_before_abandoning\x18\xa2\x02 \x01(\x04H\x02R\x19deliveredBeforeAbandoning\x88\x01\x01\x12#\n" +
+	"\x1bdelivered_before_abandoning\x18\xa2\x02 \x01(\x04H\x02R\x19deliveredBeforeAbandoning\x88\x01\x01\x12;\n" +
+	"\x19delivered_before_takeover\x18\xc0\x05 \x01(\x04R\x17deliveredBeforeTakeover\x12#\n" +
 	"\rundos_dropped\x18\x19 \x01(\x04R\fundosDropped\x12\"\n" +
 	"\funreferenced\x18\x16 \x01(\x04R\funreferenced\x12\x1f\n" +
 	"\vnoted_floor\x18\x17 \x01(\x04R\n" +
@@ -7949,13 +7997,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tinbox_end\x18\x03 \x01(\x04R\binboxEnd\x12!\n" +
 	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes\x12\x1c\n" +
 	"\tdelivered\x18\x05 \x01(\x04R\tdelivered\x12:\n" +
-	"\x19logged_before_undelivered\x18\x06 \x01(\x04R\x17loggedBeforeUndelivered\"\xa0\x01\n" +
+	"\x19logged_before_undelivered\x18\x06 \x01(\x04R\x17loggedBeforeUndelivered\"\xc3\x01\n" +
 	"\n" +
 	"LossRecord\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12%\n" +
 	"\x04loss\x18\x02 \x01(\v2\x11.homeport.v1.LossR\x04loss\x12'\n" +
 	"\x0fkeys_doubted_in\x18\xb8\x03 \x01(\x04R\rkeysDoubtedIn\x12*\n" +
-	"\x11keys_stay_doubted\x18\x03 \x01(\bR\x0fkeysStayDoubted\">\n" +
+	"\x11keys_stay_doubted\x18\x03 \x01(\bR\x0fkeysStayDoubted\x12!\n" +
+	"\fcovers_lapse\x18\x04 \x01(\x04R\vcoversLapse\">\n" +
 	"\x06Losses\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.homeport.shard.LossRecordR\arecords\"5\n" +
 	"\vClearLosses\x12\x10\n" +
@@ -8162,95 +8211,96 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	0,   // 59: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
 	79,  // 60: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
 	44,  // 61: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	45,  // 62: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	46,  // 63: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	80,  // 64: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	36,  // 65: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	38,  // 66: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	48,  // 67: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	39,  // 68: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	56,  // 69: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	56,  // 70: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	31,  // 71: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
-	40,  // 72: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	48,  // 73: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	63,  // 74: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	48,  // 75: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	69,  // 76: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	70,  // 77: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	74,  // 78: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
-	30,  // 79: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
-	32,  // 80: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
-	32,  // 81: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	74,  // 82: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	56,  // 83: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
-	1,   // 84: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
-	20,  // 85: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	56,  // 86: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	37,  // 87: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	37,  // 88: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 89: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	41,  // 90: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	41,  // 91: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	74,  // 92: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	41,  // 93: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	74,  // 94: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	74,  // 95: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	41,  // 96: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	43,  // 97: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	56,  // 98: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	56,  // 99: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	74,  // 100: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	74,  // 101: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	74,  // 102: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	74,  // 103: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	74,  // 104: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	81,  // 105: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	47,  // 106: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	29,  // 107: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	74,  // 108: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	81,  // 109: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	47,  // 110: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	78,  // 111: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	42,  // 112: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	74,  // 113: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	81,  // 114: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	51,  // 115: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	52,  // 116: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	56,  // 117: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	78,  // 118: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	62,  // 119: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	63,  // 120: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	63,  // 121: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	65,  // 122: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	64,  // 123: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	61,  // 124: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	60,  // 125: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	56,  // 126: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	56,  // 127: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	56,  // 128: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	57,  // 129: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	57,  // 130: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	56,  // 131: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	58,  // 132: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	33,  // 133: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	35,  // 134: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	35,  // 135: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	80,  // 136: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	55,  // 137: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	22,  // 138: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	59,  // 139: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	56,  // 140: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	56,  // 141: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	80,  // 142: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	69,  // 143: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	82,  // 144: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	65,  // 145: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	146, // [146:146] is the sub-list for method output_type
-	146, // [146:146] is the sub-list for method input_type
-	146, // [146:146] is the sub-list for extension type_name
-	146, // [146:146] is the sub-list for extension extendee
-	0,   // [0:146] is the sub-list for field type_name
+	74,  // 62: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	45,  // 63: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	46,  // 64: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	80,  // 65: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	36,  // 66: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	38,  // 67: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	48,  // 68: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	39,  // 69: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	56,  // 70: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	56,  // 71: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	31,  // 72: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
+	40,  // 73: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	48,  // 74: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	63,  // 75: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	48,  // 76: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	69,  // 77: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	70,  // 78: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	74,  // 79: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	30,  // 80: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
+	32,  // 81: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
+	32,  // 82: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
+	74,  // 83: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	56,  // 84: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	1,   // 85: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
+	20,  // 86: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	56,  // 87: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	37,  // 88: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	37,  // 89: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 90: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	41,  // 91: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	41,  // 92: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	74,  // 93: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	41,  // 94: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	74,  // 95: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	74,  // 96: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	41,  // 97: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	43,  // 98: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	56,  // 99: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	56,  // 100: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	74,  // 101: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	74,  // 102: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	74,  // 103: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	74,  // 104: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	74,  // 105: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	81,  // 106: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	47,  // 107: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	29,  // 108: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	74,  // 109: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	81,  // 110: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	47,  // 111: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	78,  // 112: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	42,  // 113: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	74,  // 114: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	81,  // 115: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	51,  // 116: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	52,  // 117: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	56,  // 118: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	78,  // 119: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	62,  // 120: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	63,  // 121: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	63,  // 122: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	65,  // 123: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	64,  // 124: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	61,  // 125: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	60,  // 126: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	56,  // 127: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	56,  // 128: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	56,  // 129: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	57,  // 130: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	57,  // 131: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	56,  // 132: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	58,  // 133: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	33,  // 134: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	35,  // 135: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	35,  // 136: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	80,  // 137: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	55,  // 138: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	22,  // 139: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	59,  // 140: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	56,  // 141: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	56,  // 142: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	80,  // 143: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	69,  // 144: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	82,  // 145: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	65,  // 146: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	147, // [147:147] is the sub-list for method output_type
+	147, // [147:147] is the sub-list for method input_type
+	147, // [147:147] is the sub-list for extension type_name
+	147, // [147:147] is the sub-list for extension extendee
+	0,   // [0:147] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }

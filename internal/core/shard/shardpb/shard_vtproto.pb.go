@@ -1134,6 +1134,8 @@ func (m *Entry) CloneVT() *Entry {
 	r.Restored = m.Restored
 	r.RenewsDictionary = m.RenewsDictionary
 	r.Undo = m.Undo.CloneVT()
+	r.FirstHome = m.FirstHome
+	r.Creation = m.Creation
 	r.Follows = m.Follows
 	r.Incarnation = m.Incarnation
 	r.Term = m.Term
@@ -1300,6 +1302,7 @@ func (m *Removal) CloneVT() *Removal {
 		return (*Removal)(nil)
 	}
 	r := new(Removal)
+	r.Request = m.Request
 	r.Was = m.Was.CloneVT()
 	r.Now = m.Now.CloneVT()
 	if rhs := m.Condemned; rhs != nil {
@@ -1989,6 +1992,7 @@ func (m *State) CloneVT() *State {
 	r.NextPiece = m.NextPiece
 	r.SecondBank = m.SecondBank
 	r.OwedBytes = m.OwedBytes
+	r.DeliveredBeforeTakeover = m.DeliveredBeforeTakeover
 	r.UndosDropped = m.UndosDropped
 	r.Unreferenced = m.Unreferenced
 	r.NotedFloor = m.NotedFloor
@@ -2349,6 +2353,7 @@ func (m *LossRecord) CloneVT() *LossRecord {
 	r.Serial = m.Serial
 	r.KeysDoubtedIn = m.KeysDoubtedIn
 	r.KeysStayDoubted = m.KeysStayDoubted
+	r.CoversLapse = m.CoversLapse
 	if rhs := m.Loss; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Loss }); ok {
 			r.Loss = vtpb.CloneVT()
@@ -5865,6 +5870,21 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Creation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Creation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.FirstHome != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstHome))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Resolves) > 0 {
 		for iNdEx := len(m.Resolves) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Resolves[iNdEx])
@@ -6160,6 +6180,12 @@ func (m *Removal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Request != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Request))
+		i--
+		dAtA[i] = 0x39
 	}
 	if len(m.KeptDictionaries) > 0 {
 		for iNdEx := len(m.KeptDictionaries) - 1; iNdEx >= 0; iNdEx-- {
@@ -7914,6 +7940,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeliveredBeforeTakeover != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveredBeforeTakeover))
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LogsPurged != nil {
 		size, err := m.LogsPurged.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -9222,6 +9255,11 @@ func (m *LossRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1b
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.CoversLapse != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoversLapse))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.KeysStayDoubted {
 		i--
@@ -10954,6 +10992,12 @@ func (m *Entry) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.FirstHome != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstHome))
+	}
+	if m.Creation != 0 {
+		n += 10
+	}
 	if m.RenewsDictionary {
 		n += 3
 	}
@@ -11107,6 +11151,9 @@ func (m *Removal) SizeVT() (n int) {
 	}
 	if len(m.KeptDictionaries) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.KeptDictionaries)*8)) + len(m.KeptDictionaries)*8
+	}
+	if m.Request != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12038,6 +12085,9 @@ func (m *State) SizeVT() (n int) {
 		l = m.LogsPurged.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DeliveredBeforeTakeover != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeliveredBeforeTakeover))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12317,6 +12367,9 @@ func (m *LossRecord) SizeVT() (n int) {
 	}
 	if m.KeysStayDoubted {
 		n += 2
+	}
+	if m.CoversLapse != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoversLapse))
 	}
 	if m.KeysDoubtedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeysDoubtedIn))
@@ -19275,6 +19328,35 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Resolves = append(m.Resolves, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstHome", wireType)
+			}
+			m.FirstHome = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstHome |= homeportv1.Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creation", wireType)
+			}
+			m.Creation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RenewsDictionary", wireType)
@@ -20321,6 +20403,16 @@ func (m *Removal) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptDictionaries", wireType)
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Request", wireType)
+			}
+			m.Request = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Request = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26298,6 +26390,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 704:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveredBeforeTakeover", wireType)
+			}
+			m.DeliveredBeforeTakeover = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveredBeforeTakeover |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27940,6 +28051,25 @@ func (m *LossRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeysStayDoubted = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoversLapse", wireType)
+			}
+			m.CoversLapse = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoversLapse |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeysDoubtedIn", wireType)
@@ -35458,6 +35588,35 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Resolves = append(m.Resolves, stringValue)
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstHome", wireType)
+			}
+			m.FirstHome = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstHome |= homeportv1.Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creation", wireType)
+			}
+			m.Creation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RenewsDictionary", wireType)
@@ -36495,6 +36654,16 @@ func (m *Removal) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptDictionaries", wireType)
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Request", wireType)
+			}
+			m.Request = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Request = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -42467,6 +42636,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 704:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveredBeforeTakeover", wireType)
+			}
+			m.DeliveredBeforeTakeover = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveredBeforeTakeover |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -44125,6 +44313,25 @@ func (m *LossRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeysStayDoubted = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoversLapse", wireType)
+			}
+			m.CoversLapse = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoversLapse |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeysDoubtedIn", wireType)

@@ -63,9 +63,6 @@ func Stage(fs vfs.FS, path string, data []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// Unstage frees the room that a Stage took.
-func Unstage(fs vfs.FS, path string) error { return fs.Remove(path + stagedSuffix) }
-
 // Switch is the second half, for one or more files of a folder. After a failure each may hold either contents.
 func Switch(fs vfs.FS, paths ...string) error {
 	for _, path := range paths {

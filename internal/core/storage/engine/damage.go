@@ -46,7 +46,8 @@ type Damage struct {
 func (d *Damage) Error() string   { return fmt.Sprintf("%v: %s: %v", ErrDamaged, d.File, d.Cause) }
 func (d *Damage) Unwrap() []error { return []error{ErrDamaged, d.Cause} }
 
-// Lasting reports whether the bytes are wrong or gone. Otherwise the disk has refused the read, and may yet return them.
+// Lasting reports whether the bytes are wrong or gone. Otherwise the disk has refused the read, and may yet return
+// them.
 func (d *Damage) Lasting() bool { return !refused(d.Cause) }
 
 func refused(err error) bool {
@@ -56,7 +57,9 @@ func refused(err error) bool {
 	case interface{ Unwrap() error }:
 		return refused(e.Unwrap())
 	}
-	return !slices.ContainsFunc([]error{ErrChecksum, io.EOF, fs.ErrNotExist}, func(gone error) bool { return errors.Is(err, gone) })
+	return !slices.ContainsFunc([]error{ErrChecksum, io.EOF, fs.ErrNotExist}, func(gone error) bool {
+		return errors.Is(err, gone)
+	})
 }
 
 // DamagedValue returns the damage that an error tells of, if that is to one value, and otherwise nil.

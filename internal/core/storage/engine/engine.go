@@ -22,17 +22,20 @@ type Config struct {
 	Log          *slog.Logger
 	// Wall, if set, reads the calendar. It may be wrong, and only decides when old files are written anew.
 	Wall func() time.Time
-	// NewJob, if set, paces background work. The job calls rest every few microseconds of its work, and may be made to sleep there.
+	// NewJob, if set, paces background work. The job calls rest every few microseconds of its work, and may be made to
+	// sleep there.
 	NewJob func() (rest func())
 	// Spare, if set, returns how many more bytes of the disk a compaction may take. It is called from any goroutine.
 	Spare func() int64
-	// Saved lists spaces that are known to have been saved. If only some files of one are left, it is damaged, and not an unfinished first save.
+	// Saved lists spaces that are known to have been saved. If only some files of one are left, it is damaged, and not
+	// an unfinished first save.
 	Saved []SpaceID
-	// Labelled, if set, names the keys whose values can be found without the index. Secret seals their labels, and is the same at every start.
+	// Labelled, if set, names the keys whose values can be found without the index. Secret seals their labels, and is
+	// the same at every start.
 	Labelled func(key []byte) bool
 	Secret   uint64
-	// Marks, if set, is shown the values of keys of at most four bytes as they are saved. One of those may decide whether
-	// every page of its space's index has a mark from then on. That key must be the first of its space.
+	// Marks, if set, is shown the values of keys of at most four bytes as they are saved. One of those may decide
+	// whether every page of its space's index has a mark from then on. That key must be the first of its space.
 	Marks func(key, value []byte) (marked, decides bool)
 }
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// A block can only be decoded forward, from the start of a run. So an iterator that goes backward decodes a run's worth of
-// keys at a time, and hands them out from the last. Each key is decoded about once, as it is going forward.
+// A block can only be decoded forward, from the start of a run. So an iterator that goes backward decodes a run's worth
+// of keys at a time, and hands them out from the last. Each key is decoded about once, as it is going forward.
 
 // stretch is the keys of a page from low on that an iterator has yet to pass, going backward.
 type stretch struct {
@@ -20,7 +20,8 @@ type stretchEntry struct {
 	payload  payload
 }
 
-// extend replaces the stretch by the one that ends where it began. It reports false if the page has no entry before that.
+// extend replaces the stretch by the one that ends where it began. It reports false if the page has no entry before
+// that.
 func (s *stretch) extend(keys *overlay, base, delta block) bool {
 	low := slices.MaxFunc([][]byte{base.runBefore(s.low), delta.runBefore(s.low)}, bytes.Compare)
 	if low == nil {

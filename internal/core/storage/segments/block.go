@@ -54,7 +54,9 @@ func (b block) fromRun(key []byte, orEqual bool) (entries []byte, length int) {
 }
 
 func decodeEntry(b []byte) (shared int, suffix []byte, p payload, rest []byte) {
-	shared, suffixBytes, payloadBytes := int(b[0]), int(b[1]), int(b[2])
+	shared = int(b[0])
+	suffixBytes := int(b[1])
+	payloadBytes := int(b[2])
 	if shared|suffixBytes|payloadBytes < 0x80 {
 		b = b[3:]
 	} else {
@@ -76,7 +78,8 @@ func (b block) find(key []byte) (_ payload, found bool) {
 func findInRun(entries, key []byte) (_ payload, found bool) {
 	for matched := 0; len(entries) > 0; {
 		shared, suffix, p, rest := decodeEntry(entries)
-		if entries = rest; shared > matched {
+		entries = rest
+		if shared > matched {
 			continue // it has the byte that made the last entry too small
 		} else if shared < matched {
 			break // it has a greater byte where the last entry matched
@@ -131,7 +134,9 @@ func (w *blockWriter) finish() block {
 		return nil
 	}
 	b := appendOffsets(w.entries, w.offsets)
-	w.entries, w.offsets, w.inRun = b[:0], w.offsets[:0], 0
+	w.entries = b[:0]
+	w.offsets = w.offsets[:0]
+	w.inRun = 0
 	return b
 }
 
@@ -161,7 +166,8 @@ func appendOffsets(b []byte, offsets []uint32) []byte {
 func (b block) holds(test func(payload) bool) bool {
 	for _, entries := b.offsets(); len(entries) > 0; {
 		var p payload
-		if _, _, p, entries = decodeEntry(entries); test(p) {
+		_, _, p, entries = decodeEntry(entries)
+		if test(p) {
 			return true
 		}
 	}

@@ -9,7 +9,8 @@ import (
 // handle stands for a block on disk, and has its bytes while they are in the cache. Versions share it.
 type handle struct {
 	at location
-	// first points at the bytes themselves. A pointer to a slice would cost each read another miss of the processor's cache.
+	// first points at the bytes themselves. A pointer to a slice would cost each read another miss of the processor's
+	// cache.
 	first    atomic.Pointer[byte]
 	guide    atomic.Pointer[guide]
 	searches atomic.Int32 // since it was admitted, while it has no guide

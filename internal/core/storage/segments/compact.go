@@ -43,9 +43,11 @@ func (st *Store) Compact() (more bool, err error) {
 			neediest, greatest = s, need
 		}
 	}
-	if st.steps++; neediest == nil || st.steps%scrubEvery == 0 {
-		// A disk may take writes and refuse reads. Then what each sweep writes fails the next scrub, and is swept in its turn.
-		// So only the first of several failures in a row is swept at once. The rest wait until the caller next looks at Stats.
+	st.steps++
+	if neediest == nil || st.steps%scrubEvery == 0 {
+		// A disk may take writes and refuse reads. Then what each sweep writes fails the next scrub, and is swept in
+		// its turn. So only the first of several failures in a row is swept at once. The rest wait until the caller
+		// next looks at Stats.
 		failedBefore := st.scrubFailed
 		st.scrubFailed = st.scrub()
 		return st.scrubFailed && !failedBefore || neediest != nil, nil
@@ -56,9 +58,9 @@ func (st *Store) Compact() (more bool, err error) {
 // CompactedBytes returns how much compactions have written since the store was opened.
 func (st *Store) CompactedBytes() int64 { return st.compacted.Load() }
 
-// takeSpare counts what a compaction is about to write, or fails it. A compaction that finds no room is tried again, but a checkpoint
-// that finds none holds its replica up. The choice of victims is no safeguard: writes are accepted during a sweep, it rewrites
-// an unknown part of the index, and damaged segments are swept whatever their size.
+// takeSpare counts what a compaction is about to write, or fails it. A compaction that finds no room is tried again,
+// but a checkpoint that finds none holds its replica up. The choice of victims is no safeguard: writes are accepted
+// during a sweep, it rewrites an unknown part of the index, and damaged segments are swept whatever their size.
 func (st *Store) takeSpare(bytes int, mirrored bool) error {
 	if mirrored {
 		bytes *= 2
@@ -83,11 +85,14 @@ func (s *Space) compact(c conditions) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	from, sw := s.current.Load(), s.sweep
-	if s.sweep = nil; sw == nil {
-		if sw = (&sweep{victims: s.damage.suspects(from, false)}); len(sw.victims) == 0 {
+	s.sweep = nil
+	if sw == nil {
+		sw = (&sweep{victims: s.damage.suspects(from, false)})
+		if len(sw.victims) == 0 {
 			sw.victims = from.victims(c)
 		} else {
-			s.store.log.Error("files of the store are damaged; moving what is live out of them", "group", s.id, "files", len(sw.victims))
+			s.store.log.Error("files of the store are damaged; moving what is live out of them", "group", s.id, "files",
+				len(sw.victims))
 		}
 	}
 	if len(sw.remaining(from)) == 0 {
@@ -105,7 +110,8 @@ func (s *Space) compact(c conditions) error {
 	case ended:
 		s.damage.sweptInVain(left)
 		if !sw.metDamage {
-			s.store.log.Error("a bug in the store: a file is counted as live, but nothing points into it", "file", s.segmentPath(left[0]))
+			s.store.log.Error("a bug in the store: a file is counted as live, but nothing points into it", "file",
+				s.segmentPath(left[0]))
 		}
 	default:
 		s.sweep = sw
@@ -155,7 +161,8 @@ func (st *step) clear(p page) {
 	rewrites := st.underfull() || sw.victims[p.base.at.segment] || p.delta != nil && sw.victims[p.delta.at.segment]
 	var base block
 	delta, err := st.from.peek(p.delta, &st.deltaBuffer)
-	if rewrites = rewrites || delta.holds(sw.moves); err == nil && (rewrites || p.locates) {
+	rewrites = rewrites || delta.holds(sw.moves)
+	if err == nil && (rewrites || p.locates) {
 		base, err = st.from.peek(p.base, &st.baseBuffer)
 	}
 	st.looked += len(base) + len(delta)

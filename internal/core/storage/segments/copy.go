@@ -13,7 +13,8 @@ import (
 	"tidewell.dev/homeport/internal/core/storage/durable"
 )
 
-// pathsOnDisk lists every file that a segment of the space may have, with those that only a lost manifest names. The caller holds s.changing.
+// pathsOnDisk lists every file that a segment of the space may have, with those that only a lost manifest names. The
+// caller holds s.changing.
 func (s *Space) pathsOnDisk() (paths []string) {
 	for _, number := range slices.Concat(slices.Sorted(maps.Keys(s.current.Load().segments)), s.strays) {
 		paths = append(paths, s.segmentPaths(number, true)...)
@@ -22,8 +23,9 @@ func (s *Space) pathsOnDisk() (paths []string) {
 	return slices.Compact(paths)
 }
 
-// CopyFiles makes a durable copy of the space's files, however damaged, and returns its folder, or nothing if there are no segments.
-// The folder's path is the prefix and a hash of the files, so a second call takes no more room. It blocks, as does every change to the space meanwhile.
+// CopyFiles makes a durable copy of the space's files, however damaged, and returns its folder, or nothing if there are
+// no segments. The folder's path is the prefix and a hash of the files, so a second call takes no more room. It blocks,
+// as does every change to the space meanwhile.
 func (s *Space) CopyFiles(prefix string) (dir string, _ error) {
 	s.changing.Lock()
 	defer s.changing.Unlock()

@@ -19,9 +19,12 @@ func (c *cursor) seek(b block, key []byte) {
 }
 
 func (c *cursor) next() {
-	if c.valid = len(c.rest) > 0; c.valid {
+	c.valid = len(c.rest) > 0
+	if c.valid {
 		shared, suffix, p, rest := decodeEntry(c.rest)
-		c.key, c.payload, c.rest = append(c.key[:shared], suffix...), p, rest
+		c.key = append(c.key[:shared], suffix...)
+		c.payload = p
+		c.rest = rest
 	}
 }
 
@@ -41,7 +44,8 @@ func (o *overlay) seek(older, newer block, key []byte) {
 }
 
 func (o *overlay) next() {
-	if o.at.next(); o.hides {
+	o.at.next()
+	if o.hides {
 		o.older.next()
 	}
 	o.choose()
@@ -51,7 +55,8 @@ func (o *overlay) choose() {
 	switch {
 	case o.older.valid && o.newer.valid:
 		order := bytes.Compare(o.older.key, o.newer.key)
-		if o.at, o.hides = &o.newer, order == 0; order < 0 {
+		o.at, o.hides = &o.newer, order == 0
+		if order < 0 {
 			o.at = &o.older
 		}
 	case o.older.valid:

@@ -68,7 +68,9 @@ func (l *damageList) sweptInVain(segments []uint64) {
 func (l *damageList) reset() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.values, l.index, l.segments = map[string]*engine.Damage{}, nil, map[uint64]bool{}
+	l.values = map[string]*engine.Damage{}
+	l.index = nil
+	l.segments = map[uint64]bool{}
 }
 
 // damaged notes that a key's value cannot be read, or a block if the key is nil, and returns an error that says so.
@@ -94,7 +96,8 @@ func (v *version) damaged(key []byte, at location, remains []byte, cause error) 
 // Damage lists what reads have failed on, in order of key, until Repair or Replace. It does not block.
 func (s *Space) Damage() (known []*engine.Damage) {
 	s.damage.mu.Lock()
-	if known = slices.Collect(maps.Values(s.damage.values)); s.damage.index != nil {
+	known = slices.Collect(maps.Values(s.damage.values))
+	if s.damage.index != nil {
 		known = append(known, s.damage.index)
 	}
 	s.damage.mu.Unlock()
@@ -133,7 +136,8 @@ func (s *Space) Repair(damage []*engine.Damage, values [][]byte) error {
 		} else if err != nil {
 			continue
 		}
-		if gone = append(gone, d); value != nil {
+		gone = append(gone, d)
+		if value != nil {
 			mended[string(d.Key)] = value
 		}
 	}
@@ -164,8 +168,8 @@ func (s *Space) ForgetDamage(overwritten func(key []byte) bool) {
 	maps.DeleteFunc(s.damage.values, func(_ string, d *engine.Damage) bool { return overwritten(d.Key) })
 }
 
-// RecheckRefused reads again what the disk has refused, and writes nothing. It forgets a value that is no longer refused: either that
-// can be read, or the index is damaged, and recheckIndex has the value found again if that ends.
+// RecheckRefused reads again what the disk has refused, and writes nothing. It forgets a value that is no longer
+// refused: either that can be read, or the index is damaged, and recheckIndex has the value found again if that ends.
 func (s *Space) RecheckRefused() {
 	s.changing.Lock()
 	defer s.changing.Unlock()

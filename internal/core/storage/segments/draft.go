@@ -52,7 +52,9 @@ func newDraft(from *version, small bool, job *engine.Job) *draft {
 		space: s, job: job, values: &stream{space: s},
 		bases: &stream{space: s, mirrored: true}, deltas: &stream{space: s, mirrored: true},
 	}
-	d.next = &version{space: s, pages: make([]page, 0, len(from.pages)+len(from.pages)/16), segments: maps.Clone(from.segments)}
+	d.next = &version{
+		space: s, pages: make([]page, 0, len(from.pages)+len(from.pages)/16), segments: maps.Clone(from.segments),
+	}
 	d.next.eras = from.eras
 	d.marked = from.mayBeMarked()
 	if small {
@@ -93,7 +95,9 @@ func (d *draft) endSegment(s *stream) {
 
 // list counts all of a segment as live, since a draft writes each key only once.
 func (d *draft) list(s *stream) {
-	listed := segment{size: int64(s.size), live: int64(s.size), made: d.space.store.wall().Unix(), sum: s.checksum(), mirrored: s.mirrored}
+	listed := segment{
+		size: int64(s.size), live: int64(s.size), made: d.space.store.wall().Unix(), sum: s.checksum(), mirrored: s.mirrored,
+	}
 	if d.damaged[s.segment] {
 		listed.sum++ // so that the scrub of every later start finds the damage
 	}
@@ -106,12 +110,14 @@ func (d *draft) seal(s *stream, withRoot bool) {
 	if s.mirrored {
 		footer = d.footer(s.segment, withRoot)
 	}
-	if d.err = s.end(footer); d.err != nil {
+	d.err = s.end(footer)
+	if d.err != nil {
 		return
 	}
 	listed := d.next.segments[s.segment]
 	opened, err := d.space.openSegment(s.segment)
-	if d.err = err; err == nil {
+	d.err = err
+	if err == nil {
 		listed.file = opened
 		d.next.segments[s.segment] = listed
 	}
@@ -119,8 +125,8 @@ func (d *draft) seal(s *stream, withRoot bool) {
 
 // store returns a payload for a key's value, or for a deletion if that is nil. It lasts until the next call.
 //
-// A key that is a whole section holds something like a replica's applied index. That changes at every checkpoint, so no other
-// replica has the same value, and the rest is of no use without it. It goes with the deltas, which are mirrored.
+// A key that is a whole section holds something like a replica's applied index. That changes at every checkpoint, so no
+// other replica has the same value, and the rest is of no use without it. It goes with the deltas, which are mirrored.
 func (d *draft) store(key, value []byte) payload {
 	d.noteMark(key, value)
 	switch {
@@ -141,8 +147,10 @@ func (d *draft) store(key, value []byte) payload {
 // release counts what lies at a location as dead.
 func (d *draft) release(at location) {
 	s := d.next.segments[at.segment]
-	if s.live -= int64(at.size); s.live < 0 && d.err == nil {
-		d.err = fmt.Errorf("a bug in the store: the count of live bytes in %s fell to %d", d.space.segmentPath(at.segment), s.live)
+	s.live -= int64(at.size)
+	if s.live < 0 && d.err == nil {
+		d.err = fmt.Errorf("a bug in the store: the count of live bytes in %s fell to %d",
+			d.space.segmentPath(at.segment), s.live)
 	}
 	d.next.segments[at.segment] = s
 }
@@ -195,17 +203,20 @@ func (d *draft) rewrite(p page, base, delta block, keep func(key []byte, p paylo
 	}
 }
 
-// add adds a key to the pending page. When that is too large, two thirds of it are split off, so that both have room to grow.
+// add adds a key to the pending page. When that is too large, two thirds of it are split off, so that both have room to
+// grow.
 func (d *draft) add(key []byte, p payload) {
 	d.pending.add(key, p)
-	if tuning, runs := d.space.store.tuning, len(d.pending.offsets); d.pending.size() > tuning.pageBytes && runs >= tuning.pageRuns {
+	if tuning, runs := d.space.store.tuning, len(d.pending.offsets); d.pending.size() > tuning.pageBytes &&
+		runs >= tuning.pageRuns {
 		base, separator := d.pending.cut(runs*2/3, d.cutBuffer)
 		d.addPage(base)
 		d.low, d.cutBuffer = separator, base
 	}
 }
 
-// underfull reports whether some keys are pending that are too few for a page. The next page should be rewritten with them.
+// underfull reports whether some keys are pending that are too few for a page. The next page should be rewritten with
+// them.
 func (d *draft) underfull() bool {
 	return d.pending.size() > 0 && d.pending.size() < d.space.store.tuning.pageBytes/6
 }
@@ -220,7 +231,9 @@ func (d *draft) addPage(base block) {
 	if d.marked {
 		base.mark()
 	}
-	d.next.pages = append(d.next.pages, page{low: d.low, base: d.writeBlock(d.bases, base, d.hot), locates: base.holds(payload.located)})
+	d.next.pages = append(d.next.pages, page{
+		low: d.low, base: d.writeBlock(d.bases, base, d.hot), locates: base.holds(payload.located),
+	})
 	d.job.Rest()
 }
 
@@ -297,8 +310,8 @@ func (b *Builder) Set(key, value []byte) {
 	b.add(key, b.store(key, value))
 }
 
-// SetDamaged is Set for a value of which only the checksum is left, and perhaps remains. Reads of it fail until it is repaired.
-// It writes the remains in the value's place, or zeros, so that it is damaged here just as it was before.
+// SetDamaged is Set for a value of which only the checksum is left, and perhaps remains. Reads of it fail until it is
+// repaired. It writes the remains in the value's place, or zeros, so that it is damaged here just as it was before.
 func (b *Builder) SetDamaged(key []byte, sum engine.Checksum, remains []byte) {
 	stored := make([]byte, sum.Size)
 	copy(stored, remains)

@@ -12,9 +12,9 @@ import (
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
-// A space that has lost both copies of part of its index still has the values that this located, and one of them may be the
-// last sound copy. It may have no label, so it is found by a few bytes of another replica's remains of it.
-// The checksum alone would not do: some stretch of a few gigabytes has any given one by chance.
+// A space that has lost both copies of part of its index still has the values that this located, and one of them may be
+// the last sound copy. It may have no label, so it is found by a few bytes of another replica's remains of it. The
+// checksum alone would not do: some stretch of a few gigabytes has any given one by chance.
 
 const anchorBytes = 8
 

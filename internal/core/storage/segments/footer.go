@@ -10,14 +10,15 @@ import (
 	"tidewell.dev/homeport/internal/core/storage/durable"
 )
 
-// A space whose segments are whole does not depend on its manifests. Each mirrored segment ends in a footer, which describes the
-// pages whose newest block lies in it, and so lasts as long as they do. The footer of the last that a change writes also has the
-// version's root: its segments, those that the change emptied, and where each page's newest block lies. Without the root, a page that has
-// since been dropped could not be told from one that is in force, and its keys would come back.
+// A space whose segments are whole does not depend on its manifests. Each mirrored segment ends in a footer, which
+// describes the pages whose newest block lies in it, and so lasts as long as they do. The footer of the last that a
+// change writes also has the version's root: its segments, those that the change emptied, and where each page's newest
+// block lies. Without the root, a page that has since been dropped could not be told from one that is in force, and its
+// keys would come back.
 //
-// A footer is the length of the root, the root, a block that maps the pages' bounds to the rest of what a page is, the length of
-// all that, and a checksum. It lies beyond the segment's size, so it is not garbage that a compaction would try to win back.
-// Only a start that has no manifest reads it.
+// A footer is the length of the root, the root, a block that maps the pages' bounds to the rest of what a page is, the
+// length of all that, and a checksum. It lies beyond the segment's size, so it is not garbage that a compaction would
+// try to win back. Only a start that has no manifest reads it.
 
 const footerEndBytes = 4 + checksumBytes
 
@@ -72,7 +73,8 @@ func (s *Space) readFooter(segment uint64) (root numbers, pages block) {
 			continue
 		}
 		start, sumAt := end-int(binary.LittleEndian.Uint32(data[end:])), len(data)-checksumBytes
-		if 0 <= start && start < end && s.footerChecksum(segment, data[start:sumAt]) == binary.LittleEndian.Uint32(data[sumAt:]) {
+		if 0 <= start && start < end &&
+			s.footerChecksum(segment, data[start:sumAt]) == binary.LittleEndian.Uint32(data[sumAt:]) {
 			n := numbers(bytes.Clone(data[start:end]))
 			rootBytes := n.next()
 			return n[:rootBytes], block(n[rootBytes:])
@@ -81,11 +83,12 @@ func (s *Space) readFooter(segment uint64) (root numbers, pages block) {
 	return nil, nil
 }
 
-// readFooters returns the version that the space's files hold, with its segments not yet opened, or nil if that cannot be told.
+// readFooters returns the version that the space's files hold, with its segments not yet opened, or nil if that cannot
+// be told.
 //
-// The root must name exactly the segments that are on the disk, but for those that its change emptied, which a power loss may have
-// brought back. Any other may be of a later change whose own root is damaged, or of the keys that a snapshot was about to replace.
-// To go on without it would be to delete it on a guess.
+// The root must name exactly the segments that are on the disk, but for those that its change emptied, which a power
+// loss may have brought back. Any other may be of a later change whose own root is damaged, or of the keys that a
+// snapshot was about to replace. To go on without it would be to delete it on a guess.
 func (s *Space) readFooters(names []string) *version {
 	last, root := s.newestRoot(names)
 	if root == nil {
@@ -99,7 +102,8 @@ func (s *Space) readFooters(names []string) *version {
 	if !slices.Equal(slices.Sorted(maps.Keys(v.segments)), onDisk) {
 		return nil
 	}
-	// While those are still there the change may never have ended, and a power loss may have kept its root without its blocks.
+	// While those are still there the change may never have ended, and a power loss may have kept its root without its
+	// blocks.
 	whole := func(path string) bool { return v.segments[last].matches(unopened{s.store.fs, path}, func() {}) }
 	if len(onDisk) < len(s.segmentsAmong(names)) && !slices.ContainsFunc(s.segmentPaths(last, true), whole) {
 		return nil
@@ -119,7 +123,9 @@ func (s *Space) readFooters(names []string) *version {
 
 // newestRoot passes over a segment that has no mirror. That may be one of values, whose last bytes are a caller's.
 func (s *Space) newestRoot(names []string) (segment uint64, root numbers) {
-	mirrors := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, mirrorSuffix) })
+	mirrors := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return !strings.HasSuffix(name, mirrorSuffix)
+	})
 	for _, number := range slices.Backward(s.segmentsAmong(mirrors)) {
 		if root, _ := s.readFooter(number); len(root) > 0 {
 			return number, root

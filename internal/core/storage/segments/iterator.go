@@ -138,7 +138,9 @@ func (it *Iterator) Error() error { return it.err }
 
 func (it *Iterator) Close() error {
 	it.version.Close()
-	it.version, it.base, it.delta = nil, nil, nil
+	it.version = nil
+	it.base = nil
+	it.delta = nil
 	it.values.reset()
 	iterators.Put(it)
 	return nil

@@ -13,13 +13,13 @@ import (
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
-// Only the index says where a value lies and whose it is. Some values may be the only copy of a write, and must outlive the index.
-// Each of those that engine.Config.Labelled names follows a label, in its segment or inline in its page:
+// Only the index says where a value lies and whose it is. Some values may be the only copy of a write, and must outlive
+// the index. Each of those that engine.Config.Labelled names follows a label, in its segment or inline in its page:
 //
 //	tag (4)  seal (8)  length of the value (4)  length of the key (a varint)  the key, without its space's bytes
 //
-// The seal is a hash of all that follows it, with the value. Both it and the tag come from a secret that never leaves this disk.
-// Otherwise a tenant could put a label in a document, and have a write filed in another tenant's name.
+// The seal is a hash of all that follows it, with the value. Both it and the tag come from a secret that never leaves
+// this disk. Otherwise a tenant could put a label in a document, and have a write filed in another tenant's name.
 //
 // A label does not say whether its value is still in force. It is live for as long as the value is.
 
@@ -30,8 +30,8 @@ const (
 	spaceBytes  = 2
 )
 
-// MostSavedBytes is about what a key and its value add to the files, if they have a label and share no prefix with their neighbours.
-// A page is written twice, and with it a value that is inline.
+// MostSavedBytes is about what a key and its value add to the files, if they have a label and share no prefix with
+// their neighbours. A page is written twice, and with it a value that is inline.
 func MostSavedBytes(keyBytes, valueBytes int) int {
 	const pageEntryBytes, locationBytes = 5, 14
 	labelled := keyLengthAt + keyBytes + valueBytes
@@ -43,7 +43,8 @@ func MostSavedBytes(keyBytes, valueBytes int) int {
 
 func (s *Space) labels(key []byte) bool { return s.store.labelled != nil && s.store.labelled(key) }
 
-// labelledKey returns where the key begins in a label, and where the label ends. It takes any bytes, and then may return any end.
+// labelledKey returns where the key begins in a label, and where the label ends. It takes any bytes, and then may
+// return any end.
 func labelledKey(label []byte) (start, end int) {
 	length, size := binary.Uvarint(label[keyLengthAt:])
 	start = keyLengthAt + max(size, 1)
@@ -61,16 +62,20 @@ func (d *draft) storeLabelled(key, value []byte) payload {
 	labelBytes := len(b)
 	b = append(b, value...)
 	binary.LittleEndian.PutUint64(b[tagBytes:], xxh3.HashSeed(b[sealedFrom:], d.space.salt()))
-	if d.labelBuffer = b; len(value) <= mostInlineBytes {
+	d.labelBuffer = b
+	if len(value) <= mostInlineBytes {
 		return append(append(d.payload[:0], labelledInline...), b...)
 	}
 	at, sum := d.write(d.values, b), engine.ChecksumOf(value)
-	at.offset, at.size, at.crc = at.offset+uint32(labelBytes), sum.Size, sum.CRC
+	at.offset = at.offset + uint32(labelBytes)
+	at.size = sum.Size
+	at.crc = sum.CRC
 	return appendNumbers(at.appendTo(d.payload[:0]), uint64(labelBytes))
 }
 
-// SearchLabels yields every whole value that has a label in any of the space's files, and does not read the index. A key may come
-// many times, and with values that have since been overwritten or deleted. It blocks, as does every change to the space meanwhile.
+// SearchLabels yields every whole value that has a label in any of the space's files, and does not read the index. A
+// key may come many times, and with values that have since been overwritten or deleted. It blocks, as does every change
+// to the space meanwhile.
 func (s *Space) SearchLabels(yield func(key, value []byte)) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()

@@ -17,11 +17,12 @@ import (
 )
 
 // A manifest is a version: the number of segments; each one's number, size, live bytes, date, checksum and whether it
-// is mirrored; a block that maps the pages' bounds to the rest of what a page is; and a checksum. An empty space has none.
+// is mirrored; a block that maps the pages' bounds to the rest of what a page is; and a checksum. An empty space has
+// none.
 //
-// It is kept in two files. A crash may leave them different, and then either will do: the change that was under
-// way had not been reported as done, and had deleted no segment. But a disk that loses a write leaves them different too,
-// and then only the newer will do.
+// It is kept in two files. A crash may leave them different, and then either will do: the change that was under way had
+// not been reported as done, and had deleted no segment. But a disk that loses a write leaves them different too, and
+// then only the newer will do.
 
 const (
 	manifestName  = "MANIFEST-%d"
@@ -105,7 +106,9 @@ func (n *numbers) segments() map[uint64]segment {
 	segments := map[uint64]segment{}
 	for range n.next() {
 		number := n.next()
-		segments[number] = segment{size: int64(n.next()), live: int64(n.next()), made: int64(n.next()), sum: uint32(n.next()), mirrored: n.flag()}
+		segments[number] = segment{
+			size: int64(n.next()), live: int64(n.next()), made: int64(n.next()), sum: uint32(n.next()), mirrored: n.flag(),
+		}
 	}
 	return segments
 }
@@ -114,7 +117,8 @@ func (n *numbers) segments() map[uint64]segment {
 func (s *Space) manifestChecksum(b []byte) uint32 { return crc32.Update(uint32(s.id), castagnoli, b) }
 
 func (p page) appendTo(b []byte) []byte {
-	if b = appendNumbers(p.base.at.appendTo(b), numberOf(p.locates)); p.delta != nil {
+	b = appendNumbers(p.base.at.appendTo(b), numberOf(p.locates))
+	if p.delta != nil {
 		b = appendNumbers(p.delta.at.appendTo(b), uint64(p.spent))
 	}
 	return b
@@ -148,7 +152,8 @@ func (s *Space) readManifest(path string) (*version, error) {
 	return v, nil
 }
 
-// load makes the version that is on disk the current one. It is given the names in the store's folder, and returns the manifests that do not hold that version.
+// load makes the version that is on disk the current one. It is given the names in the store's folder, and returns the
+// manifests that do not hold that version.
 func (s *Space) load(names []string) (wrong []string) {
 	paths := s.manifestPaths()
 	first, firstErr := s.readManifest(paths[0])
@@ -166,7 +171,11 @@ func (s *Space) load(names []string) (wrong []string) {
 		v = s.readFooters(names)
 	}
 	if v == nil {
-		s.damage.index = &engine.Damage{File: paths[0], Cause: fmt.Errorf("neither it nor its mirror can be read: %w", errors.Join(causeOf(firstErr), causeOf(secondErr)))}
+		s.damage.index = &engine.Damage{
+			File: paths[0],
+			Cause: fmt.Errorf("neither it nor its mirror can be read: %w",
+				errors.Join(causeOf(firstErr), causeOf(secondErr))),
+		}
 		s.current.Load().unreadable = s.damage.index
 		return nil
 	}
@@ -174,7 +183,8 @@ func (s *Space) load(names []string) (wrong []string) {
 		s.lastSegment.Store(number)
 		var err error
 		seg := v.segments[number]
-		if seg.file, err = s.openSegment(number); err != nil {
+		seg.file, err = s.openSegment(number)
+		if err != nil {
 			seg.file = unopened{s.store.fs, s.segmentPath(number)}
 		}
 		v.segments[number] = seg
@@ -199,7 +209,8 @@ func causeOf(err error) error {
 	return d.Cause
 }
 
-// newerThan orders the versions in two manifests. Segments are numbered as they are written, and a change that wrote none only deleted some.
+// newerThan orders the versions in two manifests. Segments are numbered as they are written, and a change that wrote
+// none only deleted some.
 func (v *version) newerThan(other *version) bool {
 	return cmp.Or(cmp.Compare(v.lastOnDisk(), other.lastOnDisk()), cmp.Compare(len(other.segments), len(v.segments))) > 0
 }
@@ -215,7 +226,8 @@ func (v *version) lastOnDisk() uint64 {
 }
 
 // rewrite makes a manifest hold the current version. If there is no room for that it removes the file, until the next
-// change, since it may name segments that are about to be removed. But if neither can be read they stay, to show that the space exists.
+// change, since it may name segments that are about to be removed. But if neither can be read they stay, to show that
+// the space exists.
 func (s *Space) rewrite(manifest string) error {
 	files := s.store.fs
 	if durable.Stage(files, manifest, s.current.Load().encode()) == nil {

@@ -30,3 +30,17 @@ func TestDamageToAnyByteOfAManifestIsNoticed(t *testing.T) {
 	_, err = s.space.readManifest(s.space.manifestPath())
 	s.must(err)
 }
+
+func TestAnErasedSpaceStaysErasedAfterAPowerLoss(t *testing.T) {
+	files := memfs.NewCrashable()
+	r := newTrial(t, 1, files)
+	id := r.space()
+	for len(r.models[id]) == 0 {
+		r.grow(1)
+	}
+	r.must(r.engine.Space(id).Replace(nil))
+	rebooted := newTrial(t, 1, files.CrashClone(memfs.Crash{}))
+	if got, err := read(rebooted.engine.Space(id), id.Span()); err != nil || len(got) > 0 {
+		t.Fatalf("the space is back with %d keys, and the error %v", len(got), err)
+	}
+}

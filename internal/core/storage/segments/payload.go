@@ -6,11 +6,12 @@ import "encoding/binary"
 // are smaller, and a location and a checksum would add half as much again to them.
 const mostInlineBytes = 64
 
-// payload is what the index has for a key. It is empty for a key that a delta deletes, a zero and then the
-// value for one that is inline, and otherwise the value's location, and the length of its label if it has one (label.go).
+// payload is what the index has for a key. It is empty for a key that a delta deletes, a zero and then the value for
+// one that is inline, and otherwise the value's location, and the length of its label if it has one (label.go).
 type payload []byte
 
-// labelledInline comes before an inline value that has a label. It is a zero of two bytes, with which no location begins.
+// labelledInline comes before an inline value that has a label. It is a zero of two bytes, with which no location
+// begins.
 const labelledInline = "\x80\x00"
 
 func (p payload) deleted() bool { return len(p) == 0 }
@@ -36,7 +37,8 @@ func (p payload) location() location {
 
 func (p payload) labelBytes() uint32 {
 	n := numbers(p)
-	if n.location(); len(n) == 0 {
+	n.location()
+	if len(n) == 0 {
 		return 0
 	}
 	return uint32(n.next())

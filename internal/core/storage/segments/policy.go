@@ -68,7 +68,8 @@ func (v *version) smallSegmentBytes() int64 { return int64(v.space.store.tuning.
 
 // need is one or more if the version has more garbage, more segments or older ones than are tolerated.
 func (v *version) need(c conditions) float64 {
-	need := max(float64(v.size-v.live)/float64(v.toleratedGarbage(c)+1), float64(len(v.segments))/float64(v.toleratedSegments()))
+	need := max(float64(v.size-v.live)/float64(v.toleratedGarbage(c)+1),
+		float64(len(v.segments))/float64(v.toleratedSegments()))
 	for number, s := range v.segments {
 		if c.age(s) >= oldestSeconds || v.space.purges(number) {
 			return max(need, 1)
@@ -105,7 +106,8 @@ func (v *version) victims(c conditions) map[uint64]bool {
 	return victims
 }
 
-// Stats says how the store is coping. The debt begins at a quarter more garbage than is tolerated, and strains at twice as much.
+// Stats says how the store is coping. The debt begins at a quarter more garbage than is tolerated, and strains at twice
+// as much.
 func (st *Store) Stats() engine.Stats {
 	stats, c := engine.Stats{WrittenBytes: st.written.Load(), LiveBytes: map[engine.SpaceID]uint64{}}, st.conditions()
 	// A small store's garbage comes in lumps that are large beside it, and harms nobody.

@@ -96,7 +96,8 @@ func (c *checkpoint) readAheadIfCold(changes engine.Changes) {
 		if bytes.Compare(key, end) >= 0 {
 			i := v.pageOf(key)
 			v.prefetch(v.pages[i].delta)
-			if end = v.span(i).End; v.pages[i].locates {
+			end = v.span(i).End
+			if v.pages[i].locates {
 				v.prefetch(v.pages[i].base)
 			}
 		}
@@ -181,7 +182,8 @@ func (c *checkpoint) drop(base, delta block) block {
 	ranges := c.dropped
 	for c.keys.seek(base, delta, nil); c.keys.skipDeleted(); c.keys.next() {
 		at := c.keys.at
-		if ranges = notBefore(ranges, at.key); len(ranges) > 0 && ranges[0].Contains(at.key) {
+		ranges = notBefore(ranges, at.key)
+		if len(ranges) > 0 && ranges[0].Contains(at.key) {
 			c.releaseValue(at.payload)
 		} else {
 			c.survivors.add(at.key, at.payload)

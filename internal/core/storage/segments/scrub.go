@@ -9,7 +9,8 @@ import (
 // been down is the likeliest to have hurt its files, and damage that waited for a reader might wait until the other
 // replicas are gone too. One that fails is swept (damage.go).
 //
-// Damage seldom comes alone. So whenever a read fails in a segment that was thought sound, all spaces are checked once more.
+// Damage seldom comes alone. So whenever a read fails in a segment that was thought sound, all spaces are checked once
+// more.
 
 // scrubBytes is read in one call of Compact, and so in about a second.
 const scrubBytes = 32 << 20
@@ -20,8 +21,8 @@ const scrubEvery = 8
 // Scrub has the space's segments checked again in the background, unless that is under way. It does not block.
 func (s *Space) Scrub() { s.unchecked.CompareAndSwap(0, s.lastSegment.Load()) }
 
-// Unchecked reports whether the space may have damage that a scrub or a sweep is yet to list. A caller who wants to know that
-// the space is sound must ask this first, and then Damage. It does not block.
+// Unchecked reports whether the space may have damage that a scrub or a sweep is yet to list. A caller who wants to
+// know that the space is sound must ask this first, and then Damage. It does not block.
 func (s *Space) Unchecked() bool {
 	// Each of these is cleared only after the next has been set.
 	return s.store.newDamage.Load() || s.unchecked.Load() > 0 || len(s.damage.suspects(s.current.Load(), false)) > 0

@@ -102,7 +102,8 @@ func (v *version) read(key []byte, at location, buffer []byte) ([]byte, error) {
 			return buffer, nil
 		}
 		if errors.Is(mirrorErr, engine.ErrChecksum) && remains != nil {
-			if fillZeroedSectors(remains, buffer, int(at.offset)); at.holds(remains) {
+			fillZeroedSectors(remains, buffer, int(at.offset))
+			if at.holds(remains) {
 				return remains, nil
 			}
 		}
@@ -114,14 +115,17 @@ func (v *version) read(key []byte, at location, buffer []byte) ([]byte, error) {
 // sectorBytes is the least that a disk loses at once.
 const sectorBytes = 512
 
-// fillZeroedSectors copies from the mirror's bytes wherever a sector of the segment's has only zeros. Both start at an offset in their files.
+// fillZeroedSectors copies from the mirror's bytes wherever a sector of the segment's has only zeros. Both start at an
+// offset in their files.
 func fillZeroedSectors(remains, mirror []byte, offset int) {
 	for len(remains) > 0 {
 		n := min(len(remains), sectorBytes-offset%sectorBytes)
 		if len(bytes.TrimLeft(remains[:n], "\x00")) == 0 {
 			copy(remains[:n], mirror)
 		}
-		remains, mirror, offset = remains[n:], mirror[n:], offset+n
+		remains = remains[n:]
+		mirror = mirror[n:]
+		offset = offset + n
 	}
 }
 
@@ -175,7 +179,9 @@ func (w *window) covers(at location) bool {
 
 // reach moves the window over a location if need be, and returns the bytes there unchecked, or nil.
 func (w *window) reach(v *version, at location, backward bool) []byte {
-	into, same, length := int(at.offset)-w.offset, w.segment == at.segment, int(at.size)
+	into := int(at.offset) - w.offset
+	same := w.segment == at.segment
+	length := int(at.size)
 	if w.covers(at) {
 		return w.data[into : into+length]
 	}

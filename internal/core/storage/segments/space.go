@@ -55,7 +55,8 @@ type Space struct {
 func (s *Space) pin() *version {
 	for {
 		v := s.current.Load()
-		if v.readers.Add(1); s.current.Load() == v {
+		v.readers.Add(1)
+		if s.current.Load() == v {
 			return v
 		}
 		v.Close()
@@ -85,7 +86,8 @@ func (s *Space) Iterate(within engine.Range) (*Iterator, error) {
 	return v.Iterate(within)
 }
 
-// NewBuilder begins other contents for the space, and does not block. The builder never rests, since a snapshot's sender sets its pace.
+// NewBuilder begins other contents for the space, and does not block. The builder never rests, since a snapshot's
+// sender sets its pace.
 func (s *Space) NewBuilder() *Builder {
 	d := newDraft(emptyVersion(s), false, &engine.Job{})
 	d.damaged = map[uint64]bool{}
@@ -158,7 +160,8 @@ func (s *Space) commit(d *draft) error {
 	var err error
 	for _, number := range slices.Sorted(maps.Keys(old.segments)) {
 		if _, kept := d.next.segments[number]; !kept {
-			if s.deleted[number] = old.segments[number].file; old.segments[number].mirrored {
+			s.deleted[number] = old.segments[number].file
+			if old.segments[number].mirrored {
 				s.mirrorOf(number).keepOpen()
 			}
 			err = errors.Join(err, s.removeSegment(number, old.segments[number].mirrored))

@@ -73,19 +73,24 @@ func tuningFor(c engine.Config) tuning {
 	pageBytes := int(min(max(c.MemoryBytes/1024, 256), 18<<10))
 	return tuning{
 		pageBytes: pageBytes, pageRuns: max(pageBytes/1536, 3),
-		largeBytes: int(min(c.UnsavedBytes/8, 256<<10)), stepBytes: int(min(c.UnsavedBytes, 6<<20)), spareBytes: c.UnsavedBytes / 8,
+		largeBytes: int(min(c.UnsavedBytes/8, 256<<10)), stepBytes: int(min(c.UnsavedBytes, 6<<20)),
+		spareBytes: c.UnsavedBytes / 8,
 	}
 }
 
 // Open opens a store's folder, which may be empty. Damage does not make it fail, and makes it delete nothing.
 // It reads the manifests, and the segments only of a space that has lost both.
 func Open(c engine.Config) (*Store, error) {
-	st := &Store{fs: c.FS, dir: c.Dir, log: c.Log, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall, spaces: map[engine.SpaceID]*Space{}}
+	st := &Store{
+		fs: c.FS, dir: c.Dir, log: c.Log, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall,
+		spaces: map[engine.SpaceID]*Space{},
+	}
 	st.labelled, st.secret = c.Labelled, c.Secret
 	st.marks, st.gatherer = c.Marks, c.FS.Gatherer()
 	st.values = valuecache.New(c.MemoryBytes/valueShare, c.Secret)
 	st.cache.room = c.MemoryBytes - c.MemoryBytes/valueShare
-	if st.spare = c.Spare; st.spare == nil {
+	st.spare = c.Spare
+	if st.spare == nil {
 		st.spare = func() int64 { return math.MaxInt64 }
 	}
 	if st.wall == nil {
@@ -135,7 +140,8 @@ func (st *Store) load(names []string) map[engine.SpaceID][]string {
 	for _, name := range names {
 		var id engine.SpaceID
 		name = strings.TrimSuffix(name, mirrorSuffix)
-		if _, err := fmt.Sscanf(name, manifestName, &id); err != nil || name != fmt.Sprintf(manifestName, id) || st.spaces[id] != nil {
+		if _, err := fmt.Sscanf(name, manifestName, &id); err != nil || name != fmt.Sprintf(manifestName, id) ||
+			st.spaces[id] != nil {
 			continue
 		}
 		wrong[id] = st.Space(id).load(names)

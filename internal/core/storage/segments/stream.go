@@ -37,7 +37,9 @@ type stream struct {
 }
 
 func (s *stream) begin() error {
-	s.segment, s.size, s.sum = s.space.lastSegment.Add(1), 0, 0
+	s.segment = s.space.lastSegment.Add(1)
+	s.size = 0
+	s.sum = 0
 	s.coldBytes = 0
 	s.buffer = strides.Get().(*[strideBytes]byte)[:0]
 	for _, path := range s.space.segmentPaths(s.segment, s.mirrored) {
@@ -60,7 +62,9 @@ func (s *stream) append(data []byte) (location, error) {
 func (s *stream) write(data []byte) error {
 	for len(data) > 0 {
 		n := min(len(data), strideBytes-len(s.buffer))
-		s.buffer, s.size, data = append(s.buffer, data[:n]...), s.size+n, data[n:]
+		s.buffer = append(s.buffer, data[:n]...)
+		s.size = s.size + n
+		data = data[n:]
 		if len(s.buffer) == strideBytes {
 			if err := s.flush(); err != nil {
 				return err

@@ -96,7 +96,8 @@ func (v *version) fetch(h *handle) (block, error) {
 // peek returns a block for one who is passing through, and leaves the cache as it is. It may use and
 // replace the buffer. The handle may be nil.
 func (v *version) peek(h *handle, buffer *[]byte) (b block, err error) {
-	if b = h.resident(); b != nil || h == nil {
+	b = h.resident()
+	if b != nil || h == nil {
 		return b, nil
 	}
 	*buffer, err = v.read(nil, h.at, *buffer)

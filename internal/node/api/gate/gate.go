@@ -1,8 +1,8 @@
 // Package gate decides when work for a node's callers may run.
 //
 // There are a few slots, one fewer than the node has processors, and all work for callers is done in a [Turn] that
-// holds one. However many callers come, Go's scheduler then has only a few goroutines to run besides the core's.
-// A turn is timed and charged to its quota account, and a free slot goes to the account that has lately used least. Nobody
+// holds one. However many callers come, Go's scheduler then has only a few goroutines to run besides the core's. A turn
+// is timed and charged to its quota account, and a free slot goes to the account that has lately used least. Nobody
 // waits while there is a slot for them, and nothing has a price: whatever runs in a turn is paid for.
 //
 // CockroachDB's admission control is the model, both for the slots and for adding to them while processors are idle.
@@ -39,11 +39,13 @@ const (
 	// manyGoroutines is more than wait for a thread on a node that keeps up.
 	manyGoroutines = 16
 	lookPeriod     = 5 * time.Millisecond
-	// A turn may be inside gRPC or net/http, waiting for something that its caller controls. So unless it is Reading, it loses
-	// its slot after stuckTurn if threads are idle, and after longestTurn in any case. Its quota account is charged for all of the time.
+	// A turn may be inside gRPC or net/http, waiting for something that its caller controls. So unless it is Reading,
+	// it loses its slot after stuckTurn if threads are idle, and after longestTurn in any case. Its quota account is
+	// charged for all of the time.
 	stuckTurn   = 20 * time.Millisecond
 	longestTurn = 500 * time.Millisecond
-	// A read keeps its slot, which bounds its memory. But after stuckRead it is taken to be waiting for the disk, and to need no processor.
+	// A read keeps its slot, which bounds its memory. But after stuckRead it is taken to be waiting for the disk, and
+	// to need no processor.
 	stuckRead = 100 * time.Millisecond
 )
 
@@ -86,11 +88,14 @@ func New(usage *quota.Usage, processors, reads int) *Gate {
 }
 
 // Wide returns the gate of a process that has no core to keep a processor for, such as a gateway. It has so many slots
-// that a turn seldom waits, except in a flood. Go then shares the processors between the holders, so strangers may have half of them.
+// that a turn seldom waits, except in a flood. Go then shares the processors between the holders, so strangers may have
+// half of them.
 func Wide(usage *quota.Usage, processors int) *Gate {
 	const slotsPerProcessor = 8
 	g := New(usage, processors, slotsPerProcessor*processors)
-	g.slots, g.usual, g.wide = g.most, g.most, true
+	g.slots = g.most
+	g.usual = g.most
+	g.wide = true
 	g.queues[Stranger].most = g.most / 2
 	return g
 }
@@ -112,7 +117,8 @@ func (g *Gate) Holding(kind Kind) int {
 }
 
 // Overloaded reports whether reads have been arriving faster than they are served, for longer than a burst lasts, and
-// further ones of a quota account are waiting. One whose read was only delayed by the flood of others is not overloaded.
+// further ones of a quota account are waiting. One whose read was only delayed by the flood of others is not
+// overloaded.
 func (g *Gate) Overloaded(account quota.Account) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -169,9 +175,9 @@ func (g *Gate) head(q *queue) quota.Account {
 	return q.Peek()
 }
 
-// Begin waits for a slot, unless the turn has begun already. It reports false as soon as the caller has gone, and the work
-// must then be dropped. Nobody is charged for the memory of a closed connection, so none of its work may go on waiting:
-// a flood's is served last, and would pile up without limit.
+// Begin waits for a slot, unless the turn has begun already. It reports false as soon as the caller has gone, and the
+// work must then be dropped. Nobody is charged for the memory of a closed connection, so none of its work may go on
+// waiting: a flood's is served last, and would pile up without limit.
 //
 // If others wait, in the gate or in Go's scheduler, it then goes to the back of Go's queue with its slot. Without that,
 // callers who pass a slot from one to the next would keep a processor to themselves, since Go runs a goroutine that was
@@ -347,7 +353,8 @@ func (g *Gate) dispatch() {
 	for len(g.holders) < g.slots {
 		var next *queue
 		for _, kind := range [...]Kind{Reading, Serving, Stranger} { // Of equals, work that is under way goes first.
-			if q := &g.queues[kind]; q.waiting > 0 && q.holding < q.most && (next == nil || g.usage.Less(g.head(q), g.head(next))) {
+			if q := &g.queues[kind]; q.waiting > 0 && q.holding < q.most &&
+				(next == nil || g.usage.Less(g.head(q), g.head(next))) {
 				next = q
 			}
 		}
@@ -355,7 +362,8 @@ func (g *Gate) dispatch() {
 			return
 		}
 		t, _ := next.Pop(next.Next())
-		if next.waiting--; !t.abandoned {
+		next.waiting--
+		if !t.abandoned {
 			g.seat(t)
 			g.seated = append(g.seated, t)
 		}
@@ -407,14 +415,17 @@ func (g *Gate) watch() {
 	g.slots = max(g.slots, stuck+1)
 	g.dispatch()
 	g.backlog.Observe(g.queues[Reading].waiting, now)
-	if g.watching = g.queues[Serving].waiting+g.queues[Reading].waiting+g.queues[Stranger].waiting > 0; g.watching {
+	g.watching = g.queues[Serving].waiting+g.queues[Reading].waiting+g.queues[Stranger].waiting > 0
+	if g.watching {
 		g.watchSoon()
 	}
 }
 
 // busyGoroutines counts those that are running or ready to, besides the caller.
 func busyGoroutines() int {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	samples := []metrics.Sample{
+		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
+	}
 	metrics.Read(samples)
 	return int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - 1
 }

@@ -14,7 +14,8 @@ import (
 // readBytes is net/http's size too.
 const readBytes = 4 << 10
 
-// connection serves one request after another. It ignores the errors of setting deadlines, since the next read or write meets them too.
+// connection serves one request after another. It ignores the errors of setting deadlines, since the next read or write
+// meets them too.
 type connection struct {
 	server *Server
 	conn   Conn
@@ -75,7 +76,8 @@ func (c *connection) serve() (unread []byte) {
 
 // awaitRequest reports whether some bytes have come that are to be served.
 func (c *connection) awaitRequest(timeout time.Duration) bool {
-	if c.idle.Store(true); c.server.draining.Err() != nil {
+	c.idle.Store(true)
+	if c.server.draining.Err() != nil {
 		return false
 	}
 	_ = c.conn.SetReadDeadline(time.Now().Add(timeout))
@@ -92,7 +94,8 @@ func (c *connection) answer(request *http.Request) bool {
 	full, now := c.server.full, time.Now()
 	c.posted = request.Method == http.MethodPost
 	_ = c.conn.SetWriteDeadline(now.Add(full.WriteTimeout))
-	if c.body.left = int(request.ContentLength); c.body.left == 0 {
+	c.body.left = int(request.ContentLength)
+	if c.body.left == 0 {
 		c.watch.start()
 	} else {
 		_ = c.conn.SetReadDeadline(now.Add(full.ReadTimeout))

@@ -1,11 +1,12 @@
 // Package lean serves the commonest requests of HTTP/1.1 in front of a net/http server, with that server's own handler.
 //
-// For each request net/http starts a goroutine that reads on, to notice a caller who hangs up, and then interrupts it and
-// waits for it. On a virtual machine those wake-ups cost more than the request does. Here a request stays on its connection's
-// goroutine, and the watch for a hang-up starts only if the answer is slow to come.
+// For each request net/http starts a goroutine that reads on, to notice a caller who hangs up, and then interrupts it
+// and waits for it. On a virtual machine those wake-ups cost more than the request does. Here a request stays on its
+// connection's goroutine, and the watch for a hang-up starts only if the answer is slow to come.
 //
-// Requests are still parsed by net/http. A connection that sends anything unusual is passed to the server for good, with
-// the bytes that were read from it, so this package refuses nothing and needs to know only the plainest form of the protocol.
+// Requests are still parsed by net/http. A connection that sends anything unusual is passed to the server for good,
+// with the bytes that were read from it, so this package refuses nothing and needs to know only the plainest form of
+// the protocol.
 package lean
 
 import (
@@ -36,8 +37,9 @@ type Server struct {
 	open sync.WaitGroup
 }
 
-// New returns a server for the paths that start with prefix. It takes its handler, ConnContext, ErrorLog and four timeouts from full,
-// which must have them all. Under those paths the handler must set the type and the length of every body.
+// New returns a server for the paths that start with prefix. It takes its handler, ConnContext, ErrorLog and four
+// timeouts from full, which must have them all. Under those paths the handler must set the type and the length of every
+// body.
 func New(full *http.Server, prefix string) *Server {
 	s := &Server{full: full, prefix: prefix}
 	s.draining, s.drain = context.WithCancel(context.Background())
@@ -78,7 +80,8 @@ func (s *Server) start(conn Conn, l *listener) {
 	})
 }
 
-// Shutdown is [http.Server.Shutdown], for both servers. If the context ends first, it closes the connections that were not passed on.
+// Shutdown is [http.Server.Shutdown], for both servers. If the context ends first, it closes the connections that were
+// not passed on.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mu.Lock()
 	s.drain()

@@ -21,7 +21,8 @@ type headReader struct {
 
 var headReaders = sync.Pool{New: func() any { return &headReader{buffered: bufio.NewReaderSize(nil, readBytes)} }}
 
-// parse returns the request that some bytes begin with, and the length of its head. It returns nil unless the head is whole and plain.
+// parse returns the request that some bytes begin with, and the length of its head. It returns nil unless the head is
+// whole and plain.
 func parse(arrived []byte, prefix string) (_ *http.Request, headBytes int) {
 	const blankLine = "\r\n\r\n"
 	end := bytes.Index(arrived, []byte(blankLine))
@@ -41,7 +42,8 @@ func parse(arrived []byte, prefix string) (_ *http.Request, headBytes int) {
 	return request, headBytes
 }
 
-// plain reports whether net/http would do no more with a request than give it to the handler, and then wait for the next.
+// plain reports whether net/http would do no more with a request than give it to the handler, and then wait for the
+// next.
 func plain(r *http.Request, prefix string) bool {
 	switch r.Method {
 	case http.MethodGet, http.MethodPut, http.MethodPost, http.MethodPatch, http.MethodDelete:
@@ -53,6 +55,7 @@ func plain(r *http.Request, prefix string) bool {
 			return false
 		}
 	}
-	return r.Proto == "HTTP/1.1" && strings.HasPrefix(r.RequestURI, prefix) && r.Host != "" && httpguts.ValidHostHeader(r.Host) &&
+	return r.Proto == "HTTP/1.1" && strings.HasPrefix(r.RequestURI, prefix) && r.Host != "" &&
+		httpguts.ValidHostHeader(r.Host) &&
 		!r.Close && r.TransferEncoding == nil && r.ContentLength <= largestBody
 }

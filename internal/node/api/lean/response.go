@@ -8,12 +8,14 @@ import (
 	"time"
 )
 
-// writeBytes has room for most answers, which then leave in one system call. A connection has such a buffer only while it writes.
+// writeBytes has room for most answers, which then leave in one system call. A connection has such a buffer only while
+// it writes.
 const writeBytes = 16 << 10
 
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
 
-// response is the [http.ResponseWriter] of the request being served. A failed write fails all later ones, so only the last is checked.
+// response is the [http.ResponseWriter] of the request being served. A failed write fails all later ones, so only the
+// last is checked.
 type response struct {
 	of     *connection
 	header http.Header

@@ -8,8 +8,8 @@ import (
 // WatchDelay is how long a request is served before a hang-up can be noticed. Nearly all are answered sooner.
 const WatchDelay = 25 * time.Millisecond
 
-// watch reads on behind a request that is slow to be answered, and ends the connection's context if its caller has hung up.
-// Between start and stop the connection's reader is the watch's.
+// watch reads on behind a request that is slow to be answered, and ends the connection's context if its caller has hung
+// up. Between start and stop the connection's reader is the watch's.
 type watch struct {
 	of      *connection
 	timer   *time.Timer
@@ -53,7 +53,8 @@ func (w *watch) stop() {
 	if !w.started {
 		return
 	}
-	if w.started = false; w.timer.Stop() {
+	w.started = false
+	if w.timer.Stop() {
 		w.ended.Done()
 		return
 	}

@@ -23,14 +23,16 @@ const (
 	firstRoom = 8 << 10
 )
 
-// screen refuses a request with a large body if its path alone shows that the caller may not make it. The body is then not decoded.
+// screen refuses a request with a large body if its path alone shows that the caller may not make it. The body is then
+// not decoded.
 func (in *input) screen(route *route) {
 	if length := in.http.ContentLength; 0 <= length && length < firstRoom {
 		return
 	}
 	// An input that is already refused reads no body.
 	head := route.request(&input{http: in.http, refusal: errNotRead})
-	if in.refuse(auth.Authorize(in.caller, head)); in.refusal != nil {
+	in.refuse(auth.Authorize(in.caller, head))
+	if in.refusal != nil {
 		in.discard()
 	}
 }
@@ -74,7 +76,8 @@ func (in *input) read(size int) []byte {
 			body = append(make([]byte, 0, min(size+1, 2*cap(body))), body...)
 		}
 		n, err := in.http.Body.Read(body[len(body):cap(body)])
-		if body = body[:len(body)+n]; errors.Is(err, io.EOF) {
+		body = body[:len(body)+n]
+		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			in.refuse(validate.Invalid("the body did not arrive whole within %v", limits.TransferTime))
@@ -115,13 +118,14 @@ func (in *input) decodeObject(body []byte, into any) {
 	} else if body[0] != '{' || err == nil && decoder.InputOffset() != int64(len(body)) {
 		in.refuse(validate.Invalid("the body must be one JSON object"))
 	} else if err != nil {
-		in.refuse(validate.Invalid("the body is not as /openapi.json has it: %.200s", strings.TrimPrefix(err.Error(), "json: ")))
+		in.refuse(validate.Invalid("the body is not as /openapi.json has it: %.200s",
+			strings.TrimPrefix(err.Error(), "json: ")))
 	}
 }
 
-// decodeValue reads the next value. It takes an object apart itself, because package json would keep only the last value of a field
-// that is given twice. That would drop a condition, or a whole put. An unknown field is refused too, since a misspelt "dry_run"
-// must not start a failover.
+// decodeValue reads the next value. It takes an object apart itself, because package json would keep only the last
+// value of a field that is given twice. That would drop a condition, or a whole put. An unknown field is refused too,
+// since a misspelt "dry_run" must not start a failover.
 func decodeValue(decoder *json.Decoder, into reflect.Value) error {
 	if items, is := into.Addr().Interface().(array); is {
 		return items.decode(decoder)
@@ -167,7 +171,8 @@ func fieldNamed(object reflect.Type, name string) int {
 	return -1
 }
 
-// array reads its items one by one. If package json read it whole, the array's own levels would count towards a document's depth.
+// array reads its items one by one. If package json read it whole, the array's own levels would count towards a
+// document's depth.
 type array interface{ decode(*json.Decoder) error }
 
 // decodeArray decodes a JSON array, giving up at the first item too many.

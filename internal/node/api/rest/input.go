@@ -76,7 +76,8 @@ func (in *input) parseQuery() {
 		return
 	}
 	var err error
-	if in.query, err = url.ParseQuery(in.http.URL.RawQuery); err != nil {
+	in.query, err = url.ParseQuery(in.http.URL.RawQuery)
+	if err != nil {
 		in.refuse(validate.Invalid("the query cannot be read: %v", err))
 	}
 }
@@ -94,6 +95,15 @@ func (in *input) condition(p *parameter) string {
 		in.refuse(validate.Invalid("%s is empty; give it a value or leave it out", p.Name))
 	}
 	return value
+}
+
+// dropIfEmpty has parameters of the query that were given no value count as absent.
+func (in *input) dropIfEmpty(parameters ...*parameter) {
+	for _, p := range parameters {
+		if in.text(p) == "" {
+			delete(in.query, p.Name)
+		}
+	}
 }
 
 // is reports whether a parameter that has only one value was given.

@@ -69,7 +69,9 @@ func describeRefusals(schemas huma.Registry) map[string]*huma.Response {
 	}
 	refusals := map[string]*huma.Response{}
 	for status, codes := range names {
-		refusals[strconv.Itoa(status)] = &huma.Response{Description: strings.Join(codes, ", "), Content: map[string]*huma.MediaType{problemType: {Schema: schema}}}
+		refusals[strconv.Itoa(status)] = &huma.Response{
+			Description: strings.Join(codes, ", "), Content: map[string]*huma.MediaType{problemType: {Schema: schema}},
+		}
 	}
 	return refusals
 }

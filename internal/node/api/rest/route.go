@@ -63,12 +63,16 @@ const (
 var (
 	tenantParameter = inPath("tenant", "The tenant's name.", nameSchema("acme"))
 	limitParameter  = inQuery("limit", "The most items in the page. Any page may be short; only a null `next` marks the end.",
-		&huma.Schema{Type: "integer", Minimum: new(1.0), Maximum: new(float64(limits.PageItems)), Default: limits.DefaultPageItems})
+		&huma.Schema{
+			Type: "integer", Minimum: new(1.0), Maximum: new(float64(limits.PageItems)), Default: limits.DefaultPageItems,
+		})
 	cursorParameter = inQuery("cursor", "The `next` of the page before.", textSchema(limits.OpaqueBytes))
 	// placeParameter is the cursor of a list that goes by number.
-	placeParameter = inQuery("cursor", cursorParameter.Description, &huma.Schema{Type: "string", Pattern: placePattern.String()})
-	markParameter  = inQuery("mark", "The last page's `mark`, in place of `after`. It is refused if that entry was lost or cut off.", textSchema(limits.OpaqueBytes))
-	waitParameter  = inQuery("wait", "How long to wait for a token or a log entry, such as `5s`. More than 30 s counts as 30 s.",
+	placeParameter = inQuery("cursor", cursorParameter.Description, &huma.Schema{
+		Type: "string", Pattern: placePattern.String(),
+	})
+	markParameter = inQuery("mark", "The last page's `mark`, in place of `after`. It is refused if that entry was lost or cut off.", textSchema(limits.OpaqueBytes))
+	waitParameter = inQuery("wait", "How long to wait for a token or a log entry, such as `5s`. More than 30 s counts as 30 s.",
 		&huma.Schema{Type: "string", Pattern: waitPattern.String()})
 	farParameter   = inQuery("far", "Give the other region's answer, asked for over the link. It is `unavailable` during a cut.", &huma.Schema{Type: "boolean"})
 	afterParameter = inHeader("Homeport-After", "Read at or after this token. Waits 1 s unless `wait` says otherwise.",
@@ -141,7 +145,9 @@ func shortList(path, id, summary string, request *pb.Request, response proto.Mes
 		},
 		answer: func(w http.ResponseWriter, in *input, response *pb.Response) {
 			list := response.Message().ProtoReflect().Get(items).List()
-			in.window().respond(w, list.Len(), func(b []byte, i int) []byte { return appendMessage(b, list.Get(i).Message()) })
+			in.window().respond(w, list.Len(), func(b []byte, i int) []byte {
+				return appendMessage(b, list.Get(i).Message())
+			})
 		},
 	}
 }

@@ -14,8 +14,10 @@ import (
 )
 
 var (
-	shardsParameter     = inQuery("shards", "Include every shard's own status.", &huma.Schema{Type: "boolean"})
-	shardParameter      = inQuery("shard", "Only this shard, with a digest for each of its tenants.", &huma.Schema{Type: "integer", Format: "int32", Minimum: new(0.0)})
+	shardsParameter = inQuery("shards", "Include every shard's own status.", &huma.Schema{Type: "boolean"})
+	shardParameter  = inQuery("shard", "Only this shard, with a digest for each of its tenants.", &huma.Schema{
+		Type: "integer", Format: "int32", Minimum: new(0.0),
+	})
 	nodeParameter       = inPath("name", "The node's name.", nameSchema("east-3"))
 	credentialParameter = inPath("name", "The credential's name.", nameSchema("checkout"))
 )
@@ -25,32 +27,38 @@ func adminRoutes() []*route {
 		method: "GET", path: "/v1/status", id: "getStatus", summary: "The state of this region. Answered in every state.",
 		parameters: []*parameter{shardsParameter}, gives: ok(message(&pb.StatusResponse{})), request: getStatus,
 	}), {
-		method: "GET", path: "/v1/digest", id: "getDigest", summary: "Scan the records, ownership, settings and ledger. Converged regions agree.",
+		method: "GET", path: "/v1/digest", id: "getDigest",
+		summary:    "Scan the records, ownership, settings and ledger. Converged regions agree.",
 		parameters: []*parameter{shardParameter}, gives: ok(message(&pb.DigestResponse{})), request: getDigest,
 	}, {
 		method: "GET", path: "/v1/routes", id: "getRoutes", summary: "Where this region keeps each shard.",
 		gives: ok(message(&pb.RoutesResponse{})), request: getRoutes,
 	}, {
-		method: "PUT", path: "/v1/credentials/{name}", id: "putCredential", summary: "Make a credential, or give one a new secret in place of the old.",
+		method: "PUT", path: "/v1/credentials/{name}", id: "putCredential",
+		summary:    "Make a credential, or give one a new secret in place of the old.",
 		parameters: []*parameter{credentialParameter}, takes: credentialToPut{}, gives: ok(goType(secret{})),
 		request: putCredential, answer: answerSecret,
 	}, {
-		method: "DELETE", path: "/v1/credentials/{name}", id: "revokeCredential", summary: "Revoke a credential. Its name cannot be used again.",
+		method: "DELETE", path: "/v1/credentials/{name}", id: "revokeCredential",
+		summary:    "Revoke a credential. Its name cannot be used again.",
 		parameters: []*parameter{credentialParameter}, gives: ok(message(&pb.Done{})), request: revokeCredential,
 	}, {
 		method: "GET", path: "/v1/audit", id: "listAudit", summary: "List operators' actions in this region.",
-		parameters: []*parameter{limitParameter, cursorParameter}, gives: ok(message(&pb.ListAuditResponse{})), request: listAudit,
+		parameters: []*parameter{limitParameter, cursorParameter}, gives: ok(message(&pb.ListAuditResponse{})),
+		request: listAudit,
 	},
 		shortList("/v1/credentials", "listCredentials", "List credentials, without their secrets.",
-			&pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}}, &pb.ListCredentialsResponse{}),
+			&pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}},
+			&pb.ListCredentialsResponse{}),
 		orRemote(shortList("/v1/nodes", "listNodes", "List this region's nodes.",
 			&pb.Request{Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}}, &pb.ListNodesResponse{})),
 		changeNode("add", "Let a new node join this region.", nodeToAdd{}),
 		changeNode("drain", "Move a node's copies to the others.", nil),
 		changeNode("remove", "Take a node out of this region.", nil),
 		{
-			method: "POST", path: "/v1/upgrade/finish", id: "finishUpgrade", summary: "Raise the cluster's feature level to that of its binaries. There is no going back.",
-			gives: ok(message(&pb.Done{})), request: finishUpgrade,
+			method: "POST", path: "/v1/upgrade/finish", id: "finishUpgrade",
+			summary: "Raise the cluster's feature level to that of its binaries. There is no going back.",
+			gives:   ok(message(&pb.Done{})), request: finishUpgrade,
 		},
 	}
 }
@@ -88,7 +96,11 @@ func changeNode(change, summary string, takes any) *route {
 			if takes != nil {
 				in.decode(smallBody, &body)
 			}
-			return &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: &pb.ChangeNodeRequest{Name: in.text(nodeParameter), Change: change, Peer: body.Peer}}}
+			return &pb.Request{
+				Body: &pb.Request_ChangeNode{
+					ChangeNode: &pb.ChangeNodeRequest{Name: in.text(nodeParameter), Change: change, Peer: body.Peer},
+				},
+			}
 		},
 	}
 }
@@ -101,8 +113,15 @@ type credentialToPut struct {
 
 func (credentialToPut) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 	s.OneOf = []*huma.Schema{
-		{Properties: map[string]*huma.Schema{"role": enumSchema(auth.Tenant), "tenant": nameSchema("acme")}, Required: []string{"tenant"}},
-		{Properties: map[string]*huma.Schema{"role": enumSchema(auth.Admin, auth.Application, auth.Reader), "tenant": {Enum: []any{nil, ""}}}},
+		{
+			Properties: map[string]*huma.Schema{"role": enumSchema(auth.Tenant), "tenant": nameSchema("acme")},
+			Required:   []string{"tenant"},
+		},
+		{
+			Properties: map[string]*huma.Schema{
+				"role": enumSchema(auth.Admin, auth.Application, auth.Reader), "tenant": {Enum: []any{nil, ""}},
+			},
+		},
 	}
 	return s
 }
@@ -133,9 +152,13 @@ func answerSecret(w http.ResponseWriter, in *input, response *pb.Response) {
 }
 
 func revokeCredential(in *input) *pb.Request {
-	return &pb.Request{Body: &pb.Request_RevokeCredential{RevokeCredential: &pb.RevokeCredentialRequest{Name: in.text(credentialParameter)}}}
+	return &pb.Request{
+		Body: &pb.Request_RevokeCredential{RevokeCredential: &pb.RevokeCredentialRequest{Name: in.text(credentialParameter)}},
+	}
 }
 
 func listAudit(in *input) *pb.Request {
-	return &pb.Request{Body: &pb.Request_ListAudit{ListAudit: &pb.ListAuditRequest{Cursor: in.text(cursorParameter), Limit: in.limit()}}}
+	return &pb.Request{
+		Body: &pb.Request_ListAudit{ListAudit: &pb.ListAuditRequest{Cursor: in.text(cursorParameter), Limit: in.limit()}},
+	}
 }

@@ -37,6 +37,7 @@ func changesRoute() *route {
 }
 
 func readChanges(in *input) *pb.Request {
+	in.dropIfEmpty(feedWaitParameter, feedLimitParameter)
 	q := &pb.ChangesRequest{
 		Cursor: in.text(feedCursorParameter), Tenant: in.text(feedTenantParameter),
 		WaitMs: in.waitMs(), Limit: in.limit(),

@@ -24,16 +24,28 @@ var (
 
 	idempotencyParameter = inHeader("Idempotency-Key", "A repeat returns the first answer and writes nothing.",
 		&huma.Schema{Type: "string", MinLength: new(1), MaxLength: new(limits.IdempotencyKeyBytes)})
-	// needlessKeyParameter is for a request that takes effect once by its nature. Any other would be made again, so it refuses a key.
-	needlessKeyParameter = inHeader("Idempotency-Key", "Not needed: a repeat of this request writes nothing, whatever its key.", idempotencyParameter.Schema)
-	creationKeyParameter = inHeader("Idempotency-Key", "If a takeover undoes the creation, only a repeat with the same key gives the same tenant again.", idempotencyParameter.Schema)
-	quotaKeyParameter    = inHeader("Idempotency-Key", "A repeat with the same max_bytes changes nothing, and is answered with the tenant as it then is.", idempotencyParameter.Schema)
-	epochParameter       = inHeader("Homeport-Epoch", "Write only under this epoch.", &huma.Schema{Type: "integer", Format: "int64", Minimum: new(0.0)})
-	durabilityParameter  = inHeader("Homeport-Durability", "Answer only once the other region has the write too.", enumSchema("both"))
-	ifMatchParameter     = inHeader("If-Match", "Only if the record has this ETag, or exists at all if it is `*`.", &huma.Schema{Type: "string", Pattern: "^[^,]+$"})
-	ifSameParameter      = inHeader("If-Match", "Answer 412 unless the record has one of these ETags.", &huma.Schema{Type: "string"})
-	ifAbsentParameter    = inHeader("If-None-Match", "Only if the record does not exist.", enumSchema("*"))
-	ifChangedParameter   = inHeader("If-None-Match", "Answer 304 if the record has one of these ETags.", &huma.Schema{Type: "string"})
+	// needlessKeyParameter is for a request that takes effect once by its nature. Any other would be made again, so it
+	// refuses a key.
+	needlessKeyParameter = inHeader("Idempotency-Key",
+		"Not needed: a repeat of this request writes nothing, whatever its key.", idempotencyParameter.Schema)
+	creationKeyParameter = inHeader("Idempotency-Key",
+		"If a takeover undoes the creation, only a repeat with the same key gives the same tenant again.",
+		idempotencyParameter.Schema)
+	quotaKeyParameter = inHeader("Idempotency-Key",
+		"A repeat with the same max_bytes changes nothing, and is answered with the tenant as it then is.",
+		idempotencyParameter.Schema)
+	epochParameter = inHeader("Homeport-Epoch", "Write only under this epoch.", &huma.Schema{
+		Type: "integer", Format: "int64", Minimum: new(0.0),
+	})
+	durabilityParameter = inHeader("Homeport-Durability", "Answer only once the other region has the write too.",
+		enumSchema("both"))
+	ifMatchParameter = inHeader("If-Match", "Only if the record has this ETag, or exists at all if it is `*`.",
+		&huma.Schema{Type: "string", Pattern: "^[^,]+$"})
+	ifSameParameter = inHeader("If-Match", "Answer 412 unless the record has one of these ETags.",
+		&huma.Schema{Type: "string"})
+	ifAbsentParameter  = inHeader("If-None-Match", "Only if the record does not exist.", enumSchema("*"))
+	ifChangedParameter = inHeader("If-None-Match", "Answer 304 if the record has one of these ETags.",
+		&huma.Schema{Type: "string"})
 
 	commitParameters = []*parameter{tenantParameter, idempotencyParameter, epochParameter, durabilityParameter}
 	recordParameters = slices.Concat(commitParameters, []*parameter{keyParameter, ifMatchParameter, ifAbsentParameter})
@@ -50,10 +62,13 @@ func dataRoutes() []*route {
 		request: createTenant, answer: answerCreation,
 	}, orRemote(&route{
 		method: "GET", path: tenant, id: "getTenant", summary: "Read a tenant, as this region knows it.",
-		parameters: []*parameter{tenantParameter, afterParameter, waitParameter}, gives: ok(message(&pb.Tenant{})), request: getTenant,
+		parameters: []*parameter{tenantParameter, afterParameter, waitParameter}, gives: ok(message(&pb.Tenant{})),
+		request: getTenant,
 	}), deleteTenantRoute(tenant), {
-		method: "PUT", path: tenant + "/quota", id: "setQuota", summary: "Limit the bytes that a tenant may hold, or lift its limit.",
-		parameters: []*parameter{tenantParameter, quotaKeyParameter}, takes: newQuota{}, gives: ok(message(&pb.Tenant{})), request: setQuota,
+		method: "PUT", path: tenant + "/quota", id: "setQuota",
+		summary:    "Limit the bytes that a tenant may hold, or lift its limit.",
+		parameters: []*parameter{tenantParameter, quotaKeyParameter}, takes: newQuota{},
+		gives: ok(message(&pb.Tenant{})), request: setQuota,
 	}, {
 		method: "GET", path: "/v1/tenants", id: "listTenants", summary: "List tenants.",
 		parameters: []*parameter{ownerParameter, deletedParameter, limitParameter, cursorParameter},
@@ -62,7 +77,8 @@ func dataRoutes() []*route {
 		method: "PUT", path: record, id: "putRecord", summary: "Save a JSON document of up to 1 MiB.",
 		parameters: recordParameters, takes: json.RawMessage{}, gives: saved, request: putRecord, answer: answerCommit,
 	}, {
-		method: "PATCH", path: record, id: "mergeRecord", summary: "Apply a JSON Merge Patch (RFC 7396) to a record that exists.",
+		method: "PATCH", path: record, id: "mergeRecord",
+		summary:    "Apply a JSON Merge Patch (RFC 7396) to a record that exists.",
 		parameters: recordParameters, takes: json.RawMessage{}, gives: saved, request: mergeRecord, answer: answerCommit,
 	}, {
 		method: "DELETE", path: record, id: "deleteRecord", summary: "Delete a record, whether or not it exists.",
@@ -72,13 +88,19 @@ func dataRoutes() []*route {
 		parameters: commitParameters, takes: commit{}, gives: saved, request: postCommit, answer: answerCommit,
 	}, {
 		method: "GET", path: record, id: "getRecord", summary: "Read the bytes that were saved.",
-		parameters: []*parameter{tenantParameter, keyParameter, afterParameter, waitParameter, ifSameParameter, ifChangedParameter},
-		gives:      map[int]shape{http.StatusOK: withHeaders(anyDocument, "ETag", tokenHeader, epochHeader, seqHeader, unconfirmedHeader, answeredByHeader), http.StatusNotModified: nothing},
-		request:    getRecord, answer: answerRecord,
+		parameters: []*parameter{
+			tenantParameter, keyParameter, afterParameter, waitParameter, ifSameParameter, ifChangedParameter,
+		},
+		gives: map[int]shape{
+			http.StatusOK: withHeaders(anyDocument, "ETag", tokenHeader, epochHeader, seqHeader, unconfirmedHeader, answeredByHeader), http.StatusNotModified: nothing,
+		},
+		request: getRecord, answer: answerRecord,
 	}, {
-		method: "GET", path: tenant + "/records", id: "listRecords", summary: "List records in key order. A page shows one prefix of the tenant's order.",
+		method: "GET", path: tenant + "/records", id: "listRecords",
+		summary:    "List records in key order. A page shows one prefix of the tenant's order.",
 		parameters: listParameters,
-		gives:      ok(withHeaders(message(&pb.ListResponse{}), tokenHeader, unconfirmedHeader, answeredByHeader)), request: listRecords, answer: answerRecords,
+		gives:      ok(withHeaders(message(&pb.ListResponse{}), tokenHeader, unconfirmedHeader, answeredByHeader)),
+		request:    listRecords, answer: answerRecords,
 	}, readsRoute()}
 }
 
@@ -90,7 +112,8 @@ func createTenant(in *input) *pb.Request {
 	var body tenantToCreate
 	in.decode(smallBody, &body)
 	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{
-		Tenant: in.text(tenantParameter), Home: in.region("home", body.Home), IdempotencyKey: in.condition(creationKeyParameter)}}}
+		Tenant: in.text(tenantParameter), Home: in.region("home", body.Home),
+		IdempotencyKey: in.condition(creationKeyParameter)}}}
 }
 
 func answerCreation(w http.ResponseWriter, _ *input, response *pb.Response) {
@@ -153,7 +176,9 @@ func deleteRecord(in *input) *pb.Request { return writeRecord(in, nil) }
 func writeRecord(in *input, document []byte) *pb.Request {
 	etag := in.condition(ifMatchParameter)
 	in.refuse(validate.That(!strings.Contains(etag, ","), "If-Match on a write takes one ETag"))
-	return commitOf(in, &pb.Op{Key: in.text(keyParameter), Value: document, IfMatch: unquoteETag(etag), IfAbsent: in.is(ifAbsentParameter, "*")})
+	return commitOf(in, &pb.Op{
+		Key: in.text(keyParameter), Value: document, IfMatch: unquoteETag(etag), IfAbsent: in.is(ifAbsentParameter, "*"),
+	})
 }
 
 type commit struct {
@@ -213,7 +238,8 @@ func getRecord(in *input) *pb.Request {
 	in.etags(ifSameParameter)
 	in.etags(ifChangedParameter)
 	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
-		Tenant: in.text(tenantParameter), Key: in.text(keyParameter), After: in.condition(afterParameter), WaitMs: in.waitMs()}}}
+		Tenant: in.text(tenantParameter), Key: in.text(keyParameter), After: in.condition(afterParameter),
+		WaitMs: in.waitMs()}}}
 }
 
 func answerRecord(w http.ResponseWriter, in *input, response *pb.Response) {
@@ -239,7 +265,8 @@ func showPrefix(header http.Header, token string, epoch, seq uint64) {
 
 func listRecords(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{
-		Tenant: in.text(tenantParameter), Prefix: in.text(prefixParameter), Cursor: in.text(cursorParameter), Limit: in.limit(),
+		Tenant: in.text(tenantParameter), Prefix: in.text(prefixParameter), Cursor: in.text(cursorParameter),
+		Limit: in.limit(),
 		Start: in.text(startParameter), End: in.text(endParameter), Reverse: in.boolean(reverseParameter),
 		After: in.condition(afterParameter), WaitMs: in.waitMs()}}}
 }

@@ -10,7 +10,7 @@ import (
 
 var (
 	deletionKeyParameter = inHeader("Idempotency-Key",
-		"A repeat in the same region gets the first operation, and deletes no later tenant of the name.",
+		"A repeat, in either region, deletes no later tenant of the name.",
 		idempotencyParameter.Schema)
 	deletedParameter = inQuery("deleted",
 		"List the last deleted tenant of each name instead, with its last epoch.", &huma.Schema{Type: "boolean"})

@@ -14,8 +14,10 @@ import (
 var (
 	idParameter           = inPath("id", "The id, as an earlier answer gave it.", idSchema())
 	tenantFilterParameter = inQuery("tenant", "Only this tenant's writes.", prefixParameter.Schema)
-	stateParameter        = inQuery("state", "Only writes in this state.", enumSchema("open", "replayed", "discarded", "superseded", ""))
-	kindParameter         = inQuery("kind", "List writes, which is the default, or creations of tenants, or both.", enumSchema(pb.KindWrite, pb.KindCreation, pb.KindAny, ""))
+	stateParameter        = inQuery("state", "Only writes in this state.",
+		enumSchema("open", "replayed", "discarded", "superseded", ""))
+	kindParameter = inQuery("kind", "List writes, which is the default, or creations of tenants, or both.",
+		enumSchema(pb.KindWrite, pb.KindCreation, pb.KindAny, ""))
 )
 
 func ownershipRoutes() []*route {
@@ -24,20 +26,25 @@ func ownershipRoutes() []*route {
 		method: "POST", path: "/v1/moves", id: "move", summary: "Move tenants to a new home. Send it to their owner.",
 		takes: move{}, gives: started, request: postMove,
 	}, {
-		method: "POST", path: "/v1/failovers", id: "failover", summary: "Take over from a region that is down. Send it to the survivor.",
-		takes: failover{}, gives: map[int]shape{http.StatusOK: message(&pb.FailoverPlan{}), http.StatusAccepted: message(&pb.Operation{})},
+		method: "POST", path: "/v1/failovers", id: "failover",
+		summary: "Take over from a region that is down. Send it to the survivor.",
+		takes:   failover{},
+		gives:   map[int]shape{http.StatusOK: message(&pb.FailoverPlan{}), http.StatusAccepted: message(&pb.Operation{})},
 		request: postFailover, answer: answerFailover,
 	}, {
-		method: "POST", path: "/v1/failbacks", id: "failback", summary: "Move a region's tenants home. Send it to their owner.",
-		takes: failback{}, gives: started, request: postFailback,
+		method: "POST", path: "/v1/failbacks", id: "failback",
+		summary: "Move a region's tenants home. Send it to their owner.",
+		takes:   failback{}, gives: started, request: postFailback,
 	}, {
 		method: "POST", path: "/v1/init", id: "init", summary: "Found a new cluster. Once one exists this changes nothing.",
 		gives: ok(message(&pb.InitResponse{})), request: postInit,
 	}, {
-		method: "POST", path: "/v1/vouch", id: "vouch", summary: "Let a waiting region or waiting disks go on, on the operator's word.",
-		takes: vouch{}, gives: ok(message(&pb.Done{})), request: postVouch,
+		method: "POST", path: "/v1/vouch", id: "vouch",
+		summary: "Let a waiting region or waiting disks go on, on the operator's word.",
+		takes:   vouch{}, gives: ok(message(&pb.Done{})), request: postVouch,
 	}, {
-		method: "GET", path: "/v1/operations/{id}", id: "getOperation", summary: "Follow a move, a failover, a failback or a replay.",
+		method: "GET", path: "/v1/operations/{id}", id: "getOperation",
+		summary:    "Follow a move, a failover, a failback or a replay.",
 		parameters: []*parameter{idParameter}, gives: ok(message(&pb.Operation{})), request: getOperation,
 	}, {
 		method: "GET", path: "/v1/stranded", id: "listStranded", summary: "List the ledger of stranded writes.",
@@ -45,21 +52,29 @@ func ownershipRoutes() []*route {
 		gives:      ok(message(&pb.ListStrandedResponse{})), request: listStranded,
 	}, {
 		method: "POST", path: "/v1/stranded/{id}/replay", id: "replay", summary: "Make a stranded write again, once.",
-		parameters: []*parameter{idParameter, needlessKeyParameter}, takes: replay{}, gives: ok(message(&pb.StrandedWrite{})), request: postReplay,
+		parameters: []*parameter{idParameter, needlessKeyParameter}, takes: replay{},
+		gives: ok(message(&pb.StrandedWrite{})), request: postReplay,
 	}, {
-		method: "POST", path: "/v1/stranded/{id}/discard", id: "discard", summary: "Close a stranded write without making it.",
-		parameters: []*parameter{idParameter, needlessKeyParameter}, gives: ok(message(&pb.StrandedWrite{})), request: postDiscard,
+		method: "POST", path: "/v1/stranded/{id}/discard", id: "discard",
+		summary:    "Close a stranded write without making it.",
+		parameters: []*parameter{idParameter, needlessKeyParameter}, gives: ok(message(&pb.StrandedWrite{})),
+		request: postDiscard,
 	}, {
-		method: "POST", path: "/v1/losses/clear", id: "clearLosses", summary: "End the alarm for possible losses that have been looked into.",
-		takes: clearLosses{}, gives: ok(message(&pb.Done{})), request: postClearLosses,
+		method: "POST", path: "/v1/losses/clear", id: "clearLosses",
+		summary: "End the alarm for possible losses that have been looked into.",
+		takes:   clearLosses{}, gives: ok(message(&pb.Done{})), request: postClearLosses,
 	}, {
-		method: "GET", path: "/v1/losses", id: "listLosses", summary: "List the times at which acknowledged writes may have been lost.",
-		parameters: []*parameter{limitParameter, placeParameter}, gives: ok(message(&pb.ListLossesResponse{})), request: listLosses,
+		method: "GET", path: "/v1/losses", id: "listLosses",
+		summary:    "List the times at which acknowledged writes may have been lost.",
+		parameters: []*parameter{limitParameter, placeParameter}, gives: ok(message(&pb.ListLossesResponse{})),
+		request: listLosses,
 	},
 		shortList("/v1/operations", "listOperations", "List this region's recent operations.",
-			&pb.Request{Body: &pb.Request_ListOperations{ListOperations: &pb.ListOperationsRequest{}}}, &pb.ListOperationsResponse{}),
+			&pb.Request{Body: &pb.Request_ListOperations{ListOperations: &pb.ListOperationsRequest{}}},
+			&pb.ListOperationsResponse{}),
 		shortList("/v1/takeovers", "listTakeovers", "List takeovers and what each left behind.",
-			&pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}}, &pb.ListTakeoversResponse{}),
+			&pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}},
+			&pb.ListTakeoversResponse{}),
 	}
 }
 
@@ -109,7 +124,8 @@ func postFailover(in *input) *pb.Request {
 	var body failover
 	in.decode(smallBody, &body)
 	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{
-		From: in.region("from", body.From), ConfirmDown: bool(body.ConfirmDown), WitnessStopped: bool(body.WitnessStopped), DryRun: bool(body.DryRun),
+		From: in.region("from", body.From), ConfirmDown: bool(body.ConfirmDown),
+		WitnessStopped: bool(body.WitnessStopped), DryRun: bool(body.DryRun),
 		UnixMs: body.UnixMs}}}
 }
 
@@ -161,10 +177,14 @@ func getOperation(in *input) *pb.Request {
 }
 
 func listStranded(in *input) *pb.Request {
-	request := &pb.ListStrandedRequest{Tenant: in.text(tenantFilterParameter), Kind: in.text(kindParameter), Cursor: in.text(cursorParameter), Limit: in.limit()}
+	request := &pb.ListStrandedRequest{
+		Tenant: in.text(tenantFilterParameter), Kind: in.text(kindParameter), Cursor: in.text(cursorParameter),
+		Limit: in.limit(),
+	}
 	if name := in.text(stateParameter); name != "" {
 		var err error
-		if request.State, err = pb.ParseStrandedState(name); err != nil {
+		request.State, err = pb.ParseStrandedState(name)
+		if err != nil {
 			in.refuse(validate.Invalid("%v", err))
 		}
 	}
@@ -189,7 +209,11 @@ func (d *digest) UnmarshalJSON(value []byte) error {
 func postReplay(in *input) *pb.Request {
 	var body replay
 	in.decode(smallBody, &body)
-	return &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: in.text(idParameter), Force: bool(body.Force), IfCurrent: string(body.IfCurrent)}}}
+	return &pb.Request{
+		Body: &pb.Request_Resolve{
+			Resolve: &pb.ResolveRequest{Id: in.text(idParameter), Force: bool(body.Force), IfCurrent: string(body.IfCurrent)},
+		},
+	}
 }
 
 func postDiscard(in *input) *pb.Request {
@@ -197,7 +221,9 @@ func postDiscard(in *input) *pb.Request {
 }
 
 func listLosses(in *input) *pb.Request {
-	return &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{Cursor: in.text(placeParameter), Limit: in.limit()}}}
+	return &pb.Request{
+		Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{Cursor: in.text(placeParameter), Limit: in.limit()}},
+	}
 }
 
 type clearLosses struct {

@@ -18,7 +18,8 @@ func Batch(requests [][]byte, batch []byte) ([][]byte, *pb.Error) {
 		case !ok:
 			return nil, Invalid("the batch is not protobuf")
 		case f.number != requestsField:
-			if others++; others > limits.MessageFields {
+			others++
+			if others > limits.MessageFields {
 				return nil, tooManyFields()
 			}
 		case len(requests) == limits.BatchRequests:
@@ -107,7 +108,8 @@ func (o *Outline) count(s *shape, message []byte) *pb.Error {
 		case known.condition && len(f.bytes) == 0:
 			return Invalid("%s is empty; give it a value or leave it out", known.name)
 		case known.list == nil:
-			if fields++; fields > limits.MessageFields {
+			fields++
+			if fields > limits.MessageFields {
 				return tooManyFields()
 			}
 			if known.name == "" {
@@ -153,7 +155,8 @@ func (o *Outline) Head() *pb.Request {
 		}
 		message = rest
 	}
-	_ = head.UnmarshalVT(protowire.AppendBytes(protowire.AppendTag(nil, o.body.number, protowire.BytesType), kept)) // Likewise.
+	// Likewise.
+	_ = head.UnmarshalVT(protowire.AppendBytes(protowire.AppendTag(nil, o.body.number, protowire.BytesType), kept))
 	return head
 }
 
@@ -199,9 +202,11 @@ type field struct {
 	integer uint64
 }
 
-// nextField takes a message's first field. It refuses a group, which proto3 never sends, and in which any number of fields could hide.
+// nextField takes a message's first field. It refuses a group, which proto3 never sends, and in which any number of
+// fields could hide.
 func nextField(message []byte) (f field, rest []byte, ok bool) {
-	if len(message) >= 2 && message[0]|message[1] < 0x80 && message[0]>>3 != 0 { // Most have a byte of tag, and one of length or value.
+	if len(message) >= 2 && message[0]|message[1] < 0x80 && message[0]>>3 != 0 {
+		// Most have a byte of tag, and one of length or value.
 		number, value := protowire.Number(message[0]>>3), int(message[1])
 		switch rest = message[2:]; protowire.Type(message[0] & 7) {
 		case protowire.VarintType:

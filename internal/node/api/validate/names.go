@@ -20,8 +20,8 @@ func Headers(given map[string][]string, taken func(name string) bool) *pb.Error 
 	})
 }
 
-// guards are the standard headers by which a caller limits what a request may do. Each says whether a read has nothing to obey:
-// a read applies nothing twice, and its full answer is right whatever the caller has cached.
+// guards are the standard headers by which a caller limits what a request may do. Each says whether a read has nothing
+// to obey: a read applies nothing twice, and its full answer is right whatever the caller has cached.
 var guards = []struct {
 	name            string
 	needlessOnReads bool
@@ -57,5 +57,6 @@ func unknownName(kind string, given map[string][]string, known func(name string)
 	if len(unknown) == 0 {
 		return nil
 	}
-	return Invalid("%.100q is not a %s of this request; see /openapi.json, or homeport.proto for gRPC", slices.Min(unknown), kind)
+	return Invalid("%.100q is not a %s of this request; see /openapi.json, or homeport.proto for gRPC",
+		slices.Min(unknown), kind)
 }

@@ -45,7 +45,8 @@ func Request(request *pb.Request) *pb.Error {
 			That(body.CreateTenant.AfterEpoch <= limits.AfterEpoch, "after_epoch must be at most 2^62, so that the epoch has room to rise"))
 	case *pb.Request_GetTenant:
 		r := body.GetTenant
-		return cmp.Or(validName("tenant", r.Tenant), validWait(r.After, &r.WaitMs))
+		return cmp.Or(validName("tenant", r.Tenant), validWait(r.After, &r.WaitMs),
+			That(r.DeletedBy == 0, "only nodes set deleted_by"))
 	case *pb.Request_Resolve:
 		r := body.Resolve
 		return cmp.Or(validID(r.Id), That(len(r.IfCurrent) <= longestDigest, "if_current must be an item's current_digest"),

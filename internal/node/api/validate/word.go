@@ -19,7 +19,8 @@ func validWord(word *pb.VouchRequest) *pb.Error {
 			`"for" must be "region", "disks", "replaced", "damage", "recovery" or "fork"`),
 		That(word.GetAcceptRisk(), "a false word can strand or lose acknowledged writes; if you are sure, set accept_risk"),
 		That(!slices.ContainsFunc(word.GetHistories(), malformed), "a history is 16 hexadecimal digits, as in the status"),
-		That(!word.GetFormerMachinesOff() || !is("damage", "fork"), `former_machines_off does not go with "damage" or "fork"`),
+		That(!word.GetFormerMachinesOff() || !is("damage", "fork"),
+			`former_machines_off does not go with "damage" or "fork"`),
 		That(word.GetUnixMs() > 0 || word.GetUnixMs() == 0 && !is("recovery"), "unix_ms must be the date of the word"),
 		generation.CheckDate(word.GetUnixMs()),
 	)

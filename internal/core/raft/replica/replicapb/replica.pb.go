@@ -210,6 +210,8 @@ type Applied struct {
 	Lineage []uint64 `protobuf:"fixed64,520,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	// The same, as disk format 16 has it. See widen.go.
 	NarrowLineage []uint32 `protobuf:"fixed32,5,rep,packed,name=narrow_lineage,json=narrowLineage,proto3" json:"narrow_lineage,omitempty"`
+	// The indexes of the last so many of those entries. Disk format 16 kept none. See false_match.go.
+	LineageIndexes []uint64 `protobuf:"varint,521,rep,packed,name=lineage_indexes,json=lineageIndexes,proto3" json:"lineage_indexes,omitempty"`
 	// The voids that are still to come in the log, and whose proposals it has skipped. See void.go.
 	Heeded []uint64 `protobuf:"varint,10,rep,packed,name=heeded,proto3" json:"heeded,omitempty"`
 	// Set while the state is one that was reassembled: the entry that will make it the group's. See reassemble.go.
@@ -298,6 +300,13 @@ func (x *Applied) GetLineage() []uint64 {
 func (x *Applied) GetNarrowLineage() []uint32 {
 	if x != nil {
 		return x.NarrowLineage
+	}
+	return nil
+}
+
+func (x *Applied) GetLineageIndexes() []uint64 {
+	if x != nil {
+		return x.LineageIndexes
 	}
 	return nil
 }
@@ -816,9 +825,11 @@ type Report struct {
 	// It leads, and most voters know that its membership is committed.
 	MembershipAnnounced bool `protobuf:"varint,17,opt,name=membership_announced,json=membershipAnnounced,proto3" json:"membership_announced,omitempty"`
 	// Damage has kept it from applying for a while, and no repair is in sight.
-	Stuck         bool `protobuf:"varint,18,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stuck bool `protobuf:"varint,18,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// From a leader to a node that is no member: some voter may know of no membership but an earlier one.
+	VoterUninformed bool `protobuf:"varint,19,opt,name=voter_uninformed,json=voterUninformed,proto3" json:"voter_uninformed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1029,6 +1040,13 @@ func (x *Report) GetMembershipAnnounced() bool {
 func (x *Report) GetStuck() bool {
 	if x != nil {
 		return x.Stuck
+	}
+	return false
+}
+
+func (x *Report) GetVoterUninformed() bool {
+	if x != nil {
+		return x.VoterUninformed
 	}
 	return false
 }
@@ -2884,7 +2902,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\xd1\x04\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\xfb\x04\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12<\n" +
@@ -2893,7 +2911,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"membership\x12!\n" +
 	"\frestart_term\x18\x04 \x01(\x04R\vrestartTerm\x12\x19\n" +
 	"\alineage\x18\x88\x04 \x03(\x06R\alineage\x12%\n" +
-	"\x0enarrow_lineage\x18\x05 \x03(\aR\rnarrowLineage\x12\x16\n" +
+	"\x0enarrow_lineage\x18\x05 \x03(\aR\rnarrowLineage\x12(\n" +
+	"\x0flineage_indexes\x18\x89\x04 \x03(\x04R\x0elineageIndexes\x12\x16\n" +
 	"\x06heeded\x18\n" +
 	" \x03(\x04R\x06heeded\x122\n" +
 	"\x06marker\x18< \x01(\v2\x1a.homeport.replica.PositionR\x06marker\x125\n" +
@@ -2946,7 +2965,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\x91\a\n" +
+	"heirNonces\"\xbc\a\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -2977,7 +2996,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fmay_be_replaced\x18\x8f\x02 \x01(\bR\rmayBeReplaced\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
 	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnounced\x12\x14\n" +
-	"\x05stuck\x18\x12 \x01(\bR\x05stuckB\x0f\n" +
+	"\x05stuck\x18\x12 \x01(\bR\x05stuck\x12)\n" +
+	"\x10voter_uninformed\x18\x13 \x01(\bR\x0fvoterUninformedB\x0f\n" +
 	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\xa4\x04\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +

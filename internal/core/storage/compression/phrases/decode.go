@@ -61,8 +61,8 @@ func (t *Table) Decode(to, code []byte, size int) []byte {
 	return out[:end]
 }
 
-// prefetch reads from each cache line of the phrases that save most, which come first. A tenant's table is seldom in the
-// processor's cache, and these reads overlap, where decoding's own would each wait for the one before.
+// prefetch reads from each cache line of the phrases that save most, which come first. A tenant's table is seldom in
+// the processor's cache, and these reads overlap, where decoding's own would each wait for the one before.
 //
 //go:noinline
 func (t *Table) prefetch() (sum uint8) {

@@ -11,7 +11,8 @@ import (
 // A word that several samples have becomes a phrase, with the separators around it. Any other word is a field of what
 // comes before it. If that is another field, the separators between the two are a phrase by themselves.
 //
-// A table outlives its samples. So a word that only one or two of them have is never kept, however often they repeat it.
+// A table outlives its samples. So a word that only one or two of them have is never kept, however often they repeat
+// it.
 func Train(samples [][]byte) []byte {
 	tr := &trainer{samples: len(samples), words: make(map[string]wordCount, 1024), byKey: map[candidateKey]*candidate{}}
 	texts := make([]string, len(samples))
@@ -104,7 +105,8 @@ func (tr *trainer) cut(text string, start *candidate) {
 			c := tr.count(candidateKey{text: text[at:end]})
 			tr.steps = append(tr.steps, step{special: c, general: c})
 		case separators != "":
-			special, general := tr.count(candidateKey{separators, last.special}), tr.count(candidateKey{text: separators})
+			special := tr.count(candidateKey{separators, last.special})
+			general := tr.count(candidateKey{text: separators})
 			tr.steps = append(tr.steps, step{special, general, word})
 		case last.field == "":
 			last.field = word

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft takes two logs for the same up to any entry of one index and term. Two histories can break that:
+//
+//  1. a and b are started elsewhere, and go on with c. Their leader commits a Lossy Restart in term 10.
+//  2. The originals restart too, and elect a in term 10. It appends an entry, and then hears c, which leads by now.
+//  3. c has an entry of that index and term. So a would keep all of its own before that, and follow with other records.
+//
+// So an append also names the history of the entry that it follows.
+
+// historyAt returns the ID of the last Lossy Restart up to an index, or zero if that is not known.
+func (hs *historian) historyAt(index uint64) uint64 {
+	for _, r := range slices.Backward(hs.log.restarts) {
+		if r.index <= index {
+			return r.restartID
+		}
+	}
+	lineage, indexes := hs.applied.Lineage, hs.applied.LineageIndexes
+	for back := 1; back <= min(len(lineage), len(indexes)); back++ {
+		if indexes[len(indexes)-back] <= index {
+			return lineage[len(lineage)-back]
+		}
+	}
+	return 0
+}
+
+// matchesFalsely reports whether the last entry that Raft would find in both an append and the log is of two histories.
+func (hs *historian) matchesFalsely(m *raftpb.Message, history uint64) bool {
+	matched := position{m.GetLogTerm(), m.GetIndex()}
+	unreadable := hs.holder.held != nil || hs.log.hasGap() // it may not know of all its Restarts
+	if unreadable || m.GetTerm() < hs.term() || !hs.log.holds(matched) {
+		return false
+	}
+	for _, e := range m.Entries {
+		next := position{e.GetTerm(), e.GetIndex()}
+		if !hs.log.holds(next) {
+			break
+		}
+		matched = next
+		if r := restartIn(e); r != nil && r.Lossy {
+			history = r.restartID()
+		}
+	}
+	own := hs.historyAt(matched.index)
+	if own == 0 && len(hs.applied.Lineage) > len(hs.applied.LineageIndexes) {
+		return !hs.holdsRestartID(history) // Release 0.1.0 recorded which Restarts it applied, but not where.
+	}
+	return history != 0 && own != 0 && history != own
+}

@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A request to delete names no identity, so its repeat would take the next tenant of the name. The erasure therefore
+// says which request ordered it, and that is kept for ever beside the condemned tenant. A name is free only once both
+// regions have the erasure, so whoever can see the next tenant can see the request.
+
+// DeletionOf names a request to delete a tenant. It is zero if the request has no idempotency key.
+func DeletionOf(r *pb.DeleteTenantRequest) uint64 {
+	if r.IdempotencyKey == "" {
+		return 0
+	}
+	return nameRequest(r.Tenant, r.IdempotencyKey)
+}
+
+func (s *source) hasCondemnation(name string, d keyspace.Condemnation) bool {
+	return s.Get(s.Condemned(name, d)) != nil
+}
+
+// tenantToDelete says which tenant a request is for, given the answer about the one that has the name. Of a tenant
+// that the request has condemned already, it gives only the identity.
+func (r *reading) tenantToDelete(name string, request uint64, present *pb.Response) *pb.Response {
+	var first *pb.Tenant
+	start := r.CondemnedBy(name, request)
+	r.Scan(start, keyspace.Past(start), func(key, _ []byte) bool {
+		tenant := keyspace.ParseCondemnation(key[len(start):]).Tenant
+		first = &pb.Tenant{Name: name, FirstHome: tenant.FirstHome, Creation: tenant.Creation}
+		return false
+	})
+	switch {
+	case first != nil:
+		return &pb.Response{Body: &pb.Response_Tenant{Tenant: first}}
+	case present.GetTenant() != nil && r.mayHaveUnseenNamesake(name):
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s was taken over before it had %q, and may have taken this request "+
+			"for another tenant of the name; try again once it is back", r.view.Region.Other().Name(), name).Response()
+	default:
+		return present
+	}
+}
+
+// mayHaveUnseenNamesake is for the one way round that rule. Between a takeover and the rejoin, each region can give
+// the name to a tenant that the other has never seen, and take requests that the other has never seen.
+func (r *reading) mayHaveUnseenNamesake(name string) bool {
+	state := &shardpb.State{}
+	r.Load(r.StateKey(), state)
+	createdAt, _ := binary.Uvarint(r.Get(r.Named(schema.CreatedHere, name)))
+	return r.view.ForkOpen() && createdAt > state.DeliveredBeforeTakeover
+}
+
+func (c *change) noteCreatedHere(name string, offset uint64) {
+	if c.afterFirstRelease {
+		c.set(c.Named(schema.CreatedHere, name), binary.AppendUvarint(nil, offset))
+	}
+}

@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"testing"
+
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestAnUndoneWriteSaysInBothLedgersWhichTenantItWasMadeIn(t *testing.T) {
+	east, west := peerShards(t)
+	east.write("stranded")
+	west.takeOver()
+	east.rejoin(west)
+	exchange(east, west)
+	east.wantAnItemOfAcme()
+	west.wantAnItemOfAcme()
+}
+
+func TestASalvagedWriteSaysWhichTenantItWasMadeIn(t *testing.T) {
+	east, west := peerShards(t)
+	east.write("stranded")
+	west.takeOver()
+	east.beginSalvage(west)
+	east.salvageTo(west)
+	west.wantAnItemOfAcme()
+}
+
+func (l *lone) wantAnItemOfAcme() {
+	name, _, _ := ledger.ParseID(l.ledger()[0].Id)
+	item := l.source(l.group.Store()).itemsNamed([][]byte{name})[0]
+	if to := ledger.WrittenTo(item); !to.Known() || to != l.rowOf("acme").Identity() {
+		l.t.Errorf("%s says that it was made in %v", l.region.Name(), to)
+	}
+}
+
+func unidentifiedWrite(tenant string, epoch uint64) *shardpb.Item {
+	e := &shardpb.Entry{Tenant: tenant, Epoch: epoch, Seq: 1, Term: 1 << 60}
+	return &shardpb.Item{Write: e, Origin: pb.West, StrandedBy: 1 << 61}
+}
+
+func TestAnUnidentifiedWriteIsNoCleanReplayUnderANameThatHadADeletion(t *testing.T) {
+	east, _ := peerShards(t)
+	east.condemn("acme", keyspace.Identity{FirstHome: pb.West, Creation: 7})
+	s, acme := east.source(east.group.Store()), east.rowOf("acme")
+	conflict := s.judgeTenant(unidentifiedWrite("acme", acme.Epoch), s.WatchOf("acme"), acme)
+	if conflict != conflictTenant {
+		t.Errorf("its conflict is %v", conflict)
+	}
+}
+
+func TestADeletionSparesAnUnidentifiedWriteThatMayBeOfAnEarlierTenant(t *testing.T) {
+	east, west := peerShards(t)
+	east.createNewco(&shardpb.Create{Home: pb.East, Creation: 1})
+	earlier := east.rowOf("newco").Epoch
+	west.takeOver()
+	east.rejoin(west)
+	exchange(east, west)
+	west.createNewco(&shardpb.Create{Home: pb.West, Creation: 3})
+	west.condemn("newco", west.rowOf("newco").Identity())
+
+	tombstone := west.rowOf("newco")
+	doomed := west.source(west.group.Store()).doomedUnder("newco", tombstone)
+	if doomed(unidentifiedWrite("newco", earlier)) {
+		t.Error("a write from before the deleted tenant goes with it")
+	}
+	if !doomed(unidentifiedWrite("newco", tombstone.Epoch)) {
+		t.Error("a write under the deleted tenant's epoch stays")
+	}
+}

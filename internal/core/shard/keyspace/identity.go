@@ -1,0 +1,72 @@
+package keyspace
+
+import (
+	"encoding/binary"
+
+	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Identity tells the tenants of one name apart. Those of earlier releases have only a home.
+type Identity struct {
+	FirstHome pb.Region
+	Creation  uint64
+}
+
+func (i Identity) Known() bool { return i != Identity{} }
+
+func IdentityOf(creation *shardpb.Entry) Identity {
+	return Identity{creation.Handovers[0].Home, creation.Handovers[0].Creation}
+}
+
+// Identity is zero for a tenant that was undone, though its row keeps these until the end of the batch.
+func (r *Row) Identity() Identity {
+	if !r.Exists() {
+		return Identity{}
+	}
+	return Identity{r.FirstHome, r.Creation}
+}
+
+// MadeFor returns the tenant that a token was made for. One of an earlier release may not say, and is good only for a
+// tenant as old.
+func MadeFor(scope *pb.TenantScope, tenant *Row) Identity {
+	if !scope.FirstHome.Valid() {
+		return Identity{FirstHome: tenant.Identity().FirstHome}
+	}
+	return Identity{scope.FirstHome, scope.Creation}
+}
+
+// Condemnation is a tenant, with a request that ordered its deletion or with zero.
+type Condemnation struct {
+	Tenant  Identity
+	Request uint64
+}
+
+// identityBytes is the length of an identity in a key.
+const identityBytes = 9
+
+// ParseCondemnation takes what follows the name and 0 in such a key.
+func ParseCondemnation(b []byte) (d Condemnation) {
+	if len(b) > identityBytes {
+		d.Request = binary.BigEndian.Uint64(b[1:])
+	}
+	tenant := b[len(b)-identityBytes:]
+	d.Tenant = Identity{pb.Region(tenant[0]), binary.BigEndian.Uint64(tenant[1:])}
+	return d
+}
+
+// CondemnedBy returns the start of the keys of a request's condemnations. A second 0, which is no region, tells them
+// from those that have no request.
+func (k Keys) CondemnedBy(name string, request uint64) []byte {
+	key := append(k.Named(schema.Condemned, name), 0)
+	if request == 0 {
+		return key
+	}
+	return binary.BigEndian.AppendUint64(append(key, 0), request)
+}
+
+func (k Keys) Condemned(name string, d Condemnation) []byte {
+	key := append(k.CondemnedBy(name, d.Request), byte(d.Tenant.FirstHome))
+	return binary.BigEndian.AppendUint64(key, d.Tenant.Creation)
+}

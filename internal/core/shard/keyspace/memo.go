@@ -1,0 +1,35 @@
+package keyspace
+
+import "bytes"
+
+// Memo keeps the last few values that a source has got. Whoever writes to the store must have it forget them.
+type Memo struct {
+	keys   []byte
+	values []memoizedValue
+}
+
+// Forget keeps only the memory.
+func (m *Memo) Forget() { m.keys, m.values = m.keys[:0], m.values[:0] }
+
+type memoizedValue struct{ key, value []byte }
+
+// mostMemoized keeps the search short. A write of a thousand records gains little anyway.
+const mostMemoized = 32
+
+func (s *Source) getMemoized(key []byte) ([]byte, error) {
+	m := s.Memo
+	if m == nil {
+		return s.From.Get(key)
+	}
+	for _, known := range m.values {
+		if bytes.Equal(known.key, key) {
+			return known.value, nil
+		}
+	}
+	value, err := s.From.Get(key)
+	if err == nil && len(m.values) < mostMemoized {
+		m.keys = append(m.keys, key...)
+		m.values = append(m.values, memoizedValue{m.keys[len(m.keys)-len(key):], value})
+	}
+	return value, err
+}

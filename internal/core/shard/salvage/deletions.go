@@ -1,0 +1,31 @@
+package salvage
+
+import (
+	"bytes"
+
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// wasPurged is for a write that is about to be set aside. It reads through a source of its own, so that damage costs
+// no write.
+func (a *Audit) wasPurged(item *shardpb.Item) bool {
+	s := a.Apart()
+	inForce := ledger.IsPlaced(item) && HasInForce(a.own.Log(item.Origin), ledger.EntryOf(item))
+	return inForce && s.PurgedWrite(item.Write.Tenant, item.Origin, item.LogOffset)
+}
+
+func (a *Audit) SetAsideCondemned(name string, d keyspace.Condemnation) {
+	item := a.withLogs(keyspace.Erasure(name, &shardpb.Removal{Request: d.Request}))
+	item.FirstHome, item.Creation = d.Tenant.FirstHome, d.Tenant.Creation
+	a.SetAside(item)
+}
+
+// auditCondemned is for keys whose logs have trimmed or lost entries that the group lacks.
+func (a *Audit) auditCondemned(key, _ []byte) {
+	name, rest, found := bytes.Cut(a.Rest(key), []byte{0})
+	if found {
+		a.SetAsideCondemned(string(name), keyspace.ParseCondemnation(rest))
+	}
+}

@@ -1,0 +1,9 @@
+package vfs
+
+import (
+	"errors"
+	"syscall"
+)
+
+// NoRoom reports whether an error comes of a full disk, or of a quota.
+func NoRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }

@@ -1,0 +1,50 @@
+package mutants
+
+// successionUnheeded takes away the other guard against a vouch that an earlier history has used.
+var successionUnheeded = edit{"shard/mirror/grant.go", "max(k.opened, g.SucceededAt)", "max(k.opened, 0)"}
+
+// historyMutants mistake which history a word or a log belongs to.
+var historyMutants = []mutant{
+	{
+		"histories: let an election void a vouch",
+		[]edit{{"shard/mirror/upkeep.go", "k.wentOn = !a.Waiting", "k.wentOn = true"}},
+		catcher{"test/stories/olddisks", "TestAVouchOutlastsAnElection"},
+	},
+	{
+		"histories: lead between two Restarts",
+		[]edit{{"raft/replica/group.go", " || g.lead.restarted && g.applied.RestartTerm != g.term()", ""}},
+		catcher{"internal/core/raft/replica", "TestALeaderAppliesItsOwnRestartBeforeItLeads"},
+	},
+	{
+		"histories: erase the last replica that could tell a stale voter of a move",
+		[]edit{{"raft/replica/report.go", " && !r.VoterUninformed", ""}},
+		catcher{"internal/core/raft/replica", "TestOneOldDiskLosesNothingAfterAMoveThatAVoterMissed"},
+	},
+	{
+		"histories: take logs of two histories for the same",
+		[]edit{{"raft/replica/group.go", " || g.historian.matchesFalsely(m, e.restartID)", ""}},
+		catcher{"internal/core/raft/replica", "TestAReplicaWhoseLogOnlySeemsToMatchIsErased"},
+	},
+	{
+		"histories: keep a rival as leader unless it serves",
+		[]edit{{"raft/replica/report.go", " || vf.historian.mayBeRival(from.name)):", "):"}},
+		catcher{"internal/core/raft/replica", "TestARivalThatIsElectedUnawaresIsGivenUp"},
+	},
+	{
+		"histories: compare nothing on a replica that 0.1.0 wrote",
+		[]edit{{"raft/replica/false_match.go", "return !hs.holdsRestartID(history)", "return false"}},
+		catcher{"internal/core/raft/replica", "TestAnUpgradedReplicaWhoseLogOnlySeemsToMatchIsErased"},
+	},
+	{
+		"histories: let inherited uptime spare an unconfirmed takeover its date",
+		[]edit{{"region/lease/takeover.go", "!k.share.present(now) || k.waiting():", "!k.share.present(now):"}},
+		catcher{"test/stories/olddisks", "TestAnUnconfirmedTakeoverTakesItsDateThoughAMachineStayedUp"},
+	},
+	{
+		"histories: offer a takeover from former machines that serve",
+		[]edit{{"../operate/recovery/steps.go", ` && p.Statuses[region.Other()].GetState() != "serving"`, ""}},
+		catcher{"internal/operate/recovery", "TestNoTakeoverIsOfferedFromFormerMachinesThatServe"},
+	},
+}
+
+func init() { mutants = append(mutants, historyMutants...) }
