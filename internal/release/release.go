@@ -13,7 +13,7 @@ import (
 )
 
 // Name is this release, as CHANGELOG.md has it.
-const Name = "0.2.0"
+const Name = "0.3.0"
 
 // Level is a feature level. A release adds one if it has anything that the release before it would misread or ignore.
 type Level uint32
@@ -27,9 +27,13 @@ const (
 	// level would ignore both, and so be a second writer. So the two never meet: that upgrade stops both regions.
 	Histories Level = 2
 
+	// Identities has entries say which tenant of a name they mean. A binary of the second level would ignore that, and
+	// its replica would differ from the others. So this upgrade stops both regions too.
+	Identities Level = 3
+
 	// Oldest and Newest bound the levels at which this binary can work.
-	Oldest = Histories
-	Newest = Histories
+	Oldest = Identities
+	Newest = Identities
 
 	// OldestStored is the lowest level of a data folder that this binary opens. It first raises the folder to Oldest.
 	OldestStored = First

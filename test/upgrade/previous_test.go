@@ -13,23 +13,31 @@ import (
 	"tidewell.dev/homeport/test/harness"
 )
 
-// previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "59cbc9ed3738f69bafd8e5649c5775566acdbc15"
+// earlier is a release before this tree's.
+type earlier struct{ name, commit string }
 
-// checkOutPrevious returns a folder with the previous release, from the repository's history.
-func checkOutPrevious(t *testing.T) string {
+var (
+	first  = earlier{"0.1.0", "59cbc9ed3738f69bafd8e5649c5775566acdbc15"}
+	second = earlier{"0.2.0", "25bedfddff108500f5d8200deb08e096a0fdde27"}
+
+	// earlierReleases are all of them, in order. Add one whenever release.Name changes.
+	earlierReleases = []earlier{first, second}
+)
+
+// checkOut returns a folder with the release, from the repository's history.
+func (e earlier) checkOut(t *testing.T) string {
 	t.Helper()
 	facts, err := exec.Command("git", "rev-parse", "--show-toplevel", "--is-shallow-repository").CombinedOutput()
 	root, shallow, _ := strings.Cut(strings.TrimSpace(string(facts)), "\n")
 	if err != nil {
-		t.Skipf("the previous release is built from git's history, and there is none here: %v: %s", err, facts)
+		t.Skipf("an earlier release is built from git's history, and there is none here: %v: %s", err, facts)
 	}
-	if shallow == "true" && exec.Command("git", "cat-file", "-e", previousRelease).Run() != nil {
-		t.Skip("the previous release is built from git's history, and this clone is shallow: run git fetch --unshallow")
+	if shallow == "true" && exec.Command("git", "cat-file", "-e", e.commit).Run() != nil {
+		t.Skip("an earlier release is built from git's history, and this clone is shallow: run git fetch --unshallow")
 	}
 	clone := t.TempDir()
 	runIn(t, clone, "git", "clone", "--quiet", "--shared", "--no-checkout", root, ".")
-	runIn(t, clone, "git", "checkout", "--quiet", previousRelease)
+	runIn(t, clone, "git", "checkout", "--quiet", e.commit)
 	return clone
 }
 
@@ -44,10 +52,10 @@ func runIn(t *testing.T, dir string, words ...string) string {
 	return string(output)
 }
 
-func buildPrevious(t *testing.T) string {
+func (e earlier) build(t *testing.T) string {
 	t.Helper()
 	binary := filepath.Join(t.TempDir(), "homeport")
-	runIn(t, checkOutPrevious(t), "go", "build", "-trimpath", "-buildvcs=true", "-o", binary, "./cmd/homeport")
+	runIn(t, e.checkOut(t), "go", "build", "-trimpath", "-buildvcs=true", "-o", binary, "./cmd/homeport")
 	return binary
 }
 
@@ -89,7 +97,7 @@ func buildNext(t *testing.T) string {
 func rollingPair(t *testing.T) (older, newer binary) {
 	current := describe(t, harness.PlainBinary(t))
 	if release.OldestStored == release.Oldest {
-		return describe(t, buildPrevious(t)), current
+		return describe(t, earlierReleases[len(earlierReleases)-1].build(t)), current
 	}
 	next := describe(t, buildNext(t))
 	if next.FeatureLevels[1] != release.Newest+1 {

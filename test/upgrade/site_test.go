@@ -15,10 +15,11 @@ import (
 	"tidewell.dev/homeport/test/harness"
 )
 
-// site is a cluster that the previous release has founded, and what its clients have been told.
+// site is a cluster that an earlier release has founded, and what its clients have been told.
 type site struct {
 	*harness.Cluster
-	t *testing.T
+	t       *testing.T
+	founder earlier
 	// old and current are binaries, and installed is the copy of one that runs everything.
 	old, current, installed string
 	// targets are all its processes, in the order in which the changelog stops them.
@@ -31,9 +32,9 @@ type site struct {
 	rebooted, epochsMayRise bool
 }
 
-func startSite(t *testing.T, old, current string, flags []string) *site {
+func startSite(t *testing.T, founder earlier, old, current string, flags []string) *site {
 	port := harness.Ports(t)
-	s := &site{t: t, old: old, current: current, installed: filepath.Join(t.TempDir(), "homeport")}
+	s := &site{t: t, founder: founder, old: old, current: current, installed: filepath.Join(t.TempDir(), "homeport")}
 	s.targets = []string{"witness", "east", "west"}
 	if slices.Contains(flags, "--no-witness") {
 		s.targets = s.targets[1:]

@@ -10,13 +10,21 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/test/harness"
 )
 
-func TestWhatThePreviousReleaseStoredOpensWhole(t *testing.T) {
+func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 	t.Parallel()
-	old, current := buildPrevious(t), harness.PlainBinary(t)
+	for _, e := range earlierReleases {
+		t.Run(e.name, e.testWhatItStored)
+	}
+}
+
+func (e earlier) testWhatItStored(t *testing.T) {
+	t.Parallel()
+	old, current := e.build(t), harness.PlainBinary(t)
 	type step = func(*site)
 	for name, story := range map[string]struct {
 		flags           string
@@ -36,7 +44,7 @@ func TestWhatThePreviousReleaseStoredOpensWhole(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := startSite(t, old, current, strings.Fields(story.flags))
+			s := startSite(t, e, old, current, strings.Fields(story.flags))
 			s.fill()
 			story.past(s)
 			s.noteWhatIsStored()
@@ -79,10 +87,14 @@ func (s *site) wear() {
 func (s *site) raiseEpochs() {
 	s.Must(s.WaitServing(s.t.Context()))
 	before := s.tenant("west-0", "of-east").Epoch
+	step := uint64(generation.Step)
+	if s.founder == first {
+		step = 1e12
+	}
 	s.powerOff("east")
 	s.start("east")
 	harness.Eventually(s.t, "the epochs rise", func() error {
-		if now := s.tenant("west-0", "of-east").Epoch; now < before+1e12 {
+		if now := s.tenant("west-0", "of-east").Epoch; now < before+step {
 			return fmt.Errorf("it was %d, and is %d", before, now)
 		}
 		return nil

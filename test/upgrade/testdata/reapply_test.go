@@ -68,7 +68,7 @@ func reapply(t *testing.T, path string) {
 		if e.Reassembled != 0 || e.Superseded { // These are for a state with holes.
 			return
 		}
-		if e.Restart != nil {
+		if e.Restart != nil && os.Getenv("NARROW") == "true" {
 			check(json.Unmarshal([]byte(`{"Narrow": true}`), e.Restart))
 		}
 		b := s.group.Store().Batch()
