@@ -27,7 +27,7 @@ file is compressed and checksummed, and appears only once it is whole. It is not
 neither the ledger nor the credentials. For "-", the backup is written to standard output.
 
 A tenant that cannot be read is named, and the command fails, but only after saving the others. Such a
-backup replaces no file: it is then saved as FILE.incomplete.`,
+backup replaces no file: it is then saved as FILE.incomplete, or FILE.incomplete.2 and so on.`,
 		Example: "  homeport backup monday.backup\n  homeport backup acme.backup --tenant acme --region west\n" +
 			"  homeport backup - | gpg --encrypt --recipient ops > monday.backup.gpg",
 		Args: cobra.ExactArgs(1),
@@ -49,24 +49,25 @@ func (s *session) backUp(cluster archive.Cluster, path string, tenants []string)
 	}
 	var totals archive.Totals
 	var leftOut error
-	dir, replaces := userfile.Place(path)
+	dir, _ := userfile.Place(path)
 	cluster.TempDir = dir
+	saved := &userfile.Elsewhere{Path: path}
 	err := userfile.Write(path, 0o600, func(to io.Writer) (err error) {
 		totals, err = cluster.Backup(s.ctx, to, tenants)
 		if !errors.Is(err, archive.ErrLeftOut) {
 			return err
 		}
 		leftOut = err
-		if replaces { // The older backup may be all that is left of those tenants.
-			path = filepath.Join(dir, filepath.Base(path)+".incomplete")
-			return userfile.Elsewhere(path)
+		if _, replaces := userfile.Place(path); replaces { // That backup may be all that is left of those tenants.
+			saved.Path = filepath.Join(dir, filepath.Base(path)+".incomplete")
+			return saved
 		}
 		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
-	s.result(totals, "Saved %s in %s.", describeTotals(totals), path)
+	s.result(totals, "Saved %s in %s.", describeTotals(totals), saved.Path)
 	return leftOut
 }
 

@@ -35,9 +35,24 @@ func Write(path string, mode fs.FileMode, write func(io.Writer) error) error {
 }
 
 // Elsewhere is an error with which the writer of a regular file has it kept under another path, in the same folder.
-type Elsewhere string
+// It replaces nothing there: if Path is taken, Write adds a number to it.
+type Elsewhere struct{ Path string }
 
-func (e Elsewhere) Error() string { return "the file is to be " + string(e) }
+func (e *Elsewhere) Error() string { return "the file is to be " + e.Path }
+
+// reserve takes the first free path with an empty file, so that no other process can choose the same.
+func (e *Elsewhere) reserve(mode fs.FileMode) error {
+	for wanted, next := e.Path, 2; ; next++ {
+		file, err := os.OpenFile(e.Path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+		if err == nil {
+			return file.Close()
+		}
+		if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		e.Path = fmt.Sprintf("%s.%d", wanted, next)
+	}
+}
 
 // follow returns the end of a chain of links, and whether that is a regular file or may become one.
 func follow(path string) (target string, regular bool, _ error) {
@@ -85,11 +100,18 @@ func replace(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	}
 	defer os.Remove(partial)
 	err = write(file)
-	if elsewhere, diverted := errors.AsType[Elsewhere](err); diverted {
-		path, err = string(elsewhere), nil
+	elsewhere, diverted := errors.AsType[*Elsewhere](err)
+	if diverted {
+		err = nil
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
+	}
+	if diverted {
+		if err := elsewhere.reserve(mode); err != nil {
+			return err
+		}
+		path = elsewhere.Path
 	}
 	if err := os.Rename(partial, path); err != nil {
 		return err
