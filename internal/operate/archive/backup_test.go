@@ -19,7 +19,7 @@ var awkward = map[string][]byte{
 }
 
 func linesOf(tenant string, epoch uint64, records map[string][]byte) []byte {
-	text := ownLine(&pb.Tenant{Name: tenant, Home: pb.West}, snapshot.Point{Epoch: epoch})
+	text := ownLine(&pb.Tenant{Name: tenant, Home: pb.West}, snapshot.Point{Epoch: epoch}, true)
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		text = appendRecords(text, tenant, []*pb.Op{{Key: key, Value: records[key]}})
 	}

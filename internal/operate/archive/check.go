@@ -18,11 +18,11 @@ type Backup struct {
 	Taken time.Time
 	// Records counts those of each tenant that can be restored.
 	Records map[string]int
-	// Epochs has the epoch that each of those tenants had.
-	Epochs map[string]uint64
 	// Unusable says why each other tenant cannot be.
 	Unusable map[string]error
 
+	// own has the own line of each tenant that can be restored.
+	own map[string]*line
 	// uncreatable says why a tenant can be restored only into one that exists.
 	uncreatable map[string]error
 	// sliced names the tenants that have several slices.
@@ -90,7 +90,7 @@ func (s *slice) cutAt(key string) *slice {
 // The file must stay open while the backup is used.
 func Check(file io.ReadSeeker, tenants ...string) (b *Backup, err error) {
 	b = &Backup{
-		Records: map[string]int{}, Epochs: map[string]uint64{}, Unusable: map[string]error{},
+		Records: map[string]int{}, own: map[string]*line{}, Unusable: map[string]error{},
 		uncreatable: map[string]error{}, file: file, chosen: map[string]bool{},
 	}
 	for _, tenant := range tenants {
@@ -115,12 +115,12 @@ func (b *Backup) note(s *slice) {
 	}
 	if s.flaw != nil {
 		delete(b.Records, s.name)
-		delete(b.Epochs, s.name)
+		delete(b.own, s.name)
 		b.Unusable[s.name] = s.flaw
 		return
 	}
 	b.Records[s.name] = s.count
-	b.Epochs[s.name] = s.own.Epoch
+	b.own[s.name] = s.own
 	if s.start != "" {
 		b.sliced = append(b.sliced, s.name)
 	}

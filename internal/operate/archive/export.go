@@ -60,17 +60,18 @@ func (c Cluster) export(ctx context.Context, out *output, names []string) (Total
 		return Totals{}, err
 	}
 	e := &exporter{Cluster: c, out: out, named: len(names) > 0}
-	turns, held, compress := make(chan *turn, tenantsAtOnce), newWindow(readAheadBytes), out.isBackup()
+	turns, held, isBackup := make(chan *turn, tenantsAtOnce), newWindow(readAheadBytes), out.isBackup()
 	working, ctx := errgroup.WithContext(ctx)
 	working.Go(func() error {
 		defer close(turns)
 		for _, name := range slices.Sorted(maps.Keys(sources)) {
 			t := &turn{source: sources[name], done: make(chan struct{})}
+			t.forBackup = isBackup
 			t.weight = min(weightOfTenant(t.tenant), smallTenantBytes)
 			if held.enter(ctx, t.weight) != nil || !send(ctx, turns, t) {
 				return ctx.Err()
 			}
-			go t.readAhead(ctx, compress)
+			go t.readAhead(ctx)
 		}
 		return nil
 	})
@@ -90,7 +91,7 @@ func (c Cluster) export(ctx context.Context, out *output, names []string) (Total
 	return e.totals, errors.Join(append(e.failures, err)...)
 }
 
-func (t *turn) readAhead(ctx context.Context, compress bool) {
+func (t *turn) readAhead(ctx context.Context) {
 	defer close(t.done)
 	if t.weight == smallTenantBytes {
 		t.err = errLarge
@@ -100,7 +101,7 @@ func (t *turn) readAhead(ctx context.Context, compress bool) {
 		t.whole = part{}
 		return t.read(ctx, func(p part) part { return p }, t.gather)
 	})
-	if t.err == nil && compress {
+	if t.err == nil && t.forBackup {
 		t.whole = t.whole.compressed()
 	}
 }
@@ -123,7 +124,7 @@ func (s source) read(ctx context.Context, prepare func(part) part, take func(par
 	if err != nil {
 		return err
 	}
-	if err := take(prepare(part{lines: ownLine(s.tenant, moment.Point)})); err != nil {
+	if err := take(prepare(part{lines: ownLine(s.tenant, moment.Point, s.forBackup)})); err != nil {
 		return err
 	}
 	parts := snapshot.Pages(ctx, moment, func(puts []*pb.Op) part {

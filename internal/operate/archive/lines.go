@@ -31,6 +31,8 @@ type line struct {
 	Home       string
 	Epoch, Seq uint64
 	MaxBytes   *uint64
+	// Creation tells a backup's tenant from others of its name. Exports lack it, as do backups from before 0.3.0.
+	Creation *uint64
 	// LeftOut says why a backup lacks the tenant.
 	LeftOut string
 
@@ -55,6 +57,8 @@ func (l *line) member(name string) any {
 		return &l.Seq
 	case "max_bytes":
 		return &l.MaxBytes
+	case "creation":
+		return &l.Creation
 	case "left_out":
 		return &l.LeftOut
 	case "key":
@@ -90,10 +94,13 @@ func (l *line) creatable() error {
 }
 
 // ownLine returns a tenant's. No line needs to escape a name, since names have only plain characters.
-func ownLine(t *pb.Tenant, at snapshot.Point) []byte {
+func ownLine(t *pb.Tenant, at snapshot.Point, ofBackup bool) []byte {
 	b := fmt.Appendf(nil, `{"tenant":"%s","home":"%s","epoch":%d,"seq":%d`, t.Name, t.Home.Name(), at.Epoch, at.Seq)
 	if t.OwnQuota {
 		b = fmt.Appendf(b, `,"max_bytes":%d`, t.GetMaxBytes())
+	}
+	if ofBackup {
+		b = fmt.Appendf(b, `,"creation":%d`, t.Creation)
 	}
 	return append(b, "}\n"...)
 }
@@ -227,6 +234,8 @@ func parseLine(text []byte) (*line, error) {
 		l.home, err = pb.ParseRegion(l.Home)
 	case l.Home != "" || l.Epoch != 0 || l.Seq != 0 || l.MaxBytes != nil:
 		err = errors.New(`a record takes no "home", "epoch", "seq" or "max_bytes"; give its tenant a line of its own`)
+	case l.Creation != nil:
+		err = errors.New(`a record takes no "creation"`)
 	case (l.Value == nil) == (l.Text == ""):
 		err = errors.New(`a record needs one of "value" and "text"`)
 	case l.Value == nil:

@@ -16,6 +16,8 @@ import (
 type source struct {
 	tenant *pb.Tenant
 	reader *snapshot.Reader
+	// forBackup is false in an export.
+	forBackup bool
 }
 
 func (c Cluster) sources(ctx context.Context, names []string) (map[string]source, error) {
@@ -31,7 +33,7 @@ func (c Cluster) sources(ctx context.Context, names []string) (map[string]source
 			// A change of home raises neither number, and the owner has it first.
 			if order := cmp.Or(cmp.Compare(t.Epoch, known.GetEpoch()), cmp.Compare(t.Seq, known.GetSeq())); order > 0 ||
 				order == 0 && t.Owner == region {
-				sources[t.Name] = source{t, reader}
+				sources[t.Name] = source{tenant: t, reader: reader}
 			}
 		}
 	}
