@@ -22,7 +22,7 @@ var historyMutants = []mutant{
 	},
 	{
 		"histories: take logs of two histories for the same",
-		[]edit{{"raft/replica/group.go", " || g.historian.matchesFalsely(m, e.restartID)", ""}},
+		[]edit{{"raft/replica/group.go", " || g.historian.matchesFalsely(m, e.restartID, e.anchor)", ""}},
 		catcher{"internal/core/raft/replica", "TestAReplicaWhoseLogOnlySeemsToMatchIsErased"},
 	},
 	{
