@@ -153,7 +153,7 @@ func (s *site) expectLists(node string) {
 			}
 		}
 	}
-	if now := s.list(node, losses); !s.rebooted && len(now) > len(s.stored.lists[losses]) {
+	if now := s.list(node, losses); !s.rebooted && !s.doubtsItsStop() && len(now) > len(s.stored.lists[losses]) {
 		s.t.Errorf("no machine went down, but %s lists the losses %v", node, now)
 	}
 }

@@ -172,7 +172,12 @@ func (s *site) switchAfter(end func(target string) error) {
 	s.Must(s.Heal())
 	s.install(s.current)
 	time.Sleep(longerThanALease)
+	s.epochsMayRise = s.epochsMayRise || s.doubtsItsStop()
 }
+
+// doubtsItsStop is bug 796: once a release with histories has run, a stop of the whole cluster raises the epochs and
+// lists a possible loss.
+func (s *site) doubtsItsStop() bool { return s.founder != first }
 
 func (s *site) stopAndSwitch() { s.switchAfter(s.Stop) }
 

@@ -32,7 +32,7 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 	case !request.GetCommit().OnlyDeletes():
 		// The next measurement may find that earlier writes took less than they were counted for.
 		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; delete records, or have an operator make room", space.Node), !space.Full
-	case space.Measured.Deletes < 0:
+	case space.Exhausted:
 		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is too full even for deletes; have an operator make room", space.Node), false
 	case w.m.Now() < w.nextDelete || space.Room.Deletes < 0:
 		return pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s is freeing the room of earlier deletes; wait a second and try again", space.Node), true

@@ -28,6 +28,8 @@ type accepted struct {
 	unapplied int64
 	// compacted is what compactions have written since then. What they free shows at the next measurement.
 	compacted int64
+	// lastCompacted is what they wrote between the last two measurements. Only a measurement has it.
+	lastCompacted int64
 	// received is what snapshots and SetAsideIfRoom have written since the node started.
 	received int64
 	// extra and savedExtra are storage.Store.Extra.
@@ -83,6 +85,10 @@ func floorBytes(total uint64) int64 { return int64(min(total/64, 64<<20)) }
 // MeasuredRoom is the room that the disk had when it was measured.
 func (p Pressure) MeasuredRoom() Room { return p.roomWithout(0) }
 
+// exhausted reports whether waiting would not give deletes any room. A measurement may fall inside a compaction, which
+// has then written its copies and not yet freed the originals.
+func (p Pressure) exhausted() bool { return p.MeasuredRoom().Deletes < -p.accepted.lastCompacted }
+
 func (p Pressure) roomWithout(owed int64) Room {
 	if p.DiskTotal == 0 {
 		return Room{math.MaxInt64, math.MaxInt64, math.MaxInt64}
@@ -123,17 +129,21 @@ func (h *Host) spareForCompaction() int64 {
 type peerRoom struct {
 	Room
 	// counted is how much of Host.proposedBytes had been applied by then. The peer may not have had the rest.
-	counted int64
+	counted   int64
+	exhausted bool
 }
 
 func (h *Host) tellRoom(heartbeat *replicapb.NodeHeartbeat) {
 	room := h.Room()
 	heartbeat.Room = &replicapb.Room{Writes: room.Writes, Deletes: room.Deletes, Inbox: room.Inbox}
+	heartbeat.Room.Exhausted = h.pressure.Load().exhausted()
 }
 
 func (p *peer) hearRoom(heartbeat *replicapb.NodeHeartbeat) {
 	told := heartbeat.Room
-	p.room = peerRoom{Room{told.GetWrites(), told.GetDeletes(), told.GetInbox()}, p.host.proposedBytes.Load()}
+	p.room = peerRoom{
+		Room{told.GetWrites(), told.GetDeletes(), told.GetInbox()}, p.host.proposedBytes.Load(), told.GetExhausted(),
+	}
 	for _, g := range p.host.sorted {
 		if g.lead != nil {
 			p.room.counted -= int64(g.lead.unapplied)
@@ -158,6 +168,8 @@ type Space struct {
 	Node string
 	// Full is as Pressure.DiskFull.
 	Full bool
+	// Exhausted says that not even deletes will find room by waiting.
+	Exhausted bool
 	// Measured leaves out what has been accepted since the last measurement, and Room does not.
 	Measured, Room Room
 	// Kept is the end of the room for writes. It is kept for small tenants, and for the other region's backlog to pass
@@ -180,6 +192,7 @@ func (g *Group) Space() Space {
 	pressure := h.pressure.Load()
 	space := Space{Node: h.name, Full: pressure.DiskFull, Measured: pressure.MeasuredRoom(), Room: h.Room()}
 	space.Kept = int64(leastFreeBytes(pressure.DiskTotal))
+	space.Exhausted = pressure.exhausted()
 	var roomiest *peer
 	full := true
 	for _, node := range g.membership().GetVoters() {
@@ -202,6 +215,7 @@ func (g *Group) Space() Space {
 	space.Room = space.Room.atMost(left)
 	if full {
 		space.Full, space.Measured = true, space.Measured.atMost(roomiest.room.Room)
+		space.Exhausted = space.Exhausted || roomiest.room.exhausted
 	}
 	return space
 }

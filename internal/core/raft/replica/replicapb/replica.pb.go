@@ -1222,10 +1222,12 @@ func (x *NodeHeartbeat) GetUnixMs() int64 {
 
 // Room is the bytes of each kind that a disk can still take, once all that its node has accepted is on it.
 type Room struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Writes        int64                  `protobuf:"zigzag64,1,opt,name=writes,proto3" json:"writes,omitempty"`
-	Deletes       int64                  `protobuf:"zigzag64,2,opt,name=deletes,proto3" json:"deletes,omitempty"`
-	Inbox         int64                  `protobuf:"zigzag64,3,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Writes  int64                  `protobuf:"zigzag64,1,opt,name=writes,proto3" json:"writes,omitempty"`
+	Deletes int64                  `protobuf:"zigzag64,2,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	Inbox   int64                  `protobuf:"zigzag64,3,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	// Not even deletes have room, by the measurement itself. The figures above are estimates.
+	Exhausted     bool `protobuf:"varint,15,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1281,13 @@ func (x *Room) GetInbox() int64 {
 		return x.Inbox
 	}
 	return 0
+}
+
+func (x *Room) GetExhausted() bool {
+	if x != nil {
+		return x.Exhausted
+	}
+	return false
 }
 
 // Disk is the ID under which a disk stands for a node. The later of two has the higher generation, or else the higher name.
@@ -3015,11 +3024,12 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"peer_disks\x18\x1f \x03(\v2\x16.homeport.replica.DiskR\tpeerDisks\x12\x18\n" +
 	"\arefusal\x18  \x01(\bR\arefusal\x12*\n" +
 	"\x04room\x18) \x01(\v2\x16.homeport.replica.RoomR\x04room\x12\x17\n" +
-	"\aunix_ms\x18: \x01(\x03R\x06unixMs\"N\n" +
+	"\aunix_ms\x18: \x01(\x03R\x06unixMs\"l\n" +
 	"\x04Room\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x12R\x06writes\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\x12R\adeletes\x12\x14\n" +
-	"\x05inbox\x18\x03 \x01(\x12R\x05inbox\"d\n" +
+	"\x05inbox\x18\x03 \x01(\x12R\x05inbox\x12\x1c\n" +
+	"\texhausted\x18\x0f \x01(\bR\texhausted\"d\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1e\n" +
 	"\n" +

@@ -377,6 +377,7 @@ func (m *Room) CloneVT() *Room {
 	r.Writes = m.Writes
 	r.Deletes = m.Deletes
 	r.Inbox = m.Inbox
+	r.Exhausted = m.Exhausted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2109,6 +2110,16 @@ func (m *Room) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Exhausted {
+		i--
+		if m.Exhausted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Inbox != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Inbox)<<1)^uint64((m.Inbox>>63))))
@@ -4060,6 +4071,9 @@ func (m *Room) SizeVT() (n int) {
 	}
 	if m.Inbox != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Inbox))
+	}
+	if m.Exhausted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7557,6 +7571,26 @@ func (m *Room) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.Inbox = int64(v)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Exhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Exhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
