@@ -30,7 +30,6 @@ type recovery struct {
 
 // restart begins an incarnation, since the replicas may have forgotten entries whose offsets will now be used again.
 func (rc *recovery) restart(c *change, r replica.Restart) {
-	c.unixMs = 0 // no command says when, and the one before it may be in another batch on another replica
 	c.shardState.Incarnation = r.Nonce
 	if a := c.shardState; r.Whole {
 		intact := (!a.Waiting || a.Proved || a.PresumedIntact) && (!r.Lossy || r.Presumed)
