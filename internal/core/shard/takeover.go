@@ -285,7 +285,7 @@ func (c *change) limitRise(r rise) rise {
 // at this moment; the new term closes the inbox until the other region has marked what lies past it.
 func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss *pb.LossWindow, r rise) {
 	a := c.shardState
-	if !a.ForkOpen() && c.afterFirstRelease {
+	if !a.ForkOpen() && !c.beforeThirdRelease {
 		c.state.DeliveredBeforeTakeover = knownDelivered(c.state)
 	}
 	// A shard that was itself deposed cannot know what the other region did with its tenants
