@@ -55,6 +55,7 @@ func (h *Host) probeDisk() {
 	was, stats := p, engine.Stats{}
 	p.accepted = h.accepted()
 	p.accepted.unapplied, p.accepted.extraCopies = h.unappliedBytes(), p.accepted.extraCopiesSince(was.accepted)
+	p.accepted.lastCompacted = p.accepted.compacted - was.accepted.compacted
 	awaitsRoom := slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.checkpointer.awaitsRoom() })
 	var exhausted error
 	h.offLoop(func() error {
