@@ -46,6 +46,7 @@ const (
 	behindField    = 3
 	clockField     = 4
 	regionField    = 5
+	clusterField   = 8
 	writeGapField  = 6
 	busyField      = 7
 )
@@ -60,8 +61,12 @@ func (p *parcel) advise(readGap, writeGap time.Duration, behind []uint32) *parce
 	return p
 }
 
-func (p *parcel) from(region pb.Region) *parcel {
-	p.addNumber(regionField, uint64(region))
+func (p *parcel) from(server *Config) *parcel {
+	p.addNumber(regionField, uint64(server.Region))
+	if server.Cluster != nil {
+		p.encoded = protowire.AppendTag(p.encoded, clusterField, protowire.BytesType)
+		p.encoded = protowire.AppendString(p.encoded, server.Cluster())
+	}
 	return p
 }
 
