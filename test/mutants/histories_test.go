@@ -22,7 +22,7 @@ var historyMutants = []mutant{
 	},
 	{
 		"histories: take logs of two histories for the same",
-		[]edit{{"raft/replica/group.go", " || g.historian.matchesFalsely(m, e.restartID, e.anchor)", ""}},
+		[]edit{{"raft/replica/group.go", " || g.historian.matchesFalsely(m, e.restartID)", ""}},
 		catcher{"internal/core/raft/replica", "TestAReplicaWhoseLogOnlySeemsToMatchIsErased"},
 	},
 	{

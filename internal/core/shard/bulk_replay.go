@@ -74,16 +74,12 @@ func (rs *resolver) replayClean(c *change, r *shardpb.ReplayClean) *pb.ReplayedS
 			next = name
 			break
 		}
-		charged, recordBytes := c.charged, c.recordBytes
-		c.memo.noteReplaying(name, item)
+		charged := c.charged
+		c.memo.noteReplaying(rs.ledger, name, item)
 		rs.replayIfClean(c, item, replay, made)
 		itemBytes += c.charged - charged
 		itemBytes += item.SizeVT() // with the parts that the replay has loaded
-		if c.beforeThirdRelease {
-			mayHaveRead += uint64(len(item.Write.Ops)) * c.current(item.Write.Tenant).Largest
-		} else {
-			mayHaveRead += uint64(c.recordBytes - recordBytes)
-		}
+		mayHaveRead += uint64(len(item.Write.Ops)) * c.current(item.Write.Tenant).Largest
 	}
 	made.Next = next
 	return made
