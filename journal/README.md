@@ -544,3 +544,8 @@ Names in the API, the flags, the metrics and on disk did not change, so `far`, `
 - [400. The first shard to drain had the others' writes held back](bugs/400-a-drained-shard-held-back-the-others.md)
 - [500. Logs that share an empty entry seem to match](bugs/500-logs-that-share-an-empty-entry-seem-to-match.md)
 - [501. An upgraded replica missed a false match](bugs/501-an-upgraded-replica-missed-a-false-match.md)
+- [705. A restore overwrote a deleted tenant's successor](bugs/705-a-restore-overwrote-a-successor.md)
+- [709. An incomplete backup replaced another](bugs/709-an-incomplete-backup-replaced-another.md)
+- [750. An estimate refused deletes](bugs/750-an-estimate-refused-deletes.md)
+- [753. The systemd unit killed a node at its first cold read](bugs/753-the-unit-killed-a-node.md)
+- [901. A log of 0.2.0 applies differently](bugs/901-an-old-log-applies-differently.md)
