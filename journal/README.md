@@ -548,4 +548,5 @@ Names in the API, the flags, the metrics and on disk did not change, so `far`, `
 - [709. An incomplete backup replaced another](bugs/709-an-incomplete-backup-replaced-another.md)
 - [750. An estimate refused deletes](bugs/750-an-estimate-refused-deletes.md)
 - [753. The systemd unit killed a node at its first cold read](bugs/753-the-unit-killed-a-node.md)
+- [796. A clean stop of the whole cluster lists a loss](bugs/796-a-clean-stop-lists-a-loss.md)
 - [901. A log of 0.2.0 applies differently](bugs/901-an-old-log-applies-differently.md)

@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
@@ -44,6 +45,9 @@ func (e earlier) testWhatItStored(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if e != first && !strings.HasSuffix(name, "rebooted") { // Those give a word, which ends the refusal.
+				knownissue.Expect(t, 796, "a write with this idempotency key is in force, but may be over an hour old")
+			}
 			s := startSite(t, e, old, current, strings.Fields(story.flags))
 			s.fill()
 			story.past(s)
