@@ -12,12 +12,12 @@ var (
 
 // bulkMutants are in bulk replays, in commits that resolve stranded writes, and in reads of several records.
 var bulkMutants = []mutant{
-	oneEdit("file a second item under a key, and take each for the only one",
-		"shard/namesakes.go", "if len(names) > 1 {", "if false {",
-		catcher{"internal/core/shard", "TestAStepOfOneItemClosesItsNamesakeToo"}),
-	oneEdit("forget at a start which keys have several items",
-		"shard/namesakes.go", "firstName != len(value)", "firstName < 0",
-		catcher{"internal/core/shard", "TestAStepOfOneItemClosesItsNamesakeToo"}),
+	oneEdit("show commands what an undone tenant left in the cache",
+		"shard/tenants.go", "return !r.Exists() && !c.beforeThirdRelease", "return false",
+		catcher{"internal/core/shard", "TestARestartChangesNoStepOfABulkReplay"}),
+	oneEdit("let a command's flags outlast it in its batch",
+		"shard/apply.go", "\tc.commandContext = commandContext{}\n", "",
+		catcher{"internal/core/shard", "TestARestartsEntryIsTheSameInAnyBatch"}),
 	oneEdit("have a step miss a client's delete",
 		"shard/memo.go", "s.hasKeys(s.Tombstones(tenant))", "false",
 		catcher{"internal/core/shard", "TestAStepSeesTheDeletesOfClientsAndOfItsOwnReplays"}),

@@ -22,8 +22,13 @@ var historyMutants = []mutant{
 	},
 	{
 		"histories: take logs of two histories for the same",
-		[]edit{{"raft/replica/group.go", " || g.historian.matchesFalsely(m, e.restartID)", ""}},
+		[]edit{{"raft/replica/group.go", " || g.historian.matchesFalsely(m, e.restartID, e.anchor)", ""}},
 		catcher{"internal/core/raft/replica", "TestAReplicaWhoseLogOnlySeemsToMatchIsErased"},
+	},
+	{
+		"histories: match logs at a term's empty entry",
+		[]edit{{"raft/replica/false_match.go", "if hs.lacksAnchor(anchor) {", "if false {"}},
+		catcher{"internal/core/raft/replica", "TestLogsThatShareOnlyATermsEmptyEntryDoNotMatch"},
 	},
 	{
 		"histories: keep a rival as leader unless it serves",

@@ -27,8 +27,22 @@ type change struct {
 	shardState *ownership.ShardState
 	here       pb.Region
 	leading    bool
+	commandContext
 
-	// Of the command being applied.
+	restated    bool   // the state changed, beyond the ends of the logs
+	interrupted bool   // the records were, at some point, unfit to show
+	switched    bool   // a re-seed put the other bank in use
+	purged      bool   // some tenant's records were dropped
+	written     int    // bytes, of records and of the items of series
+	logged      uint64 // bytes, if leading
+	drafts      []*tenant
+	appended    [][]byte
+	results     []result
+	reviews     []review
+}
+
+// commandContext is what a change knows of the command that it is applying.
+type commandContext struct {
 	afterFirstRelease bool
 	scope             *pb.TenantScope
 	stepTenants       int
@@ -41,17 +55,13 @@ type change struct {
 	late            uint64 // at most how long that was on its way, in seconds
 	offered         []byte // the dictionary that a commit has brought
 	awaited         bool   // this replica proposed it, so its response is worth building
+}
 
-	restated    bool   // the state changed, beyond the ends of the logs
-	interrupted bool   // the records were, at some point, unfit to show
-	switched    bool   // a re-seed put the other bank in use
-	purged      bool   // some tenant's records were dropped
-	written     int    // bytes, of records and of the items of series
-	logged      uint64 // bytes, if leading
-	drafts      []*tenant
-	appended    [][]byte
-	results     []result
-	reviews     []review
+// beginEntry forgets the entry before, which another replica may have applied in another batch.
+func (c *change) beginEntry() {
+	c.commandContext = commandContext{}
+	c.beforeThirdRelease = false
+	c.MetHidden, c.MetLostDictionary = false, false
 }
 
 type result struct {
@@ -91,6 +101,7 @@ func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 	c := s.changeIn(&s.work.batchRoom, b)
 	defer s.applier.decoder.forget()
 	for e := range entries {
+		c.beginEntry()
 		end := c.shardState.Outbox.End
 		switch {
 		case e.Reassembled != 0:
@@ -210,7 +221,8 @@ func (ap *applier) command(c *change, data []byte) {
 	}
 	c.unixMs, c.defaultMaxBytes = command.UnixMs, command.DefaultMaxBytes
 	c.mayRecount, c.calendarAgreed = command.MayRecount, command.CalendarAgreed
-	c.afterFirstRelease = command.AfterFirstRelease
+	c.afterFirstRelease = command.AfterFirstRelease || command.AfterSecondRelease
+	c.beforeThirdRelease = !command.AfterSecondRelease
 	c.scope = command.Scope
 	c.offered = command.Offered.GetStored()
 	c.stepTenants = int(command.StepTenants)

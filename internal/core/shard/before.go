@@ -59,13 +59,20 @@ func (cm *committer) overwritten(c *change, tenant string, ops []*pb.Op, lost []
 	records, size := make([][]byte, len(ops)), 0
 	for i, op := range ops {
 		records[i] = cm.replaced(c, c.AppendRecord(c.keyRoom[:0], tenant, op.Key), i, lost)
-		size += compression.Size(keyspace.ParseRecord(records[i]).Compressed)
+		size += c.countRecord(records[i])
 		if size > limits.OverwrittenBytes {
 			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE,
 				"one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
 		}
 	}
 	return records, nil
+}
+
+// countRecord adds a stored record to recordBytes, and returns the size of its document.
+func (s *source) countRecord(stored []byte) int {
+	size := compression.Size(keyspace.ParseRecord(stored).Compressed)
+	s.recordBytes += size
+	return size
 }
 
 // MayRead returns the most bytes of records that applying a write can read.

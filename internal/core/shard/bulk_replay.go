@@ -74,12 +74,16 @@ func (rs *resolver) replayClean(c *change, r *shardpb.ReplayClean) *pb.ReplayedS
 			next = name
 			break
 		}
-		charged := c.charged
-		c.memo.noteReplaying(rs.ledger, name, item)
+		charged, recordBytes := c.charged, c.recordBytes
+		c.memo.noteReplaying(name, item)
 		rs.replayIfClean(c, item, replay, made)
 		itemBytes += c.charged - charged
 		itemBytes += item.SizeVT() // with the parts that the replay has loaded
-		mayHaveRead += uint64(len(item.Write.Ops)) * c.current(item.Write.Tenant).Largest
+		if c.beforeThirdRelease {
+			mayHaveRead += uint64(len(item.Write.Ops)) * c.current(item.Write.Tenant).Largest
+		} else {
+			mayHaveRead += uint64(c.recordBytes - recordBytes)
+		}
 	}
 	made.Next = next
 	return made

@@ -104,6 +104,7 @@ func (s *source) judgeRecords(item *shardpb.Item, watch *shardpb.Watch) (v verdi
 	read := 0
 	for i, op := range w.Ops {
 		stored := s.Get(s.Record(w.Tenant, op.Key))
+		s.countRecord(stored)
 		switch conflict := j.judgeRecord(i, stored); {
 		case conflict == conflictWritten || conflict == conflictUnknown:
 			return verdict{conflict: conflict, record: op.Key}, nil

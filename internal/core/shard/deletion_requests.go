@@ -56,7 +56,7 @@ func (r *reading) mayHaveUnseenNamesake(name string) bool {
 }
 
 func (c *change) noteCreatedHere(name string, offset uint64) {
-	if c.afterFirstRelease {
+	if !c.beforeThirdRelease {
 		c.set(c.Named(schema.CreatedHere, name), binary.AppendUvarint(nil, offset))
 	}
 }

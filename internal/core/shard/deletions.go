@@ -59,7 +59,7 @@ func (rs *resolver) orderDeletion(c *change, order *pb.DeletionStep) Result {
 		Request: order.GetRequest(),
 	})
 	rs.outbox.deleteIfCondemned(c, name)
-	if c.shardState.Outbox.End > end {
+	if c.shardState.Outbox.End > end && !c.beforeThirdRelease {
 		c.purgeOf(name).Awaits = c.shardState.Outbox.End
 	}
 	return Result{Response: &pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}}, Offset: c.awaitedBy(order)}

@@ -31,6 +31,9 @@ var sparedByPurge = []schema.Table{
 func (o *outboxWriter) appendPurge(c *change, p *shardpb.Purge) {
 	a, t := c.shardState, *c.current(p.Tenant)
 	t.Dictionary = keyspace.TenantDictionary{}
+	if !c.beforeThirdRelease {
+		t.Largest = 0
+	}
 	was := c.DeletionOf(p.Tenant)
 	now := &shardpb.Deletion{
 		Origin: was.GetOrigin(), Offset: was.GetOffset(), Epoch: t.Epoch,

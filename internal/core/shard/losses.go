@@ -93,7 +93,7 @@ func (l *lossLog) noteReseedLoss(c *change, window *pb.LossWindow) {
 func (l *lossLog) noteSurvivorsLoss(c *change, outbox *ownership.Log) {
 	inbox := c.shardState.Inbox
 	window := &pb.LossWindow{Log: pb.LogName(c.here.Other(), c.shard.ID), AfterOffset: inbox.Common(outbox)}
-	if window.AfterOffset < inbox.End && c.state.Loss.GetLog() != window.Log && c.afterFirstRelease {
+	if window.AfterOffset < inbox.End && c.state.Loss.GetLog() != window.Log && !c.beforeThirdRelease {
 		l.noteReseedLoss(c, window)
 	}
 }

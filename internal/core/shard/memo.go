@@ -20,9 +20,7 @@ type memo struct {
 	deletes map[string]uint64
 	watch   ledger.WatchMemo
 	name    []byte
-	item    *shardpb.Item    // the write that is being replayed, unless it was rescued
-	hash    keyspace.KeyHash // of its idempotency key
-	alone   bool             // no other item has that
+	item    *shardpb.Item // the write that is being replayed, unless it was rescued
 
 	// tenant is the one that the rest is about. No write of it before firstRemake has made an item again.
 	tenant      string
@@ -50,11 +48,9 @@ func (m *memo) forget() {
 }
 
 // noteReplaying is told of the item whose turn it is.
-func (m *memo) noteReplaying(l *ledgerWriter, name []byte, item *shardpb.Item) {
+func (m *memo) noteReplaying(name []byte, item *shardpb.Item) {
 	if !ledger.IsRescued(item) && !ledger.IsCreation(item) {
 		m.name, m.item = name, item
-		m.hash = keyspace.HashKey(item.Write.Tenant, replayKey(item))
-		m.alone = l.isAlone(m.hash)
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -115,31 +113,14 @@ func (l *ledgerWriter) addNamesake(c *change, h keyspace.KeyHash, name []byte) {
 	names := append(l.findNamesakes(c, h), name)
 	c.store(c.Namesakes(h), &shardpb.Namesakes{Items: names})
 	l.filed.add(0, h)
-	if len(names) > 1 {
-		l.filed.add(0, markOfSeveral(h))
-	}
 }
 
 // siftNamesakes takes what follows the table in a key.
-func siftNamesakes(s *bloomFilter, key, value []byte) {
-	if len(key) != len(keyspace.KeyHash{}) {
-		return
-	}
-	h := keyspace.KeyHash(key)
-	s.add(0, h)
-	if _, _, firstName := protowire.ConsumeField(value); firstName != len(value) {
-		s.add(0, markOfSeveral(h))
+func siftNamesakes(s *bloomFilter, key, _ []byte) {
+	if len(key) == len(keyspace.KeyHash{}) {
+		s.add(0, keyspace.KeyHash(key))
 	}
 }
-
-// markOfSeveral returns what the Bloom filter has as well if more than one item is under a hash.
-func markOfSeveral(h keyspace.KeyHash) keyspace.KeyHash {
-	slices.Reverse(h[:])
-	return h
-}
-
-// isAlone reports whether an item that the ledger has under a hash is sure to be the only one. It reads only memory.
-func (l *ledgerWriter) isAlone(h keyspace.KeyHash) bool { return !l.filed.mayHold(0, markOfSeveral(h)) }
 
 // openRepeats returns the names of the open items that a write under that key, or a creation, repeats. If the write
 // is that of an item, of is the item.
@@ -228,9 +209,6 @@ func writtenBefore(a, b *shardpb.Item) bool {
 }
 
 func (s *source) namesUnder(h keyspace.KeyHash) [][]byte {
-	if m := s.memo; m != nil && m.item != nil && m.alone && m.hash == h {
-		return [][]byte{m.name}
-	}
 	var namesakes shardpb.Namesakes
 	s.Load(s.Namesakes(h), &namesakes)
 	return namesakes.Items
@@ -378,9 +356,6 @@ func (c *change) setKeptRetry(tenant, key string, r *keyspace.IdempotencyRecord)
 
 // dropRetry is the inverse of both, for a write that is undone.
 func (l *ledgerWriter) dropRetry(c *change, e *shardpb.Entry) {
-	if !l.filed.mayHold(0, keyspace.HashKey(e.Tenant, e.IdempotencyKey)) {
-		return
-	}
 	kept := func(key string) []byte { return c.KeptRetry(e.Tenant, key, e.Fingerprint) }
 	if r := keyspace.ParseIdempotencyRecord(c.Get(kept(e.IdempotencyKey))); r == nil || r.Seq != e.Seq {
 		return

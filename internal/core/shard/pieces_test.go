@@ -2,8 +2,9 @@ package shard
 
 import (
 	"testing"
-	"time"
 
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -286,9 +287,8 @@ func TestAReplayThatAnEarlierReleaseProposedClosesNoWhole(t *testing.T) {
 	east.fileRescued(append(pieces, whole)...)
 	end := east.ShardState().Outbox.End
 	for _, piece := range east.ledger()[:2] {
-		east.propose(resolveCommand(&pb.ResolveRequest{Id: piece.Id, Force: true}), nil, func(Result) {})
+		east.apply(replica.Entry{Data: codec.Encode(resolveCommand(&pb.ResolveRequest{Id: piece.Id, Force: true}))})
 	}
-	east.world.Run(time.Second)
 	if made := east.ShardState().Outbox.End - end; made != 2 {
 		t.Fatalf("two replays made %d entries", made)
 	}

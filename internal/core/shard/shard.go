@@ -199,7 +199,6 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 		done(refused(e))
 		return
 	}
-	c.AfterFirstRelease = true
 	c.StepTenants = cmp.Or(s.StepTenants, StepTenants)
 	s.propose(c, nil, done)
 }
@@ -211,6 +210,7 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 	now, wall := s.m.Now(), s.m.Wall()
 	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), wall.UnixMilli()
 	c.CalendarAgreed, c.RestartId = s.group.CalendarAgreed(wall, now), s.group.HistoryTag()
+	c.AfterSecondRelease = true
 	c.Delivery, s.delivery = s.delivery, nil
 	c.DefaultMaxBytes = s.DefaultMaxBytes // Replicas must agree on it, even while their settings differ.
 	s.clock.attach(c, now, s.status.RaftTerm)

@@ -10,6 +10,10 @@ type source struct {
 	ledger.Reader
 	memo    *memo
 	charged int // the part of the fetched bytes that stands for working commits out (asked.go)
+	// recordBytes is the full size of the records that writes were judged by, or have replaced.
+	recordBytes int
+	// beforeThirdRelease says that the reads are for a command of release 0.1.0 or 0.2.0, whose rules then hold.
+	beforeThirdRelease bool
 }
 
 func sourceOf(from keyspace.Source) source { return source{Reader: ledger.Reader{Source: from}} }

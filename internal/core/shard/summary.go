@@ -117,7 +117,7 @@ func (r *reading) beginTrial() (*change, *applier) {
 		workspace: &workspace{state: state, tenants: newTenantCache(r.Keys, &TenantMemory{}, 0)},
 		shard:     r.shard, trial: tried, shardState: state.ShardState, here: r.shard.region,
 
-		afterFirstRelease: true, defaultMaxBytes: r.defaultQuota(),
+		commandContext: commandContext{afterFirstRelease: true, defaultMaxBytes: r.defaultQuota()},
 	}
 	c.tenants.partial.Store(true)
 	ap := &applier{}

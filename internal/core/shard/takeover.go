@@ -30,7 +30,6 @@ type recovery struct {
 
 // restart begins an incarnation, since the replicas may have forgotten entries whose offsets will now be used again.
 func (rc *recovery) restart(c *change, r replica.Restart) {
-	c.unixMs = 0 // no command says when, and the one before it may be in another batch on another replica
 	c.shardState.Incarnation = r.Nonce
 	if a := c.shardState; r.Whole {
 		intact := (!a.Waiting || a.Proved || a.PresumedIntact) && (!r.Lossy || r.Presumed)
@@ -286,7 +285,7 @@ func (c *change) limitRise(r rise) rise {
 // at this moment; the new term closes the inbox until the other region has marked what lies past it.
 func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss *pb.LossWindow, r rise) {
 	a := c.shardState
-	if !a.ForkOpen() && c.afterFirstRelease {
+	if !a.ForkOpen() && !c.beforeThirdRelease {
 		c.state.DeliveredBeforeTakeover = knownDelivered(c.state)
 	}
 	// A shard that was itself deposed cannot know what the other region did with its tenants

@@ -71,10 +71,17 @@ func (s *Shard) FetchTenant(name string) bool {
 func (c *change) current(name string) *keyspace.Row {
 	t, r := c.tenants.fetch(&c.Source, name)
 	if t != nil && t.draft != nil {
-		return t.draft
+		r = t.draft
+	}
+	if c.isLeftover(r) {
+		return absent
 	}
 	return r
 }
+
+// isLeftover reports whether a row is one that the store does not have. What an undone tenant has left in it lasts only
+// until an eviction or a restart, so no command may see that.
+func (c *change) isLeftover(r *keyspace.Row) bool { return !r.Exists() && !c.beforeThirdRelease }
 
 // edit returns a tenant's row, to be changed.
 func (c *change) edit(name string) *keyspace.Row {
@@ -83,6 +90,9 @@ func (c *change) edit(name string) *keyspace.Row {
 		var stored *keyspace.Row
 		t, stored = c.tenants.pin(&c.Source, name)
 		t.draft, c.drafts = new(*stored), append(c.drafts, t)
+	}
+	if c.isLeftover(t.draft) {
+		*t.draft = keyspace.Row{}
 	}
 	return t.draft
 }

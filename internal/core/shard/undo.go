@@ -180,7 +180,7 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 			u.Check(fmt.Errorf("entry %d is above the undo floor, %d, and cannot be undone", offset, u.c.shardState.UndoFloor))
 			return nil, nil, 0
 		}
-		if u.c.afterFirstRelease {
+		if !u.c.beforeThirdRelease {
 			u.c.current(e.Tenant).Identify(e)
 		}
 		whole := e.Undo

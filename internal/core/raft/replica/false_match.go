@@ -12,7 +12,46 @@ import (
 //  2. The originals restart too, and elect a in term 10. It appends an entry, and then hears c, which leads by now.
 //  3. c has an entry of that index and term. So a would keep all of its own before that, and follow with other records.
 //
-// So an append also names the history of the entry that it follows.
+// So an append also names the history of the entry that it follows. That misses the empty entry with which each leader
+// begins its term, before its Restart. An append that follows such an entry therefore names its anchor too:
+// the last earlier entry that begins no term.
+
+// anchorOf returns zero if the entry begins no term.
+func (hs *historian) anchorOf(index uint64) position {
+	anchor := index
+	for hs.beginsTerm(anchor) {
+		anchor--
+	}
+	if anchor == index {
+		return position{}
+	}
+	return position{hs.termAt(anchor), anchor}
+}
+
+func (hs *historian) beginsTerm(index uint64) bool {
+	before := hs.termAt(index - 1)
+	return before != 0 && before != hs.termAt(index)
+}
+
+// lacksAnchor reports whether the replica has another entry in an anchor's place.
+func (hs *historian) lacksAnchor(anchor position) bool {
+	term := hs.termAt(anchor.index)
+	return term != 0 && term != anchor.term
+}
+
+// termAt returns zero unless the entry is in the log, or was trimmed and is remembered as the last of its term.
+func (hs *historian) termAt(index uint64) uint64 {
+	if index >= hs.log.head.BaseIndex {
+		term, _ := hs.log.Term(index)
+		return term
+	}
+	for _, end := range hs.applied.TermEnds {
+		if end.Index == index {
+			return end.Term
+		}
+	}
+	return 0
+}
 
 // historyAt returns the ID of the last Lossy Restart up to an index, or zero if that is not known.
 func (hs *historian) historyAt(index uint64) uint64 {
@@ -31,11 +70,14 @@ func (hs *historian) historyAt(index uint64) uint64 {
 }
 
 // matchesFalsely reports whether the last entry that Raft would find in both an append and the log is of two histories.
-func (hs *historian) matchesFalsely(m *raftpb.Message, history uint64) bool {
+func (hs *historian) matchesFalsely(m *raftpb.Message, history uint64, anchor position) bool {
 	matched := position{m.GetLogTerm(), m.GetIndex()}
 	unreadable := hs.holder.held != nil || hs.log.hasGap() // it may not know of all its Restarts
 	if unreadable || m.GetTerm() < hs.term() || !hs.log.holds(matched) {
 		return false
+	}
+	if hs.lacksAnchor(anchor) {
+		return true
 	}
 	for _, e := range m.Entries {
 		next := position{e.GetTerm(), e.GetIndex()}

@@ -6,13 +6,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewell.dev/homeport/test/knownissue"
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
 // a has writes that were never committed. A leader among copies of the nodes begins a term after them, and a gets only
 // that empty entry. The group's own leader begins the same term at the same index.
 func TestLogsThatShareOnlyATermsEmptyEntryDoNotMatch(t *testing.T) {
-	knownissue.Expect(t, 500, "a applied .* against the others")
 	c := running(t, 3, 1)
 	c.settle()
 	stale := c.node("a").lists[0].group
@@ -45,4 +44,27 @@ func TestLogsThatShareOnlyATermsEmptyEntryDoNotMatch(t *testing.T) {
 	c.heal()
 	c.write(1)
 	c.settle()
+}
+
+func TestALogThatIsTrimmedAtATermsEmptyEntryStillHasItsAnchor(t *testing.T) {
+	c := running(t, 3, 1)
+	c.write(3)
+	c.settle()
+	former := c.leader(0).group
+	anchor := former.log.last()
+	former.replicator.yieldToTerm(former.term() + 1)
+	c.Run(5 * time.Second)
+
+	g := c.leader(0).group
+	begun, _ := g.log.Term(anchor.index + 1)
+	trimmed := historian{&Group{
+		applied: g.applied,
+		log:     &raftLog{head: &replicapb.Head{BaseTerm: begun, BaseIndex: anchor.index + 1}},
+	}}
+	if got := trimmed.anchorOf(anchor.index + 1); got != anchor {
+		t.Errorf("as a leader it names %v, want %v", got, anchor)
+	}
+	if trimmed.lacksAnchor(anchor) || !trimmed.lacksAnchor(position{anchor.term - 1, anchor.index}) {
+		t.Error("as a follower it does not tell its own anchor from another")
+	}
 }

@@ -156,7 +156,7 @@ func (g *Group) screen(from *peer, e envelope) bool {
 		g.elector.invitedTo = m.GetTerm() + 1
 		g.elector.noteHandOver(from)
 	case raftpb.MsgApp:
-		if g.historian.contradictsCommitted(m) || g.historian.matchesFalsely(m, e.restartID) {
+		if g.historian.contradictsCommitted(m) || g.historian.matchesFalsely(m, e.restartID, e.anchor) {
 			g.historian.noteFork(g.verifier.answer(from.name))
 			g.eraser.erase("its leader has another history")
 			return false

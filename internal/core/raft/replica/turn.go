@@ -154,6 +154,7 @@ func (pl *pipeline) send(m *raftpb.Message) {
 	e := envelope{group: pl.id, recoveryGeneration: pl.recoveryGeneration(), suspectedLoss: pl.verifier.suspectedLoss, message: m}
 	if m.GetType() == raftpb.MsgApp {
 		e.restartID = pl.historian.historyAt(m.GetIndex())
+		e.anchor = pl.historian.anchorOf(m.GetIndex())
 	}
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
 		e.sound, e.wantsSnapshot, e.restartID = pl.verifier.sound && pl.holder.serving(), pl.holder.wantsSnapshot(), wal.LastRestartID(pl.applied.Lineage)

@@ -20,8 +20,9 @@ type envelope struct {
 	recoveryGeneration uint64
 	suspectedLoss      suspectedLoss
 	sound              bool
-	wantsSnapshot      bool   // it is held
-	restartID          uint64 // of the last Restart that it has applied, or that precedes its append
+	wantsSnapshot      bool     // it is held
+	restartID          uint64   // of the last Restart that it has applied, or that precedes its append
+	anchor             position // of the entry that its append follows; see false_match.go
 }
 
 const (
@@ -37,6 +38,8 @@ const (
 
 	// flagPartialRestart is flagPartial in a Restart, whose flags are one byte.
 	flagPartialRestart = flagReport
+	// flagAnchored says that an envelope has an anchor. Only Restarts use that bit otherwise.
+	flagAnchored = flagWide
 )
 
 // travels reports whether messages of a type pass between nodes.
@@ -57,10 +60,13 @@ func appendEnvelope(b []byte, e envelope) []byte {
 	m := e.message
 	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.suspectedLoss.whole, flagWhole) | flagIf(e.suspectedLoss.lossy, flagLossy)
 	flags |= flagIf(e.wantsSnapshot, flagWantsSnapshot) | flagIf(e.suspectedLoss.presumed, flagPresumed)
-	flags |= flagIf(e.suspectedLoss.partial, flagPartial)
+	flags |= flagIf(e.suspectedLoss.partial, flagPartial) | flagIf(e.anchor.index != 0, flagAnchored)
 	b = codec.AppendNumbers(b, uint64(e.group), flags, e.recoveryGeneration, e.restartID, e.suspectedLoss.term, uint64(m.GetType()),
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), uint64(len(m.Entries)))
 	b = codec.AppendBytes(b, m.Context)
+	if flags&flagAnchored != 0 {
+		b = codec.AppendNumbers(b, e.anchor.term, e.anchor.index)
+	}
 	for _, entry := range m.Entries {
 		b = wal.AppendEntry(b, entry)
 	}
@@ -97,6 +103,9 @@ func decodeEnvelope(d *codec.Decoder, m *raftpb.Message) envelope {
 	}
 	count := d.Number()
 	m.Context = d.Bytes()
+	if flags&flagAnchored != 0 {
+		e.anchor = position{d.Number(), d.Number()}
+	}
 	d.Require(travels(v.kind) && v.term != 0)
 	if v.kind == raftpb.MsgHeartbeat || v.kind == raftpb.MsgHeartbeatResp {
 		d.Require(len(m.Context) == 0 || len(m.Context) == 8) // Raft reads a uint64 there, without looking at its length.

@@ -28,7 +28,8 @@ type Row struct {
 	Size       Size
 	Quota      Quota
 	// Largest is the size of the largest document that was ever written to it here. An undo does not lower it,
-	// so the regions may differ in it. It only tells admission what a write may cost (MayRead).
+	// so the regions may differ in it, as may replicas that ran release 0.2.0. It only tells admission what a write
+	// may cost (MayRead), and no command may go by it.
 	Largest    uint64
 	Dictionary TenantDictionary
 	// Deleted says that the row is only a tombstone, which is handed over like any row until it is purged.

@@ -238,9 +238,11 @@ type Command struct {
 	Scope *homeportv1.TenantScope `protobuf:"bytes,160,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Of a commit that has no scope: the tenant that had the name when it was proposed. Only a rescue reads it.
 	ProposedFor *homeportv1.TenantScope `protobuf:"bytes,413,opt,name=proposed_for,json=proposedFor,proto3" json:"proposed_for,omitempty"`
-	// It was proposed by a release after 0.1.0, and is no commit. A start applies the log of 0.1.0 again, from
-	// a checkpoint that differs between replicas, so a command without this must have just the effect that it had then.
-	AfterFirstRelease bool `protobuf:"varint,600,opt,name=after_first_release,json=afterFirstRelease,proto3" json:"after_first_release,omitempty"`
+	// A start applies the log of an earlier release again, from a checkpoint that differs between replicas, so each
+	// command must have just the effect that it had then. Release 0.2.0 set the first of these, on all but commits.
+	// Later releases set the second, on every command.
+	AfterFirstRelease  bool `protobuf:"varint,600,opt,name=after_first_release,json=afterFirstRelease,proto3" json:"after_first_release,omitempty"`
+	AfterSecondRelease bool `protobuf:"varint,601,opt,name=after_second_release,json=afterSecondRelease,proto3" json:"after_second_release,omitempty"`
 	// Rides with a leader's first command, and then with one every few seconds.
 	TimePassed *TimePassed `protobuf:"bytes,300,opt,name=time_passed,json=timePassed,proto3" json:"time_passed,omitempty"`
 	// Another of the shard's machines has the same calendar as the one that gave unix_ms. See key_doubts.go.
@@ -717,6 +719,13 @@ func (x *Command) GetProposedFor() *homeportv1.TenantScope {
 func (x *Command) GetAfterFirstRelease() bool {
 	if x != nil {
 		return x.AfterFirstRelease
+	}
+	return false
+}
+
+func (x *Command) GetAfterSecondRelease() bool {
+	if x != nil {
+		return x.AfterSecondRelease
 	}
 	return false
 }
@@ -7335,7 +7344,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xd6\x15\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x89\x16\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -7393,7 +7402,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"mayRecount\x12/\n" +
 	"\x05scope\x18\xa0\x01 \x01(\v2\x18.homeport.v1.TenantScopeR\x05scope\x12<\n" +
 	"\fproposed_for\x18\x9d\x03 \x01(\v2\x18.homeport.v1.TenantScopeR\vproposedFor\x12/\n" +
-	"\x13after_first_release\x18\xd8\x04 \x01(\bR\x11afterFirstRelease\x12<\n" +
+	"\x13after_first_release\x18\xd8\x04 \x01(\bR\x11afterFirstRelease\x121\n" +
+	"\x14after_second_release\x18\xd9\x04 \x01(\bR\x12afterSecondRelease\x12<\n" +
 	"\vtime_passed\x18\xac\x02 \x01(\v2\x1a.homeport.shard.TimePassedR\n" +
 	"timePassed\x12(\n" +
 	"\x0fcalendar_agreed\x18\xca\x03 \x01(\bR\x0ecalendarAgreed\x12\x1e\n" +

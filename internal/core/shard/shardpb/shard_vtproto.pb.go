@@ -38,6 +38,7 @@ func (m *Command) CloneVT() *Command {
 	r.MetUnixMs = m.MetUnixMs
 	r.MayRecount = m.MayRecount
 	r.AfterFirstRelease = m.AfterFirstRelease
+	r.AfterSecondRelease = m.AfterSecondRelease
 	r.TimePassed = m.TimePassed.CloneVT()
 	r.CalendarAgreed = m.CalendarAgreed
 	r.RestartId = m.RestartId
@@ -2533,6 +2534,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x26
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.AfterSecondRelease {
+		i--
+		if m.AfterSecondRelease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.AfterFirstRelease {
 		i--
@@ -9637,6 +9650,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.AfterFirstRelease {
 		n += 3
 	}
+	if m.AfterSecondRelease {
+		n += 3
+	}
 	if m.StepTenants != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StepTenants))
 	}
@@ -14184,6 +14200,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AfterFirstRelease = bool(v != 0)
+		case 601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterSecondRelease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterSecondRelease = bool(v != 0)
 		case 620:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StepTenants", wireType)
@@ -30408,6 +30444,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AfterFirstRelease = bool(v != 0)
+		case 601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterSecondRelease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterSecondRelease = bool(v != 0)
 		case 620:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StepTenants", wireType)

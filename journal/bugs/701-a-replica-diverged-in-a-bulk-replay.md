@@ -1,0 +1,20 @@
+# 701. A replica diverged in a bulk replay
+
+**How it showed.** After a takeover, a restart of one node and a bulk replay, that node served without thousands of acknowledged writes. Once it led, the shard was forked.
+
+**Cause.** A step of the replay ended by the size of the tenant's largest document. When a rejoin undid the tenant, its row left the store, but that size stayed in the tenant cache.
+So a replica that had restarted made longer steps than the others, and its outbox had other entries.
+
+**Fix.** A step ends by the records that it has read. A command sees nothing of a row that the store lacks, and a purge does not copy the size. Four more things depended on one node:
+
+- A Restart took its flags from the command before it in the batch. Each entry now begins with none.
+- A replay asked a Bloom filter whether its item was alone under its key, and an undo asked one whether to drop a kept retry. A filter lets everything through after a start. Both now ask the store.
+- A commit did not say which release had proposed it, so a handover that it made followed the rules of 0.1.0. Every command now says so.
+
+A command of an earlier release keeps the effect that it had there (`beforeThirdRelease`).
+
+**Cost.** One more read for each replayed item, and for each undone write with an idempotency key.
+
+**Tests.** Those of `shard/determinism_test.go`, first of all `TestARestartChangesNoStepOfABulkReplay`.
+
+**Found by** an independent test of the data, made by a model.
