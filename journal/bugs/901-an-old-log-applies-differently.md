@@ -1,11 +1,17 @@
-# 901. A log of 0.2.0 applies differently
+# 901. A log of 0.2.0 applied differently
 
-**Open.** `TestEarlierReleasesLogsApplyAsTheyDid/0.2.0` is marked.
+**How it showed.** A start applies the Raft log again from the last checkpoint, which is at another place on each replica. After the upgrade some commands of 0.2.0 had another effect, so replicas could differ.
 
-**How it shows.** A creation that 0.2.0 proposed now also writes the table `created_here`, so replicas with different checkpoints differ.
+**Cause.** Fixes since 0.2.0 changed what a command does. Some went by `afterFirstRelease`, which 0.2.0 sets too, and three by nothing:
 
-**Cause.** Recent fixes depend on `afterFirstRelease`, which 0.2.0 sets too.
+- a replay under a name that has had a deletion (`judgeTenant`);
+- which items a deletion erases (`doomedUnder`);
+- whether a survivor that missed an epoch bump gives way (`yieldsTo`).
 
-**An attempt.** `9485e4ac` gives commands a new flag, for bug 701, and `8f3624c9` makes five such places depend on it. Both were taken out, with `d1aa9f6b` for bug 500: one test of the shard failed, bug 420's seed no longer showed that bug, and the stories had not run to their end. With them the logs still differed, later, in the records and the count of open items. That cause is not traced.
+**Fix.** All go by `beforeThirdRelease`. The three were found by comparing the tokens of every function of the shard and the directory with those of 0.2.0. The directory's commands had not changed.
 
-**Found by** the test of earlier releases' logs.
+**Cost.** The old rules stay in the code for as long as folders of 0.2.0 are opened.
+
+**Tests.** `TestEarlierReleasesLogsApplyAsTheyDid`, now with two stories of deletions and namesakes; `TestACommandOfTheSecondReleaseKeepsItsVerdict`; and two of `shard/identity_test.go`.
+
+**Found by** the test of earlier releases' logs, and a review of the code made by a model.

@@ -10,10 +10,9 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard/schema"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
-var stories = flag.String("stories", "Replay|Epoch|PutBack|FormerDisks",
+var stories = flag.String("stories", "Replay|Epoch|PutBack|FormerDisks|OldDisksDeletes|NeitherResolves",
 	`earlier releases' stories whose logs are applied again; "." for all`)
 
 // forgingStories make up a shard-wide dictionary. No binary that writes disk format 16 ever proposed one.
@@ -25,10 +24,7 @@ const forgingStories = "ReseedForgetsTheDictionaries|WhatADocumentTakes|Compress
 // that now had another outcome would undo an acknowledged write, and make the replicas differ.
 func TestEarlierReleasesLogsApplyAsTheyDid(t *testing.T) {
 	t.Run(first.name, func(t *testing.T) { first.testItsLogs(t, "./internal/core", "-skip", forgingStories) })
-	t.Run(second.name, func(t *testing.T) {
-		knownissue.Expect(t, 901, "checksums or the state differ")
-		second.testItsLogs(t, "./test/stories/...")
-	})
+	t.Run(second.name, func(t *testing.T) { second.testItsLogs(t, "./test/stories/...") })
 }
 
 // testItsLogs takes the arguments with which `go test` finds the release's stories.

@@ -38,6 +38,8 @@ func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *
 		return conflictEarlier
 	case state == ledger.Discarded || !tenant.Exists() || s.isStray(write, watch, tenant):
 		return conflictTenant
+	case s.beforeThirdRelease:
+		return noConflict
 	case !ledger.WrittenTo(write).Known() && s.hasCondemned(write.Write.Tenant): // Old disks may have revived that one.
 		return conflictTenant
 	default:

@@ -49,6 +49,10 @@ func TestAnUnidentifiedWriteIsNoCleanReplayUnderANameThatHadADeletion(t *testing
 	if conflict != conflictTenant {
 		t.Errorf("its conflict is %v", conflict)
 	}
+	s.beforeThirdRelease = true
+	if s.judgeTenant(unidentifiedWrite("acme", acme.Epoch), s.WatchOf("acme"), acme) != noConflict {
+		t.Error("a replay that release 0.2.0 made is now refused")
+	}
 }
 
 func TestADeletionSparesAnUnidentifiedWriteThatMayBeOfAnEarlierTenant(t *testing.T) {
@@ -68,5 +72,10 @@ func TestADeletionSparesAnUnidentifiedWriteThatMayBeOfAnEarlierTenant(t *testing
 	}
 	if !doomed(unidentifiedWrite("newco", tombstone.Epoch)) {
 		t.Error("a write under the deleted tenant's epoch stays")
+	}
+	old := west.source(west.group.Store())
+	old.beforeThirdRelease = true
+	if !old.doomedUnder("newco", tombstone)(unidentifiedWrite("newco", earlier)) {
+		t.Error("a write that release 0.2.0 erased now stays")
 	}
 }

@@ -19,9 +19,12 @@ type Judgement struct {
 }
 
 // Judge returns what a shard must do when it reconciles with its peer shard.
-func Judge(state *shardpb.State, m *shardpb.Reconcile) Judgement {
+func Judge(state *shardpb.State, m *shardpb.Reconcile) Judgement { return judge(state, m, false) }
+
+func judge(state *shardpb.State, m *shardpb.Reconcile, beforeThirdRelease bool) Judgement {
 	a := ownership.Side{ShardState: state.ShardState, Delivered: knownDelivered(state)}
 	b := ownership.Side{ShardState: m.PeerShard, Delivered: m.PeerStanding.GetDelivered()}
+	a.BeforeThirdRelease, b.BeforeThirdRelease = beforeThirdRelease, beforeThirdRelease
 	fresh := m.Echo == a.Incarnation
 	j := Judgement{Verdict: a.Reconcile(m.PeerShard, fresh)}
 	if m.UndoLost {

@@ -28,7 +28,7 @@ func (s *source) doomedUnder(name string, tenant *keyspace.Row) func(*shardpb.It
 			return s.isCondemned(name, of)
 		}
 		ofTombstone := tenant.Deleted && tenant.FirstEpoch <= madeUnder(item)
-		if !ofTombstone && s.mayBeOfSpared(creations, item) {
+		if !ofTombstone && !s.beforeThirdRelease && s.mayBeOfSpared(creations, item) {
 			return false
 		}
 		// Its tenant's creation was in force, so the epochs tell which tenant that was.

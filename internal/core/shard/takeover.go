@@ -144,7 +144,7 @@ func survivorMayBeOld(a, peerShard *ownership.ShardState, verdict ownership.Verd
 func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	a, peerShard := c.shardState, m.PeerShard
 	rc.undos.storeUndos(c) // for a rejoin or a salvage, during which there are no new ones
-	judgement := Judge(c.state, m)
+	judgement := judge(c.state, m, c.beforeThirdRelease)
 	verdict := judgement.Verdict
 	if verdict == ownership.AwaitChoice {
 		c.awaitChoice()

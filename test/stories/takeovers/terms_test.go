@@ -376,10 +376,15 @@ func partOfGroup(group uint32, batch []byte) []byte {
 		message := rest
 		wanted := last(1) == uint64(group)
 		var entries uint64
-		if isReport := last(1)&1 != 0; !isReport {
+		const flagReport, flagAnchored = 1, 1 << 7
+		flags := last(1)
+		if flags&flagReport == 0 {
 			entries = last(10)
 		}
 		skipBytes(last(1))
+		if flags&flagAnchored != 0 {
+			last(2)
+		}
 		for range entries {
 			skipBytes(last(3))
 		}

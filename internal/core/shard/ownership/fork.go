@@ -21,6 +21,8 @@ type Side struct {
 	// Delivered is how far the shard knows the other region to have had its outbox.
 	// No write is acknowledged as being in both regions until this is durable.
 	Delivered uint64
+	// BeforeThirdRelease has it judged as release 0.2.0 did, for a command of that release.
+	BeforeThirdRelease bool
 }
 
 // forgot reports whether a lacks an entry that b knows both regions to have had.
@@ -50,7 +52,7 @@ func (a Side) tookOverUnawares(b Side) bool {
 		return false
 	}
 	rejoinedAnother := a.Term == b.Term && a.Outbox.Common(b.Inbox) < min(a.Outbox.End, b.Inbox.End)
-	return (a.Term > b.Term || rejoinedAnother) && a.forgot(b) && !a.yieldsTo(b.ShardState)
+	return (a.Term > b.Term || rejoinedAnother) && a.forgot(b) && !a.yieldsTo(b.ShardState, a.BeforeThirdRelease)
 }
 
 // SideName names a shard's side of a fork. It changes if the shard takes over, is re-seeded, or writes after a restart.

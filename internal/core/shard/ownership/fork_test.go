@@ -48,8 +48,8 @@ func TestATakeoverThatLacksWhatBothRegionsHadNeedsAWord(t *testing.T) {
 		"it lacks a delivered entry":             {2, false, true},
 		"an operator gave that entry up":         {2, true, false},
 	} {
-		east := Side{sound(pb.East, entries{1, 1}, entries{2}), c.delivered}
-		west := Side{sound(pb.West, entries{2, 2}, entries{1}), 1}
+		east := Side{ShardState: sound(pb.East, entries{1, 1}, entries{2}), Delivered: c.delivered}
+		west := Side{ShardState: sound(pb.West, entries{2, 2}, entries{1}), Delivered: 1}
 		west.Term = uint64(TermOf(2, pb.West))
 		west.GaveUpPeer = c.gaveUp
 		if east.AwaitsChoice(west) != c.forked || west.AwaitsChoice(east) != c.forked {
@@ -60,8 +60,8 @@ func TestATakeoverThatLacksWhatBothRegionsHadNeedsAWord(t *testing.T) {
 
 // West's disks lack an entry that both regions had. What they have trimmed was never delivered, so this is no fork.
 func TestASurvivorDoesNotGiveWayToFormerDisksThatAbandonedTheirLog(t *testing.T) {
-	east := Side{sound(pb.East, entries{1}, entries{2, 4}), 1}
-	west := Side{sound(pb.West, entries{2, 6, 6}, entries{1}), 1}
+	east := Side{ShardState: sound(pb.East, entries{1}, entries{2, 4}), Delivered: 1}
+	west := Side{ShardState: sound(pb.West, entries{2, 6, 6}, entries{1}), Delivered: 1}
 	east.Term = uint64(TermOf(3, pb.East))
 	west.Outbox.Trimmed = 3
 	if east.ForkedFrom(west) || east.Reconcile(west.ShardState, true) != CarryOn {

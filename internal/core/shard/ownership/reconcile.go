@@ -62,7 +62,7 @@ const (
 //
 // A shard that has already surrendered to the peer shard's term gets CarryOn in place of a second Surrender. One that
 // is undoing or seeding becomes sound by finishing that work, which needs no verdict.
-func (a *ShardState) Reconcile(b *ShardState, fresh bool) Verdict {
+func (a Side) Reconcile(b *ShardState, fresh bool) Verdict {
 	switch {
 	case a.Phase == Phase_PHASE_UNDOING:
 		return CarryOn // records left half undone would be of no use if the peer shard then lost its own
@@ -70,9 +70,9 @@ func (a *ShardState) Reconcile(b *ShardState, fresh bool) Verdict {
 		return a.surrenderTo(b) // which ends a re-seed that has begun
 	case b.Phase == Phase_PHASE_SURRENDERED:
 		return a.reconcileAfterSurrender(b)
-	case a.Term >= b.Term && a.yieldsTo(b):
+	case a.Term >= b.Term && a.yieldsTo(b, a.BeforeThirdRelease):
 		return Surrender
-	case b.Term >= a.Term && b.yieldsTo(a):
+	case b.Term >= a.Term && b.yieldsTo(a.ShardState, a.BeforeThirdRelease):
 		return CarryOn // unconfirmed, until the peer shard surrenders
 	case b.Term >= a.Term && b.ForkOpen():
 		if v := a.reconcileWithSurvivor(b); v != CarryOn || a.reseeding() {
@@ -83,7 +83,8 @@ func (a *ShardState) Reconcile(b *ShardState, fresh bool) Verdict {
 	case b.Term > a.Term:
 		// The peer shard has seen this region rejoin that term, or make it. This disk is from before.
 		return Surrender
-	case b.Term == a.Term && (a.reseeding() || !b.reseeding() && (a.lacks(b) || a.HaltedBehind() && b.CanReseed(a))):
+	case b.Term == a.Term &&
+		(a.reseeding() || !b.reseeding() && (a.lacks(b) || a.HaltedBehind() && b.CanReseed(a.ShardState))):
 		// A halted inbox will never regain what it has forgotten, and no takeover may strand that.
 		return Surrender
 	}
@@ -96,7 +97,7 @@ func (a *ShardState) Reconcile(b *ShardState, fresh bool) Verdict {
 
 // ReconcileWithoutUndo is Reconcile for a shard that has lost some of its writes, or what would undo them. It gives up
 // a rejoin only for a survivor that is ready to re-seed it.
-func (a *ShardState) ReconcileWithoutUndo(b *ShardState, fresh bool) Verdict {
+func (a Side) ReconcileWithoutUndo(b *ShardState, fresh bool) Verdict {
 	if a.Phase == Phase_PHASE_UNDOING && b.Term >= a.Term && b.ForkOpen() && b.Writable() {
 		return Reseed
 	}
@@ -153,9 +154,9 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 //
 // And it gives way if it was vouched for as current, and the peer shard shows that word false: these disks lack entries
 // that both regions had. Some may have been acknowledged for that reason, as no write of a region that is alone can be.
-func (a *ShardState) yieldsTo(b *ShardState) bool {
+func (a *ShardState) yieldsTo(b *ShardState, beforeThirdRelease bool) bool {
 	forgot := !a.Outbox.Extends(b.Inbox) || b.Outbox.Common(a.Inbox) < b.UndoFloor
-	irreplaceable := a.TrimmedPast(b) && !forgot
+	irreplaceable := a.TrimmedPast(b) && !forgot && !beforeThirdRelease
 	missedBump := b.Outbox.EpochBumps > a.Outbox.EpochBumps && !irreplaceable
 	peerPutBack := !b.Outbox.Extends(a.Inbox)
 	vouchedFalsely := a.PresumedCurrent && forgot && !peerPutBack

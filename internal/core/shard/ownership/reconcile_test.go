@@ -26,10 +26,10 @@ func TestARestartedSurvivorGivesWayOnlyToAPeerShardThatWentOnWithoutItsTakeover(
 		"rejoined one whose entry it has not received": {takeover, 1, &Log{}, Surrender},
 	} {
 		west := &ShardState{Region: pb.West, Term: uint64(c.term), ForkOffset: c.forkOffset, Outbox: &Log{EpochBumps: 2}, Inbox: c.inbox}
-		if got := east.Reconcile(west, true); got != c.want {
+		if got := verdictOf(east, west, true); got != c.want {
 			t.Errorf("if West has %s, East's verdict is %v, and should be %v", name, got, c.want)
 		}
-		if got := west.Reconcile(east, true); got != CarryOn {
+		if got := verdictOf(west, east, true); got != CarryOn {
 			t.Errorf("if West has %s, its own verdict is %v, and it should carry on", name, got)
 		}
 	}
@@ -43,7 +43,7 @@ func TestAHaltedShardDoesNotGiveWayToOneThatLacksWhatItHasTrimmed(t *testing.T) 
 	for trimmed, givesWay := range map[uint64]bool{5: true, 6: false} {
 		west := &ShardState{Region: pb.West, Term: uint64(FirstTerm), Halted: true, MayHaveShown: 20, Outbox: log(10, trimmed), Inbox: log(10, 0)}
 		east := &ShardState{Region: pb.East, Term: uint64(FirstTerm), Waiting: true, Outbox: log(20, 0), Inbox: log(5, 0)}
-		if got := west.Reconcile(east, true); (got == Surrender) != givesWay {
+		if got := verdictOf(west, east, true); (got == Surrender) != givesWay {
 			t.Errorf("East has 5 of West's entries, and West has trimmed %d: West's verdict is %v", trimmed, got)
 		}
 	}
@@ -62,8 +62,23 @@ func TestASurvivorGivesWayToTheOnlyCopyOfTrimmedEntries(t *testing.T) {
 		east, west := sound(pb.East, entries{1}, entries{2}), sound(pb.West, entries{2, 2}, entries{1, 1})
 		east.Term, east.ForkOffset = uint64(TermOf(2, pb.East)), 1
 		west.Outbox.Trimmed, west.Inbox.Trimmed = c.outboxTrimmed, c.inboxTrimmed
-		if e, w := east.Reconcile(west, true), west.Reconcile(east, true); e != c.east || w != c.west {
+		if e, w := verdictOf(east, west, true), verdictOf(west, east, true); e != c.east || w != c.west {
 			t.Errorf("West has trimmed %s: the verdicts are %v and %v, and should be %v and %v", name, e, w, c.east, c.west)
+		}
+	}
+}
+
+func verdictOf(a, b *ShardState, fresh bool) Verdict { return Side{ShardState: a}.Reconcile(b, fresh) }
+
+// East has taken over, has trimmed writes that West lacks, and has missed an epoch bump.
+func TestACommandOfTheSecondReleaseKeepsItsVerdict(t *testing.T) {
+	east, west := sound(pb.East, entries{1, 1}, entries{2}), sound(pb.West, entries{2}, entries{1})
+	east.Term, east.ForkOffset = uint64(TermOf(2, pb.East)), 1
+	east.Waiting, east.Outbox.Trimmed = true, 2
+	west.Outbox.EpochBumps = 1
+	for old, want := range map[bool]Verdict{true: Surrender, false: Confirm} {
+		if got := (Side{ShardState: east, BeforeThirdRelease: old}).Reconcile(west, true); got != want {
+			t.Errorf("before the third release: %v; the verdict is %v, and should be %v", old, got, want)
 		}
 	}
 }

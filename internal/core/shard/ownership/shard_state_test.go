@@ -79,7 +79,7 @@ func TestReconcile(t *testing.T) {
 	} {
 		east, west := sound(pb.East, entries{1, 1, 1}, entries{2}), sound(pb.West, entries{2, 2}, entries{1, 1})
 		c.change(east, west)
-		if got := east.Reconcile(west, !c.stale); got != c.want {
+		if got := verdictOf(east, west, !c.stale); got != c.want {
 			t.Errorf("%s: the verdict is %d, want %d", name, got, c.want)
 		}
 	}
@@ -93,7 +93,7 @@ func TestOfTwoThatSurrenderExactlyOneTakesOver(t *testing.T) {
 			peerShards[i].Phase, peerShards[i].SurrenderedTo = Phase_PHASE_SURRENDERED, uint64(FirstTerm)
 		}
 		peerShards[rapid.IntRange(0, 1).Draw(t, "which")].Hollow = rapid.Bool().Draw(t, "hollow")
-		east, west := peerShards[0].Reconcile(peerShards[1], true) == TakeOver, peerShards[1].Reconcile(peerShards[0], true) == TakeOver
+		east, west := verdictOf(peerShards[0], peerShards[1], true) == TakeOver, verdictOf(peerShards[1], peerShards[0], true) == TakeOver
 		if east == west || east && peerShards[0].Hollow || west && peerShards[1].Hollow {
 			t.Fatalf("east takes over: %v, west: %v\n%v", east, west, peerShards)
 		}
