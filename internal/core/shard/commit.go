@@ -143,6 +143,7 @@ func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, ad
 	cm.ledger.supersedeRepeats(c, e)
 	cm.ledger.displace(c, e)
 	c.workOutMarks(e, overwritten)
+	c.markReplaced(e, overwritten)
 	c.attachDictionaries(e)
 	c.noteReview(e)
 	undo.offset = cm.outbox.append(c, e)

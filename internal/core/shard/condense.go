@@ -2,7 +2,7 @@ package shard
 
 import (
 	"cmp"
-	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -31,28 +31,52 @@ func (cm *committer) commitOrCondense(c *change, command *shardpb.Command) Resul
 	if !command.MayCondense || result.Response.GetError().GetCode() != pb.Code_CODE_TOO_LARGE {
 		return result
 	}
-	var condensed []*pb.Op
-	places := map[string]int{}
-	for _, op := range r.Ops {
-		place, repeated := places[op.Key]
-		if !repeated {
-			places[op.Key], condensed = len(condensed), append(condensed, op)
-			continue
-		}
-		// Every condition sees the record as it was before the commit, so the one operation can carry them all.
-		kept := condensed[place]
-		etags := slices.DeleteFunc([]string{kept.IfMatch, op.IfMatch}, func(etag string) bool {
-			return etag == "" || etag == "*"
-		})
-		if len(etags) == 2 && etags[0] != etags[1] {
-			return refused(pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED,
-				"record %q cannot have both of the ETags that the commit asks for", op.Key))
-		}
-		kept.Value, kept.IfMatch, kept.IfAbsent = op.Value, cmp.Or(append(etags, kept.IfMatch, op.IfMatch)...), kept.IfAbsent || op.IfAbsent
-	}
+	sent := r.Ops
+	condensed, places := condense(sent)
 	for _, lost := range command.Lost {
-		lost.Op = uint32(places[r.Ops[lost.Op].Key])
+		lost.Op = uint32(places[sent[lost.Op].Key])
 	}
 	r.Ops = condensed
-	return cm.commit(c, r, command.Fingerprint, command.Lost)
+	result = cm.commit(c, r, command.Fingerprint, command.Lost)
+	if refusal := result.Response.GetError(); refusal != nil {
+		refusal.Failed = failedAsSent(sent, refusal.Failed)
+	}
+	return result
+}
+
+// condense returns one operation for each record, and the place of each among them.
+func condense(ops []*pb.Op) (condensed []*pb.Op, places map[string]int) {
+	places = map[string]int{}
+	for _, op := range ops {
+		if _, repeated := places[op.Key]; !repeated {
+			places[op.Key] = len(condensed)
+			condensed = append(condensed, &pb.Op{Key: op.Key})
+		}
+		// Every condition sees the record as it was before the commit, so the one operation can carry them all.
+		kept := condensed[places[op.Key]]
+		kept.Value = op.Value
+		kept.IfAbsent = kept.IfAbsent || op.IfAbsent
+		switch {
+		case !namesETag(kept):
+			kept.IfMatch = cmp.Or(op.IfMatch, kept.IfMatch)
+		case namesETag(op) && op.IfMatch != kept.IfMatch:
+			kept.IfAbsent = true // No record has two ETags, just as none has one and is absent.
+		}
+	}
+	return condensed, places
+}
+
+// failedAsSent turns the failures of a condensed commit into those of the operations that its client sent.
+func failedAsSent(sent []*pb.Op, condensed []*pb.FailedOp) (failed []*pb.FailedOp) {
+	etags := map[string]string{}
+	for _, f := range condensed {
+		etags[f.Key] = f.Etag
+	}
+	for i, op := range sent {
+		etag, found := etags[op.Key]
+		if found && unmetBy(op, etag != "", func() string { return etag }) != nil {
+			failed = append(failed, &pb.FailedOp{Op: uint32(i), Key: strings.Clone(op.Key), Etag: etag})
+		}
+	}
+	return failed
 }

@@ -20,12 +20,16 @@ func needsRecord(op *pb.Op) bool { return op.IfMatch != "" || op.IfAbsent || op.
 
 // unmet judges what an operation asks of its record's existence and ETag.
 func unmet(logs *ownership.ShardState, op *pb.Op, stored []byte) error {
+	return unmetBy(op, stored != nil, func() string { return etagOf(logs, stored) })
+}
+
+func unmetBy(op *pb.Op, exists bool, etag func() string) error {
 	switch {
-	case op.IfAbsent && stored != nil:
+	case op.IfAbsent && exists:
 		return errExists
-	case stored == nil && (op.IfMatch != "" || op.Check && !op.IfAbsent):
+	case !exists && (op.IfMatch != "" || op.Check && !op.IfAbsent):
 		return edit.ErrAbsent
-	case namesETag(op) && op.IfMatch != etagOf(logs, stored):
+	case namesETag(op) && op.IfMatch != etag():
 		return errOtherETag
 	}
 	return nil

@@ -59,7 +59,8 @@ func (l *ledgerWriter) listPiece(c *change, item *shardpb.Item) {
 
 // piecesUnder returns the pieces of the write that had this key and fingerprint.
 func (l *ledgerWriter) piecesUnder(c *change, h keyspace.KeyHash, fingerprint uint64) []*shardpb.Item {
-	return slices.DeleteFunc(c.itemsNamed(l.findNamesakes(c, h.ForPieces())), func(piece *shardpb.Item) bool {
+	pieces := c.ownAmong(c.itemsNamed(l.findNamesakes(c, h.ForPieces())))
+	return slices.DeleteFunc(pieces, func(piece *shardpb.Item) bool {
 		return piece.Write.GetPieceOf().GetFingerprint() != fingerprint
 	})
 }

@@ -40,6 +40,7 @@ func (o *outboxWriter) appendPurge(c *change, p *shardpb.Purge) {
 		EpochBumps: max(a.Outbox.EpochBumps, a.Inbox.EpochBumps), Through: c.logEnds(),
 	}
 	removal := &shardpb.Removal{Was: was, Now: now, Row: t.AppendTo(nil), KeptDictionaries: p.KeptDictionaries}
+	removal.SparesNotes = !c.beforeThirdRelease
 	o.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_PURGE, Tenant: p.Tenant, Epoch: t.Epoch, Removal: removal})
 }
 
@@ -56,8 +57,7 @@ func (purgeKind) enact(c *change, l *ledgerWriter, origin pb.Region, offset uint
 	c.purged = true
 	for t := range schema.OfTenants {
 		if !slices.Contains(sparedByPurge, t) {
-			_, end := c.OfTenant(t, name)
-			c.dropWithNotes(c.Named(t, name), end)
+			c.dropWithNotes(c.purgedPart(t, e))
 		}
 	}
 	c.dropDictionaries(name, e.Removal.KeptDictionaries)
@@ -69,6 +69,20 @@ func (purgeKind) enact(c *change, l *ledgerWriter, origin pb.Region, offset uint
 	})
 	c.setDeletion(name, e.Removal.Now)
 	c.advancePurge(name, stageSweep, origin, offset)
+}
+
+// purgedPart returns the keys of a table that a purge drops.
+func (c *change) purgedPart(t schema.Table, purge *shardpb.Entry) (start, end []byte) {
+	name, spares := purge.Tenant, purge.Removal.SparesNotes
+	switch {
+	case spares && t == schema.StrandedQuotaKeys:
+		return c.StrandedQuotaKeysOf(name, keyspace.ParseRow(purge.Removal.Row).Identity())
+	case spares && t == schema.Watched && c.WatchOf(name).Open > 0:
+		return c.Named(t, name), c.StrandedMarks(name)
+	default:
+		_, end = c.OfTenant(t, name)
+		return c.Named(t, name), end
+	}
 }
 
 func (purgeKind) retract(c *change, _ *ledgerWriter, e *shardpb.Entry) {

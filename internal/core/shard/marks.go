@@ -39,6 +39,7 @@ const (
 	markMerged markKind = 'm'
 	markPassed markKind = 'p'
 	markBase   markKind = 'b' // see stranded_edits.go
+	markCommit markKind = 'c' // see retried.go
 )
 
 // fieldMark names one of a record's marks.
@@ -134,10 +135,15 @@ func rebased(own *shardpb.Mark, last uint64) *shardpb.Mark {
 	return own
 }
 
+// writersOf returns the writes in a mark that may turn out to have made an item again.
+func writersOf(m *shardpb.Mark) []uint64 {
+	return append([]uint64{m.GetClient(), m.GetReplay()}, m.GetClientsBefore()...)
+}
+
 // lastForeign returns the last write in a mark that the item may not follow, or zero.
 func (j judging) lastForeign(m *shardpb.Mark) (seq uint64) {
 	seq = m.GetEarlierClient()
-	for _, writer := range []uint64{m.GetClient(), m.GetReplay()} {
+	for _, writer := range writersOf(m) {
 		if writer > seq && !j.mayFollowWrite(writer) {
 			seq = writer
 		}
@@ -175,7 +181,7 @@ func (s *source) writesMet(tenant, key string, last uint64, edits *edit.Record) 
 	seqs := []uint64{own.Base}
 	for _, m := range minded {
 		mark := s.markOf(tenant, key, m)
-		seqs = append(seqs, mark.GetClient(), mark.GetReplay())
+		seqs = append(seqs, writersOf(mark)...)
 	}
 	return seqs
 }
@@ -195,6 +201,7 @@ func (c *change) markedWatch(tenant string) *shardpb.Watch {
 type marker struct {
 	*source
 	entry *shardpb.Entry
+	watch *shardpb.Watch
 	room  int64 // for more marks of fields
 	// replayOf is set if the entry replays an item that has a place in its tenant's order.
 	replayOf *judging
@@ -210,7 +217,8 @@ func (c *change) workOutMarks(e *shardpb.Entry, before [][]byte) {
 	if watch == nil {
 		return
 	}
-	m := marker{source: &c.source, entry: e, room: mostMarks*int64(max(len(watch.Periods), 1)) - watch.Marks}
+	m := marker{source: &c.source, entry: e, watch: watch}
+	m.room = mostMarks*int64(max(len(watch.Periods), 1)) - watch.Marks
 	if e.Asked != nil && ledger.IsReplay(e) {
 		m.noteReplay(watch)
 	}
@@ -279,8 +287,7 @@ func (m *marker) markEdits(r *edit.Record, last uint64) {
 func (m *marker) signed(was *shardpb.Mark) *shardpb.Mark {
 	now := cmp.Or(was.CloneVT(), &shardpb.Mark{})
 	if m.replayOf == nil {
-		now.EarlierClient = now.Client
-		now.Client = m.entry.Seq
+		m.addClient(now)
 		return now
 	}
 	if _, known := m.follows[now.Replay]; !known {

@@ -124,11 +124,19 @@ func siftNamesakes(s *bloomFilter, key, _ []byte) {
 
 // openRepeats returns the names of the open items that a write under that key, or a creation, repeats. If the write
 // is that of an item, of is the item.
-func (l *ledgerWriter) openRepeats(c *change, e *shardpb.Entry, key string, of *shardpb.Item) (names [][]byte) {
-	var candidates [][]byte
-	same := func(item *shardpb.Item) bool {
-		return item.Write.Fingerprint == e.Fingerprint && (of == nil || c.surelySame(item, of))
-	}
+func (l *ledgerWriter) openRepeats(c *change, e *shardpb.Entry, key string, of *shardpb.Item) [][]byte {
+	return l.openLike(c, e, key, func(item *shardpb.Item) bool {
+		if of == nil {
+			return !c.isAnothers(item, c)
+		}
+		return c.surelySame(item, of) && c.ofOneTenant(item, of, c)
+	})
+}
+
+// openLike is the same, but leaves it to a test whether a write with that key and fingerprint counts.
+func (l *ledgerWriter) openLike(c *change, e *shardpb.Entry, key string, counts func(*shardpb.Item) bool) [][]byte {
+	var names, candidates [][]byte
+	same := func(item *shardpb.Item) bool { return item.Write.Fingerprint == e.Fingerprint && counts(item) }
 	if e.Kind == shardpb.Kind_KIND_CREATION {
 		candidates, same = c.WatchOf(e.Handovers[0].Tenant).Creations, func(item *shardpb.Item) bool { return keyspace.IdentityOf(item.Write) == keyspace.IdentityOf(e) }
 	} else {
@@ -272,6 +280,9 @@ func (s *source) judgeRetryOfWrite(item *shardpb.Item, now present) verdict {
 	if whole := s.wholeOf(item); whole.GetRemadeBy() != 0 {
 		return verdict{made: true, madeBy: whole.RemadeBy, replaced: whole.Replaced}
 	}
+	if s.isAnothers(item, now) {
+		return verdict{}
+	}
 	if retry := retryOfPiece(original, now); retry != nil {
 		return verdict{made: true, madeBy: retry.Seq, replaced: retry.Replaced}
 	}
@@ -307,7 +318,7 @@ func (l *ledgerWriter) outlived(c *change, r *pb.CommitRequest, fingerprint uint
 	if !l.filed.mayHold(0, keyspace.HashKey(r.Tenant, r.IdempotencyKey)) {
 		return false
 	}
-	namesakes := c.namesakesOf(r.Tenant, r.IdempotencyKey)
+	namesakes := c.ownAmong(c.namesakesOf(r.Tenant, r.IdempotencyKey))
 	return slices.ContainsFunc(namesakes, func(item *shardpb.Item) bool {
 		if item.Write.Fingerprint != fingerprint || item.State != ledger.Open && item.State != ledger.Discarded {
 			return false
@@ -323,9 +334,12 @@ func (l *ledgerWriter) outlived(c *change, r *pb.CommitRequest, fingerprint uint
 // takes over after the key has expired would find the item open, and the write could be made twice.
 
 // keepRetry is for a write that has just been given its idempotency record. One that closes an item is kept too, since a
-// stranded retry of that item may reach the ledger long afterwards.
+// stranded retry of that item may reach the ledger long afterwards. So is one that is like another tenant's item, since
+// an operator may yet declare the two tenants to be one.
 func (l *ledgerWriter) keepRetry(c *change, e *shardpb.Entry) {
-	if remakes(e) || c.state.StrandedOpen > 0 && len(l.openRepeats(c, e, e.IdempotencyKey, nil)) > 0 || l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey) {
+	anybodys := func(*shardpb.Item) bool { return true }
+	if remakes(e) || c.state.StrandedOpen > 0 && len(l.openLike(c, e, e.IdempotencyKey, anybodys)) > 0 ||
+		l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey) {
 		if r := c.findIdempotencyRecord(e.Tenant, idempotencyRecordKey(e)); r != nil {
 			c.setKeptRetry(e.Tenant, e.IdempotencyKey, r)
 		}

@@ -131,9 +131,12 @@ func (c *change) replacedByCommit(r *shardpb.Entry, records [][]byte) (seq uint6
 	return seq
 }
 
-// replacedByRetry looks behind the write that an item's retry replaced. With several records, it is not known which of
-// them that write touched.
+// replacedByRetry looks behind the writes that an item's retry replaced, given the last of them. If there may have been
+// several, that takes the retry's mark.
 func (s *source) replacedByRetry(item *shardpb.Item, replaced uint64) uint64 {
+	if mark := s.markOfRetry(item, replaced); mark != nil {
+		return s.judging(s.original(item), s.WatchOf(item.Write.Tenant)).behindAll(mark)
+	}
 	if replaced == 0 || len(item.Write.Ops) != 1 { // A large item has its operations apart, and they are not read for this.
 		return replaced
 	}

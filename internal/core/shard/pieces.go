@@ -243,7 +243,7 @@ func hasRecord(item *shardpb.Item, op *pb.Op) bool {
 
 // rescuedUnder returns the rescued writes that a commit with this key and fingerprint repeats.
 func (l *ledgerWriter) rescuedUnder(c *change, h keyspace.KeyHash, fingerprint uint64) []*shardpb.Item {
-	return slices.DeleteFunc(c.rescuedAmong(l.findNamesakes(c, h)), func(item *shardpb.Item) bool {
+	return slices.DeleteFunc(c.ownAmong(c.rescuedAmong(l.findNamesakes(c, h))), func(item *shardpb.Item) bool {
 		return item.Write.GetFingerprint() != fingerprint
 	})
 }

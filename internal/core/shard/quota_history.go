@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/generation"
@@ -157,7 +156,8 @@ func (s *source) keysReplacedBy(setting *shardpb.Item) (requests []uint64) {
 		return nil
 	}
 	d, tenant, of := decisionOf(setting), setting.Write.Tenant, ledger.WrittenTo(setting)
-	s.Scan(s.StrandedQuotaKey(tenant, of, 0), keyspace.Past(s.StrandedQuotaKey(tenant, of, math.MaxUint64)), func(key, value []byte) bool {
+	start, end := s.StrandedQuotaKeysOf(tenant, of)
+	s.Scan(start, end, func(key, value []byte) bool {
 		if cameBefore(value, d) {
 			requests = append(requests, binary.BigEndian.Uint64(key[len(key)-8:]))
 		}

@@ -28,7 +28,7 @@ func (l *ledgerWriter) judgeResolves(c *change, r *pb.CommitRequest, fingerprint
 	if c.hasDisplaced() && r.IdempotencyKey != "" {
 		namesakes := c.itemsNamed(l.findNamesakes(c, keyspace.HashKey(r.Tenant, r.IdempotencyKey)))
 		retried := func(item *shardpb.Item) bool { return isDisplaced(item, fingerprint) && !item.Emptied }
-		if slices.ContainsFunc(namesakes, retried) {
+		if slices.ContainsFunc(c.ownAmong(namesakes), retried) {
 			return pb.Errorf(pb.Code_CODE_CONFLICT, "this repeats a stranded write, and a commit has taken its place; "+
 				"read the records, and use a new idempotency key if you still want the write")
 		}
@@ -57,7 +57,8 @@ func isDisplaced(item *shardpb.Item, fingerprint uint64) bool {
 }
 
 // unresolvable finds an id that is not that of an open write of the tenant's. One that has been made again counts as
-// closed, even if the owner has yet to notice. The items that those resolve must be open too:
+// closed, even if the owner has yet to notice, and so does the retry or replay of one that is displaced. The items that
+// those resolve must be open too:
 //
 //  1. X is stranded. R1 resolves it, and is stranded too. X is replayed.
 //  2. If R2 could resolve R1, it would be in force beside X, whose place it takes.
@@ -79,6 +80,9 @@ func (s *source) unresolvable(tenant string, ids []string, scope *pb.TenantScope
 		if !known || item.State != ledger.Open || ledger.IsCreation(item) || foreign(item) || s.judgeRetry(item, now).made {
 			return id, true
 		}
+		if !s.beforeThirdRelease && s.repeatsDisplaced(item, now) {
+			return id, true
+		}
 		ids = append(ids, item.Write.Resolves...)
 	}
 	return "", false
@@ -88,11 +92,24 @@ func (s *source) unresolvable(tenant string, ids []string, scope *pb.TenantScope
 func (s *source) excludedByResolves(item *shardpb.Item, now present) bool {
 	w := item.Write
 	_, found := s.unresolvable(w.Tenant, w.Resolves, nil, now)
-	if found || !now.hasDisplaced() {
-		return found
+	return found || s.repeatsDisplaced(item, now)
+}
+
+// repeatsDisplaced reports whether a commit has taken the place of another item of the same write. That closed all that
+// the ledger had then, so this one was filed later.
+func (s *source) repeatsDisplaced(item *shardpb.Item, now present) bool {
+	if !now.hasDisplaced() {
+		return false
 	}
+	if !s.beforeThirdRelease { // These are listed under other keys. A lost delete may stand for a later write.
+		first := s.original(item)
+		if s.otherListing(first).GetDisplaced() || s.wholeOf(first).GetDisplaced() && !isLostDelete(first) {
+			return true
+		}
+	}
+	w := item.Write
 	return slices.ContainsFunc(s.namesakesOf(w.Tenant, replayKey(item)), func(other *shardpb.Item) bool {
-		return isDisplaced(other, w.Fingerprint) && !s.different(other, item)
+		return isDisplaced(other, w.Fingerprint) && !s.different(other, item) && s.ofOneTenant(other, item, now)
 	})
 }
 

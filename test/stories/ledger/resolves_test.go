@@ -122,3 +122,19 @@ func TestATenantsTokenNeitherResolvesNorCountsTheWritesOfItsNamesake(t *testing.
 	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, resolving(creation))
 	c.Must(West, resolving(write))
 }
+
+func TestAResolvedWriteIsNotResolvedAgain(t *testing.T) {
+	t.Parallel()
+	for stranded, request := range map[string]func(order string) *pb.Request{
+		"its retry":  func(string) *pb.Request { return strandedOrder() },
+		"its replay": func(order string) *pb.Request { return Resolve(order, false) },
+	} {
+		t.Run(stranded, func(t *testing.T) {
+			c, order := withAStrandedOrder(t)
+			strandInWest(c, request(order))
+			c.Must(East, mergedOrder("", order))
+			c.BringBack(West)
+			c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, mergedOrder("", c.Ledger(East)[1].Id))
+		})
+	}
+}

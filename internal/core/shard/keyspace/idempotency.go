@@ -3,6 +3,7 @@ package keyspace
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
@@ -62,7 +63,7 @@ func (r *IdempotencyRecord) Precedes(f *shardpb.Fork) bool {
 }
 
 // Fingerprint tells a repeat of a write from another write under the same key. Conditions are left
-// out: a retry after a failover may rightly carry new ones.
+// out: a retry after a failover may rightly carry new ones. But they are all that a commit of checks alone asks.
 func Fingerprint(ops []*pb.Op, resolves ...string) (sum uint64) {
 	for _, id := range resolves {
 		sum = xxh3.HashStringSeed(id, sum)
@@ -71,6 +72,11 @@ func Fingerprint(ops []*pb.Op, resolves ...string) (sum uint64) {
 		sum = xxh3.HashSeed(op.Value, xxh3.HashStringSeed(op.Key, sum))
 		if !op.Replaces() {
 			sum = xxh3.HashSeed(codec.Encode(op.Add), xxh3.HashStringSeed("\x00"+op.Verb(), sum))
+		}
+	}
+	if !slices.ContainsFunc(ops, func(op *pb.Op) bool { return !op.Check }) {
+		for _, op := range ops {
+			sum = xxh3.HashSeed(codec.Encode(op), sum)
 		}
 	}
 	return sum

@@ -66,9 +66,12 @@ func (k Keys) Mark(tenant string, name []byte) []byte {
 	return append(k.Named(schema.Watched, tenant+"\x00m"), name...)
 }
 
+// StrandedMarks begins the keys of StrandedMark, which come last in a tenant's part of their table.
+func (k Keys) StrandedMarks(tenant string) []byte { return k.Named(schema.Watched, tenant+"\x00s") }
+
 // StrandedMark lists a stranded write under a mark. The newest comes first.
 func (k Keys) StrandedMark(tenant string, name []byte, p WritePlace) []byte {
-	key := append(k.Named(schema.Watched, tenant+"\x00s"), name...)
+	key := append(k.StrandedMarks(tenant), name...)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, ^p.Epoch), ^p.Seq)
 }
 

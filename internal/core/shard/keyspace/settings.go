@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"encoding/binary"
+	"math"
 
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -34,4 +35,9 @@ func (s *Source) DecisionOn(setting *shardpb.Setting) *shardpb.Decision {
 		return d
 	}
 	return nil
+}
+
+// StrandedQuotaKeysOf returns the range of one tenant's.
+func (k Keys) StrandedQuotaKeysOf(tenant string, of Identity) (start, end []byte) {
+	return k.StrandedQuotaKey(tenant, of, 0), Past(k.StrandedQuotaKey(tenant, of, math.MaxUint64))
 }

@@ -3621,8 +3621,10 @@ type Removal struct {
 	// Of a purge: the row that it removes, and the dictionaries that other tenants' items under the name still need.
 	Row              []byte   `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`
 	KeptDictionaries []uint64 `protobuf:"fixed64,6,rep,packed,name=kept_dictionaries,json=keptDictionaries,proto3" json:"kept_dictionaries,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It leaves what is noted of other tenants' stranded entries. The purges of release 0.2.0 did not.
+	SparesNotes   bool `protobuf:"varint,8,opt,name=spares_notes,json=sparesNotes,proto3" json:"spares_notes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Removal) Reset() {
@@ -3702,6 +3704,13 @@ func (x *Removal) GetKeptDictionaries() []uint64 {
 		return x.KeptDictionaries
 	}
 	return nil
+}
+
+func (x *Removal) GetSparesNotes() bool {
+	if x != nil {
+		return x.SparesNotes
+	}
+	return false
 }
 
 // Deletion is kept for ever of the last tenant that was deleted under a name.
@@ -4072,9 +4081,10 @@ func (x *Asked) GetResults() []byte {
 // Mark says which writes have edited a field of a record, or any part of it, by their seqs. See marks.go.
 type Mark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last two that clients made.
-	Client        uint64 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
-	EarlierClient uint64 `protobuf:"varint,2,opt,name=earlier_client,json=earlierClient,proto3" json:"earlier_client,omitempty"`
+	// Of those that clients made: the last, some before it in order, and the last of the rest.
+	Client        uint64   `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
+	ClientsBefore []uint64 `protobuf:"varint,8,rep,packed,name=clients_before,json=clientsBefore,proto3" json:"clients_before,omitempty"`
+	EarlierClient uint64   `protobuf:"varint,2,opt,name=earlier_client,json=earlierClient,proto3" json:"earlier_client,omitempty"`
 	// The replay of the latest stranded write.
 	Replay uint64 `protobuf:"varint,3,opt,name=replay,proto3" json:"replay,omitempty"`
 	// Only a record's own mark has the rest: its last edit, and the write that the edits began from.
@@ -4083,6 +4093,8 @@ type Mark struct {
 	// The last add and the last merge that left some field without a mark.
 	UnmarkedAdd   uint64 `protobuf:"varint,6,opt,name=unmarked_add,json=unmarkedAdd,proto3" json:"unmarked_add,omitempty"`
 	UnmarkedMerge uint64 `protobuf:"varint,7,opt,name=unmarked_merge,json=unmarkedMerge,proto3" json:"unmarked_merge,omitempty"`
+	// Only a commit's mark has these: the puts and deletes that it replaced. See retried.go.
+	Bases         []uint64 `protobuf:"varint,9,rep,packed,name=bases,proto3" json:"bases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4122,6 +4134,13 @@ func (x *Mark) GetClient() uint64 {
 		return x.Client
 	}
 	return 0
+}
+
+func (x *Mark) GetClientsBefore() []uint64 {
+	if x != nil {
+		return x.ClientsBefore
+	}
+	return nil
 }
 
 func (x *Mark) GetEarlierClient() uint64 {
@@ -4164,6 +4183,13 @@ func (x *Mark) GetUnmarkedMerge() uint64 {
 		return x.UnmarkedMerge
 	}
 	return 0
+}
+
+func (x *Mark) GetBases() []uint64 {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
 }
 
 type MarkChange struct {
@@ -7663,7 +7689,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bIdentity\x122\n" +
 	"\n" +
 	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
-	"\bcreation\x18\x02 \x01(\x06R\bcreation\"\x88\x02\n" +
+	"\bcreation\x18\x02 \x01(\x06R\bcreation\"\xab\x02\n" +
 	"\aRemoval\x126\n" +
 	"\tcondemned\x18\x01 \x03(\v2\x18.homeport.shard.IdentityR\tcondemned\x12\x14\n" +
 	"\x05items\x18\x02 \x03(\fR\x05items\x12\x18\n" +
@@ -7671,7 +7697,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x03was\x18\x03 \x01(\v2\x18.homeport.shard.DeletionR\x03was\x12*\n" +
 	"\x03now\x18\x04 \x01(\v2\x18.homeport.shard.DeletionR\x03now\x12\x10\n" +
 	"\x03row\x18\x05 \x01(\fR\x03row\x12+\n" +
-	"\x11kept_dictionaries\x18\x06 \x03(\x06R\x10keptDictionaries\"\xb9\x01\n" +
+	"\x11kept_dictionaries\x18\x06 \x03(\x06R\x10keptDictionaries\x12!\n" +
+	"\fspares_notes\x18\b \x01(\bR\vsparesNotes\"\xb9\x01\n" +
 	"\bDeletion\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
@@ -7702,15 +7729,17 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"3\n" +
 	"\x05Asked\x12\x10\n" +
 	"\x03ops\x18\x01 \x01(\fR\x03ops\x12\x18\n" +
-	"\aresults\x18\x02 \x01(\fR\aresults\"\xd3\x01\n" +
+	"\aresults\x18\x02 \x01(\fR\aresults\"\x90\x02\n" +
 	"\x04Mark\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12%\n" +
+	"\x0eclients_before\x18\b \x03(\x04R\rclientsBefore\x12%\n" +
 	"\x0eearlier_client\x18\x02 \x01(\x04R\rearlierClient\x12\x16\n" +
 	"\x06replay\x18\x03 \x01(\x04R\x06replay\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\x04R\x06latest\x12\x12\n" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12!\n" +
 	"\funmarked_add\x18\x06 \x01(\x04R\vunmarkedAdd\x12%\n" +
-	"\x0eunmarked_merge\x18\a \x01(\x04R\runmarkedMerge\"\x8a\x01\n" +
+	"\x0eunmarked_merge\x18\a \x01(\x04R\runmarkedMerge\x12\x14\n" +
+	"\x05bases\x18\t \x03(\x04R\x05bases\"\x8a\x01\n" +
 	"\n" +
 	"MarkChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12&\n" +

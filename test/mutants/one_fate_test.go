@@ -1,0 +1,32 @@
+package mutants
+
+// oneFateMutants are in how the ledger matches its items with writes, and with each other.
+var oneFateMutants = []mutant{
+	{
+		"take another tenant's write for a retry",
+		[]edit{{"shard/namesakes.go", "if s.isAnothers(item, now) {", "if false {"}},
+		catcher{"test/stories/deletions", "TestAnotherTenantsWriteIsNoRetryOfAStrandedOne"},
+	},
+	{
+		"close another tenant's item with a write's own",
+		[]edit{{"shard/namesakes.go", " && c.ofOneTenant(item, of, c)", ""}},
+		catcher{"test/stories/deletions", "TestADecisionAboutAWriteSparesAnotherTenantsUnderTheSameKey"},
+	},
+	{
+		"resolve the retry of a resolved write",
+		[]edit{{"shard/resolves.go", "!s.beforeThirdRelease && s.repeatsDisplaced(item, now)", "false"}},
+		catcher{"test/stories/ledger", "TestAResolvedWriteIsNotResolvedAgain"},
+	},
+	{
+		"purge what is noted of another tenant's stranded entries",
+		[]edit{{"shard/kind_purge.go", "removal.SparesNotes = !c.beforeThirdRelease", ""}},
+		catcher{"test/stories/deletions", "TestAPurgeLeavesAnotherTenantsStrandedEditsInOrder"},
+	},
+	{
+		"look behind a retry without minding the edits that it replaced",
+		[]edit{{"shard/retried.go", "seq := j.lastForeign(mark)", "seq := uint64(0)"}},
+		catcher{"test/stories/ledger", "TestRetriesOfEarlierWritesAreNoConflictAndHideNone"},
+	},
+}
+
+func init() { mutants = append(mutants, oneFateMutants...) }

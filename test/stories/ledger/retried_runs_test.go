@@ -1,0 +1,52 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+// spelled makes a commit of letters. A small one puts that record, and a capital merges into it.
+func spelled(n int, letters string) *pb.Request {
+	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: fmt.Sprint("key-", n)}
+	for letter := range strings.SplitSeq(letters, "") {
+		key := strings.ToLower(letter)
+		commit.Ops = append(commit.Ops, &pb.Op{Key: key, Value: fmt.Appendf(nil, `{"n":%d}`, n), Merge: key != letter})
+	}
+	return &pb.Request{Body: &pb.Request_Commit{Commit: commit}}
+}
+
+// All of a run are stranded, and their client retries all but the last. Another may write before one of the retries.
+func TestRetriesOfEarlierWritesAreNoConflictAndHideNone(t *testing.T) {
+	t.Parallel()
+	const nobody = -1
+	for _, run := range []string{"A A A A", "A A a", "A a a", "A A a A", "ab ab ab", "ab ac ad", "a b ab a"} {
+		for _, other := range []int{nobody, 0, 1} {
+			t.Run(fmt.Sprint(run, " ", other), func(t *testing.T) {
+				c := NewCluster(t, WithOneLog)
+				c.Create("acme", East)
+				c.Must(East, spelled(100, "ab"))
+				c.Converge()
+				commits := strings.Fields(run)
+				var stranded []*pb.Request
+				for i, letters := range commits {
+					stranded = append(stranded, spelled(i, letters))
+				}
+				c.Strand("acme", stranded...)
+				want := strings.Repeat("superseded, ", len(commits)-1) + "open"
+				for i, letters := range commits[:len(commits)-1] {
+					if i == other {
+						c.Must(West, spelled(200, "A"))
+						want += " written"
+					}
+					c.Must(West, spelled(i, letters))
+				}
+				c.BringBack(East)
+				Equal(c, "the ledger", c.Outline(), want)
+			})
+		}
+	}
+}
