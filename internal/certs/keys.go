@@ -3,9 +3,7 @@ package certs
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,7 +19,7 @@ type Keys struct {
 
 	pair        tls.Certificate
 	authorities *x509.CertPool
-	expiry      time.Time
+	path        path
 
 	// load reads the same folder again, and renewed is what Reload last took from it.
 	load    func() (*Keys, error)
@@ -43,7 +41,7 @@ func Load(dir string) (*Keys, error) {
 		return nil, err
 	}
 	return &Keys{
-		Identity: identity, pair: pair, authorities: authorities, expiry: chainExpiry(dir, pair),
+		Identity: identity, pair: pair, authorities: authorities, path: pathOf(dir, pair),
 		load: func() (*Keys, error) { return Load(dir) },
 	}, nil
 }
@@ -55,7 +53,7 @@ func LoadServer(dir string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Keys{pair: pair, expiry: chainExpiry(dir, pair), load: func() (*Keys, error) { return LoadServer(dir) }}, nil
+	return &Keys{pair: pair, path: pathOf(dir, pair), load: func() (*Keys, error) { return LoadServer(dir) }}, nil
 }
 
 // ReadAuthorities reads the certificates to trust. There are two while one replaces the other.
@@ -72,31 +70,10 @@ func ReadAuthorities(path string) (*x509.CertPool, error) {
 }
 
 // Expiry is when the process's certificate ends, or any that it rests on.
-func (k *Keys) Expiry() time.Time { return k.current().expiry }
+func (k *Keys) Expiry() time.Time { return k.current().path.expiry }
 
 // Expired reports whether no new connection can be made with these keys. Nil keys never expire.
 func (k *Keys) Expired() bool { return k != nil && time.Now().After(k.Expiry()) }
-
-// chainExpiry returns when the first certificate of a chain ends. That includes its authority, if the folder has that.
-func chainExpiry(dir string, pair tls.Certificate) time.Time {
-	top, ends := pair.Leaf, []time.Time{pair.Leaf.NotAfter}
-	for _, raw := range pair.Certificate[1:] {
-		if c, err := x509.ParseCertificate(raw); err == nil {
-			top, ends = c, append(ends, c.NotAfter)
-		}
-	}
-	var signerEnds []time.Time // an authority may have been renewed under the same key
-	content, _ := os.ReadFile(filepath.Join(dir, AuthorityFile))
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		if c, err := x509.ParseCertificate(block.Bytes); err == nil && top.CheckSignatureFrom(c) == nil {
-			signerEnds = append(signerEnds, c.NotAfter)
-		}
-	}
-	if len(signerEnds) > 0 {
-		ends = append(ends, slices.MaxFunc(signerEnds, time.Time.Compare))
-	}
-	return slices.MinFunc(ends, time.Time.Compare)
-}
 
 // ForClients is the configuration of a listener for clients, who prove themselves with tokens.
 func (k *Keys) ForClients() *tls.Config {

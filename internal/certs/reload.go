@@ -30,9 +30,29 @@ func (k *Keys) Reload() (changed bool, _ error) {
 		return false, fmt.Errorf("the certificate is for %s, but this process is %s", next.Identity, k.Identity)
 	}
 	last := k.current()
+	if err := next.mayReplace(last); err != nil {
+		return false, err
+	}
 	k.renewed.Store(next)
 	sameChain := reflect.DeepEqual(next.pair.Certificate, last.pair.Certificate)
 	return !sameChain || !next.authorities.Equal(last.authorities), nil
+}
+
+// mayReplace refuses keys that clients or peers would, if they trust the folder's own authorities.
+func (k *Keys) mayReplace(last *Keys) error {
+	leaf, now := k.pair.Leaf, time.Now()
+	switch {
+	case now.Before(leaf.NotBefore):
+		return fmt.Errorf("%s is not valid until %v", certificateFile, leaf.NotBefore)
+	case now.After(k.path.expiry):
+		return fmt.Errorf("%s, or a certificate that it rests on, expired at %v", certificateFile, k.path.expiry)
+	case last.path.anchored && k.path.foreign:
+		return fmt.Errorf("no authority in %s has signed %s", AuthorityFile, certificateFile)
+	case k.authorities != nil:
+		return k.verify(tls.ConnectionState{PeerCertificates: chainOf(k.pair)})
+	default:
+		return nil
+	}
 }
 
 // Watch reloads the keys until ctx ends, and says when they cannot be read or have expired.
