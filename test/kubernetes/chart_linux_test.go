@@ -22,6 +22,9 @@ type object struct {
 		Replicas    int
 		ServiceName string `yaml:"serviceName"`
 		Template    struct{ Spec podSpec }
+
+		UpdateStrategy struct{ Type string } `yaml:"updateStrategy"`
+		MaxUnavailable int                   `yaml:"maxUnavailable"`
 	}
 }
 
@@ -117,5 +120,19 @@ func TestTheChartRunsOnTwoSites(t *testing.T) {
 	must(t, err)
 	if bytes.Contains(rendered, []byte("--witness")) || !bytes.Contains(rendered, []byte("--far=east-0.east.")) {
 		t.Errorf("West must know of East, and of no witness:\n%s", rendered)
+	}
+}
+
+// A StatefulSet's own rolling update goes by no budget.
+func TestOnlyTheDisruptionBudgetLetsANodeBeReplaced(t *testing.T) {
+	kinds := map[string]object{}
+	for _, o := range render(t, "site=east") {
+		if o.Metadata.Name == "east" {
+			kinds[o.Kind] = o
+		}
+	}
+	strategy, budget := kinds["StatefulSet"].Spec.UpdateStrategy.Type, kinds["PodDisruptionBudget"].Spec.MaxUnavailable
+	if strategy != "OnDelete" || budget != 1 {
+		t.Errorf("the update strategy is %q, and %d pods may be unavailable", strategy, budget)
 	}
 }

@@ -15,8 +15,10 @@ metadata:
 spec:
   serviceName: {{ $region }}
   replicas: {{ .Values.nodes.count }}
-  # No node is ready without the others. An update still takes one pod at a time.
+  # No node is ready without the others.
   podManagementPolicy: Parallel
+  # With that, a rolling update would stop a pod while another is not ready. An eviction obeys the budget below.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
