@@ -65,8 +65,9 @@ func New(requests int) (Context, error) {
 }
 
 // Submit returns how many of some requests were started, from the first. They must not be on a goroutine's stack.
+// It can wait in spite of their flag, as a write does for a frozen file system.
 func (c Context) Submit(requests ...*Request) int {
-	n, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT,
+	n, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT,
 		uintptr(c), uintptr(len(requests)), uintptr(unsafe.Pointer(&requests[0])))
 	if errno != 0 {
 		return 0

@@ -28,7 +28,7 @@ type directFile struct {
 func (f *file) knownUncached(offset int64, length int) bool {
 	var stat unix.Cachestat_t
 	within := unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}
-	_, _, errno := unix.RawSyscall6(unix.SYS_CACHESTAT,
+	_, _, errno := unix.Syscall6(unix.SYS_CACHESTAT,
 		f.fd, uintptr(unsafe.Pointer(&within)), uintptr(unsafe.Pointer(&stat)), 0, 0, 0)
 	page := int64(unix.Getpagesize())
 	start, end := widen(offset, length, page)

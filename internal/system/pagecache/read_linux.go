@@ -11,7 +11,7 @@ import (
 func readCached(fd uintptr, p []byte, offset int64) (int, syscall.Errno) {
 	into := unix.Iovec{Base: &p[0]}
 	into.SetLen(len(p))
-	n, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), 0,
+	n, _, errno := syscall.Syscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), 0,
 		unix.RWF_NOWAIT)
 	return int(n), errno
 }
