@@ -8,6 +8,6 @@
 
 **Cost.** On a disk that is truly full, a delete may be `overloaded` until compactions stop.
 
-**Test.** `TestDeletesEmptyAFullDisk` failed on this only now and then. One that fails every time is still owed.
+**Test.** `TestOnlyAMeasurementExhaustsTheRoomForDeletes`, `TestAMeasurementInsideACompactionExhaustsNothing`. `TestDeletesEmptyAFullDisk` failed on this only now and then.
 
 **Found by** a study of CI's failures, made by a model.
