@@ -80,7 +80,7 @@ var editMutants = []mutant{
 	},
 	{
 		"let a retried add hide a later write from a merge",
-		[]edit{{"shard/marks.go", "now.EarlierClient = now.Client", ""}},
+		[]edit{{"shard/retried.go", "append(mark.ClientsBefore, mark.Client)", "nil"}},
 		catcher{shardTests, "TestARetriedAddHidesNoLaterWrite"},
 	},
 	{

@@ -49,7 +49,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: forget the retry of an item that is set aside",
-		[]edit{{"shard/namesakes.go", " || l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey)", ""}},
+		[]edit{{"shard/namesakes.go", "l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey)", "false"}},
 		catcher{"internal/core/shard", "TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileItsItemWasSetAside"},
 	},
 	{
