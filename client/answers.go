@@ -79,10 +79,10 @@ func (k *call) decode(encoded []byte, lent *record) (response *pb.Response, _ er
 	}
 	if k.borrows {
 		err := response.UnmarshalVTUnsafe(encoded)
-		if response.GetError() == nil {
+		if response.GetError() == nil && !response.Unconfirmed {
 			return response, err
 		}
-		response = &pb.Response{} // A refusal is never lent, since the call keeps it through its next attempt.
+		response = &pb.Response{} // Neither is lent, since the call keeps it through its next attempt.
 	}
 	return response, response.UnmarshalVT(encoded)
 }

@@ -99,6 +99,7 @@ type call struct {
 	misses   int               // times that it found its region unavailable, sent or not
 	unknown  bool              // some attempt may have been applied
 	earlier  *pb.Error         // why the attempt before was refused
+	doubt    *doubt            // its answer, unless the other region has a better
 	detoured bool              // a fence or a cut has just sent it to the other region
 	room     *waitingRoom      // where it last waited
 	saidCut  [pb.West + 1]bool // by region: its latest refusal had link_cut
@@ -228,6 +229,9 @@ func (c *Client) do(ctx context.Context, spec Call) (Result, error) {
 	c.Send(spec)
 	select {
 	case result := <-ended:
+		if result.Unconfirmed && c.config.OnUnconfirmed != nil && spec.Request.GetRoutes() == nil {
+			c.config.OnUnconfirmed(result.answerer())
+		}
 		switch {
 		case result.Err == nil:
 			return result, nil
@@ -252,9 +256,6 @@ func (k *call) dispatch() {
 		k.fail(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the gateway was frozen while it held this request, and cannot tell whether it is still wanted; try again"))
 		return
 	}
-	if k.poll != nil && k.attempts > 0 {
-		k.shortenPoll()
-	}
 	first, second := k.region, k.elsewhere()
 	if second != nil && k.attempts == 0 && !first.suits(k) && second.suits(k) {
 		first, second = second, first
@@ -265,14 +266,21 @@ func (k *call) dispatch() {
 				continue
 			}
 			if n := r.choose(k, worst); n != nil {
-				k.region, k.node = r, n
-				n.enqueue(k)
+				k.attemptAt(n)
 				return
 			}
 			r.noteUnreachable()
 		}
 	}
 	k.refused(k.region.whyUnreachable())
+}
+
+func (k *call) attemptAt(n *node) {
+	if k.poll != nil && k.attempts > 0 {
+		k.shortenPoll()
+	}
+	k.region, k.node = n.region, n
+	n.enqueue(k)
 }
 
 // elsewhere returns the other region, if the call may go there.
@@ -298,6 +306,7 @@ func (k *call) abandoned() bool {
 
 // answered takes a node's response to an attempt.
 func (k *call) answered(response *pb.Response) {
+	response.MarkBody()
 	refusal := response.GetError()
 	if response.Unconfirmed {
 		k.region.invalidateRoutes()
@@ -310,7 +319,7 @@ func (k *call) answered(response *pb.Response) {
 		k.cluster.budget.earn(creditPerAnswer)
 		k.cluster.borrow(k.token)
 		k.noteStall()
-		k.end(Result{
+		k.settle(Result{
 			Response: response, Region: k.sentTo(), Attempts: k.attempts, Unconfirmed: response.Unconfirmed,
 			AnsweredBy: response.AnsweredBy,
 		})
@@ -319,14 +328,14 @@ func (k *call) answered(response *pb.Response) {
 	default:
 		result := k.failure(refusal)
 		result.Unconfirmed, result.AnsweredBy = response.Unconfirmed, response.AnsweredBy
-		k.end(result)
+		k.settle(result)
 	}
 }
 
 // endsWith reports whether nothing will point at the call once it has taken this response. A call that was ever
-// refused may be known to a timer or a waiting room, and so may a write.
+// refused may be known to a timer or a waiting room, and so may a write, or one whose answer is unconfirmed.
 func (k *call) endsWith(response *pb.Response) bool {
-	return response.GetError() == nil && !k.traits.writes && k.attempts == 1 && k.earlier == nil
+	return response.GetError() == nil && !response.Unconfirmed && !k.traits.writes && k.attempts == 1 && k.earlier == nil
 }
 
 func (k *call) recycle() {

@@ -31,6 +31,10 @@
 //
 // Calls about one region, such as [Client.Nodes], never do. [Client.In]
 // pins every call to a region.
+//
+// A region without its lease may have been taken over, so its answers may be of any age. The client returns one only
+// if the other region gives no better. The answer, or the [pb.Error], then says Unconfirmed, and a list of items ends
+// with [ErrUnconfirmed].
 package client
 
 import (
@@ -52,6 +56,9 @@ type Config struct {
 	// East and West are gRPC addresses of some nodes of each region; the client finds the rest.
 	// One of them may be empty. If they are the addresses of gateways, the client keeps to those.
 	East, West []string
+	// Cluster is the cluster's name, as in its nodes' settings. No call is sent to a node of another. The default is
+	// the name given by the first of the addresses above that answers.
+	Cluster string
 	// Local is the region to prefer. The default is the first that has addresses.
 	Local pb.Region
 	// Token is the bearer token.
@@ -60,6 +67,9 @@ type Config struct {
 	TLS *tls.Config
 	// Dial, if set, opens the connections to each region's nodes, as through a proxy. It must return when ctx ends.
 	Dial func(ctx context.Context, region pb.Region, address string) (net.Conn, error)
+	// OnUnconfirmed, if set, is called before a method returns an unconfirmed answer, with the region that gave it.
+	// Lists then do not end with [ErrUnconfirmed].
+	OnUnconfirmed func(pb.Region)
 	// Gateway makes a client that many callers share, as in `homeport gateway`. Each [Call] has its caller's token, and
 	// a write that a cut makes impossible is refused at once. It is off, since an application has one token and is
 	// better served by waiting. Turn it on only to write a gateway. With 48 client processes, sharing clients so took
@@ -78,12 +88,13 @@ type Client struct {
 
 // cluster is what a client shares with its pinned views.
 type cluster struct {
-	config  Config
-	regions [pb.West + 1]*region // nil for a region without addresses
-	tokens  tokens
-	budget  retryBudget
-	waiting waitingRooms
-	loan    *loan
+	config   Config
+	regions  [pb.West + 1]*region // nil for a region without addresses
+	tokens   tokens
+	budget   retryBudget
+	waiting  waitingRooms
+	loan     *loan
+	identity *identity
 
 	keyPrefix string
 	keys      atomic.Uint64
@@ -96,7 +107,9 @@ type cluster struct {
 // New returns a client without waiting for any node to answer.
 func New(config Config) (*Client, error) {
 	c := &cluster{config: config, keyPrefix: rand.Text()[:20] + "-", loan: &loan{}}
+	c.identity = &identity{name: config.Cluster}
 	if config.Beside != nil {
+		c.identity = config.Beside.identity
 		c.loan = config.Beside.loan
 	}
 	if config.Dial == nil {

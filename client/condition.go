@@ -30,13 +30,12 @@ func conditionOf(routes Result) condition {
 
 func (r *region) condition() condition { return condition(r.state.Load()) }
 
-// suits reports whether the region is likely to serve the call by itself. A question about the
-// cluster, such as its status, is best answered by the region that is in trouble.
+// suits reports whether the region is likely to serve the call by itself.
 func (r *region) suits(k *call) bool {
 	if k.traits.writes {
 		return !r.fails(k)
 	}
-	return r.condition() == fit && !r.troubledFor(k) || k.tenant == ""
+	return r.condition() == fit && !r.troubledFor(k) || k.traits.diagnostic
 }
 
 // noteUnreachable records that no node of the region answers.

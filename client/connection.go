@@ -53,7 +53,10 @@ func (r *region) dial(ctx context.Context, address string) (_ *connection, answe
 		return c, nil, err
 	}
 	answer, err = c.receive()
-	return c, answer, err
+	if err != nil {
+		return c, nil, err
+	}
+	return c, answer, r.cluster.identity.admit(answer.Cluster, slices.Contains(r.seeds, address))
 }
 
 // send writes a batch that was built behind room for its header.

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
@@ -101,7 +102,7 @@ func (c *Client) Records(ctx context.Context, tenant, prefix string) iter.Seq2[*
 				page, err = c.listAfterOwnWrites(ctx, request, page)
 			}
 			shown = written
-			return page.GetItems(), page.GetNext(), err
+			return page.GetItems(), page.GetNext(), c.orUnconfirmed(err, page.GetUnconfirmed())
 		})(yield)
 	}
 }
@@ -163,7 +164,7 @@ func (c *Client) SetQuota(ctx context.Context, name string, maxBytes *uint64) (*
 func (c *Client) Tenants(ctx context.Context, owner pb.Region) iter.Seq2[*pb.Tenant, error] {
 	return pages(func(cursor string) ([]*pb.Tenant, string, error) {
 		request := &pb.ListTenantsRequest{Owner: owner, Cursor: cursor, Limit: limits.PageItems}
-		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: request}})
+		response, err := c.list(ctx, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: request}})
 		return response.GetListTenants().GetItems(), response.GetListTenants().GetNext(), err
 	})
 }
@@ -177,9 +178,12 @@ func (c *Client) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.R
 // pages yields the items of every page. An error is the last thing that it yields.
 func pages[T any](fetch func(cursor string) (items []*T, next string, err error)) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {
+		unconfirmed := false
 		for cursor := ""; ; {
 			items, next, err := fetch(cursor)
-			if err != nil {
+			if errors.Is(err, ErrUnconfirmed) {
+				unconfirmed = true
+			} else if err != nil {
 				yield(nil, err)
 				return
 			}
@@ -190,8 +194,11 @@ func pages[T any](fetch func(cursor string) (items []*T, next string, err error)
 			}
 			cursor = next
 			if cursor == "" {
-				return
+				break
 			}
+		}
+		if unconfirmed {
+			yield(nil, ErrUnconfirmed)
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (c *Client) DeleteTenant(ctx context.Context, name string) (*pb.Operation, 
 func (c *Client) DeletedTenants(ctx context.Context) iter.Seq2[*pb.Tenant, error] {
 	return pages(func(cursor string) ([]*pb.Tenant, string, error) {
 		request := &pb.ListTenantsRequest{Deleted: true, Cursor: cursor, Limit: limits.PageItems}
-		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: request}})
+		response, err := c.list(ctx, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: request}})
 		return response.GetListTenants().GetItems(), response.GetListTenants().GetNext(), err
 	})
 }

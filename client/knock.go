@@ -5,14 +5,18 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"time"
 
 	"tidewell.dev/homeport/internal/frames"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// knockGrace is how long the other addresses have to name their cluster, once one has.
+const knockGrace = 500 * time.Millisecond
+
 // Knock dials every address once. It fails as soon as each has refused the connection or turned out not to be a node's
 // gRPC port, or if none has taken it when ctx ends. A call would wait those out, which suits a program but not a
-// person.
+// person. Unless the Config names the cluster, it also fails if the addresses turn out to be of two.
 func (c *Client) Knock(ctx context.Context) (err error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
@@ -25,11 +29,19 @@ func (c *Client) Knock(ctx context.Context) (err error) {
 			go func() { answers <- r.knock(ctx, address) }()
 		}
 	}
+	named, reached := c.config.Cluster != "", false
 	for range cap(answers) {
 		err = <-answers
-		if err == nil {
-			break
+		switch {
+		case named && err == nil, !named && errors.Is(err, errOtherCluster):
+			return err
+		case err == nil && !reached:
+			reached = true
+			time.AfterFunc(knockGrace, hangUp)
 		}
+	}
+	if reached {
+		return nil
 	}
 	return err
 }
@@ -40,6 +52,8 @@ func (r *region) knock(ctx context.Context, address string) error {
 	switch {
 	case c == nil:
 		return err
+	case errors.Is(err, errOtherCluster):
+		return fmt.Errorf("%s answers, but %w", address, err)
 	case err == nil || refused || ctx.Err() != nil: // One that took the connection and is silent may be a slow node.
 		return nil
 	}

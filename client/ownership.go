@@ -110,7 +110,7 @@ func (c *Client) Vouch(ctx context.Context, what string) error {
 
 // Takeovers returns every takeover and what it left behind.
 func (c *Client) Takeovers(ctx context.Context) ([]*pb.Takeover, error) {
-	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
+	response, err := c.list(ctx, &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
 	return response.GetListTakeovers().GetItems(), err
 }
 
@@ -118,13 +118,13 @@ func (c *Client) Takeovers(ctx context.Context) ([]*pb.Takeover, error) {
 func (c *Client) Losses(ctx context.Context) ([]*pb.Loss, error) {
 	var losses []*pb.Loss
 	for loss, err := range pages(func(cursor string) ([]*pb.Loss, string, error) {
-		response, err := c.Do(ctx, &pb.Request{
+		response, err := c.list(ctx, &pb.Request{
 			Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{Cursor: cursor}},
 		})
 		return response.GetListLosses().GetItems(), response.GetListLosses().GetNext(), err
 	}) {
 		if err != nil {
-			return nil, err
+			return losses, err
 		}
 		losses = append(losses, loss)
 	}
@@ -156,7 +156,7 @@ func (c *Client) ledger(
 ) iter.Seq2[*pb.StrandedWrite, error] {
 	return pages(func(cursor string) ([]*pb.StrandedWrite, string, error) {
 		request := &pb.ListStrandedRequest{Tenant: tenant, State: state, Kind: kind, Cursor: cursor, Limit: limits.PageItems}
-		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}})
+		response, err := c.list(ctx, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}})
 		return response.GetListStranded().GetItems(), response.GetListStranded().GetNext(), err
 	})
 }

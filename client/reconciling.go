@@ -12,7 +12,7 @@ import (
 func (c *Client) StrandedSummary(ctx context.Context, tenant string) iter.Seq2[*pb.StrandedSummary, error] {
 	return pages(func(cursor string) ([]*pb.StrandedSummary, string, error) {
 		request := &pb.SummarizeStrandedRequest{Tenant: tenant, Cursor: cursor}
-		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_SummarizeStranded{SummarizeStranded: request}})
+		response, err := c.list(ctx, &pb.Request{Body: &pb.Request_SummarizeStranded{SummarizeStranded: request}})
 		return response.GetSummarizeStranded().GetItems(), response.GetSummarizeStranded().GetNext(), err
 	})
 }

@@ -21,11 +21,14 @@ type traits struct {
 	patient bool
 	// prompt: a replica answers it at once, so its wait is a measure of the node.
 	prompt bool
+	// diagnostic: it asks how things look from a region, so one that is in trouble answers it best.
+	diagnostic bool
 }
 
 func traitsOf(r *pb.Request) traits {
 	t := traits{writes: r.Writes(), repeatable: true, prompt: r.GetGet() != nil && r.Token() == ""}
 	t.appliedOnce = r.GetCommit() != nil || r.GetCreateTenant() != nil || r.GetResolve() != nil
+	t.diagnostic = r.GetStatus() != nil || r.GetWhoAmI() != nil
 	switch r.Body.(type) {
 	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_GetMany, *pb.Request_List, *pb.Request_Snapshot,
 		*pb.Request_CreateTenant, *pb.Request_GetTenant, *pb.Request_SetQuota:
@@ -48,6 +51,10 @@ const keyProtects = 55 * time.Minute
 
 // refused ends an attempt that failed, and either makes another or ends the call.
 func (k *call) refused(refusal *pb.Error) {
+	if k.doubt != nil {
+		k.secondOpinionRefused(refusal)
+		return
+	}
 	k.unknown = k.unknown || k.traits.writes && refusal.OutcomeUnknown
 	if last := k.started.Add(keyProtects); k.unknown && k.expiry.After(last) {
 		k.expiry = last

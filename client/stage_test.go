@@ -22,10 +22,11 @@ const adminToken = "the admin's token"
 // actor is a node's real API in front of a script, which gives on cue the answers that a real
 // cluster gives only in rare moments. A script that returns nil never answers.
 type actor struct {
-	address string
-	stop    func()
-	routes  *pb.RoutesResponse
-	frozen  atomic.Bool // nothing that it writes arrives
+	address   string
+	stop      func()
+	routes    *pb.RoutesResponse
+	frozen    atomic.Bool // nothing that it writes arrives
+	rehearses atomic.Bool // it is of another cluster
 	// What its answers about routes say of its region.
 	catchingUp, leaseless atomic.Bool
 	behind                atomic.Bool // in the one shard
@@ -46,7 +47,10 @@ func stage(t testing.TB, script func(*pb.Request) *pb.Response) []*actor {
 			t.Fatal(err)
 		}
 		a := &actor{address: listener.Addr().String(), routes: routes, script: script}
-		server := api.New(api.Config{Backend: a, AdminToken: adminToken, MemoryBytes: 1 << 30, Registry: prometheus.NewRegistry(), Log: slog.Default()})
+		server := api.New(api.Config{
+			Backend: a, Cluster: a.cluster, AdminToken: adminToken, MemoryBytes: 1 << 30,
+			Registry: prometheus.NewRegistry(), Log: slog.Default(),
+		})
 		go server.ServeGRPCOn(freezable{listener, &a.frozen})
 		a.stop = sync.OnceFunc(func() {
 			now, cancel := context.WithCancel(context.Background())
@@ -63,6 +67,13 @@ func (a *actor) Soon(f func())                              { go f() }
 func (a *actor) Ready() bool                                { return true }
 func (a *actor) Avoided() bool                              { return false }
 func (a *actor) Credential([32]byte) (*pb.Credential, bool) { return nil, true }
+
+func (a *actor) cluster() string {
+	if a.rehearses.Load() {
+		return "drill"
+	}
+	return "real"
+}
 
 func (a *actor) Behind() []uint32 {
 	if a.behind.Load() {

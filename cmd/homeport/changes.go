@@ -55,7 +55,7 @@ func (s *session) changesSoFar(q *pb.ChangesRequest) iter.Seq2[*pb.ChangesRespon
 		for {
 			page, err := s.client.Changes(s.ctx, q)
 			switch {
-			case !yield(page, err) || err != nil || page.CaughtUp:
+			case !yield(page, err) || err != nil || page.CaughtUp || page.Unconfirmed && !page.Behind:
 				return
 			case !page.Behind && time.Since(lastBacklog) > crossing:
 				s.note("Later writes have yet to cross the link; --follow waits for them.")

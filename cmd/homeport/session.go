@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -84,7 +85,10 @@ func connect(command *cobra.Command) (*session, error) {
 		return nil, fmt.Errorf("%s lists no node in %s", flag("cluster"), flag("region"))
 	}
 	token := s.bearerToken(layout)
-	s.client, err = client.New(client.Config{East: seeds[pb.East], West: seeds[pb.West], Token: token, TLS: tls})
+	s.client, err = client.New(client.Config{
+		East: seeds[pb.East], West: seeds[pb.West], Cluster: layout.ClusterName, Token: token, TLS: tls,
+		OnUnconfirmed: warnOfUnconfirmed(command),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -100,6 +104,17 @@ func connect(command *cobra.Command) (*session, error) {
 		s.client = s.client.In(s.regions[0])
 	}
 	return s, nil
+}
+
+// warnOfUnconfirmed returns what tells the user, once, that a command has relied on an unconfirmed answer.
+func warnOfUnconfirmed(command *cobra.Command) func(pb.Region) {
+	var once sync.Once
+	return func(region pb.Region) {
+		once.Do(func() {
+			command.PrintErrf("Warning: the answer of %s is unconfirmed. It cannot tell whether it has been taken over, "+
+				"so what it shows may be of any age.\n", region.Name())
+		})
+	}
 }
 
 // bearerToken says so if HOMEPORT_TOKEN is set to nothing. Whoever meant to act with a tenant's

@@ -44,6 +44,7 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 	}
 	target, err := client.New(client.Config{
 		East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Token: layout.Token, TLS: tls, Dial: dialQuietly,
+		Cluster: layout.ClusterName,
 	})
 	if err != nil {
 		return nil, err
@@ -99,6 +100,7 @@ func (c *Config) UseGateways(clusterFile string, plainHTTP bool) (disconnect fun
 	}
 	buyers, err := client.New(client.Config{
 		East: []string{east.GRPC}, West: []string{west.GRPC}, Token: layout.Token, TLS: tls, Dial: dialQuietly,
+		Cluster: layout.ClusterName,
 	})
 	if err != nil {
 		return nil, err

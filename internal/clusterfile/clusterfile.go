@@ -21,7 +21,9 @@ import (
 
 // Layout is the whole file.
 type Layout struct {
-	Token string `json:"token"`
+	// ClusterName is the nodes' setting "cluster". Without it, tools take the word of the nodes that are listed.
+	ClusterName string `json:"cluster_name,omitempty"`
+	Token       string `json:"token"`
 	// CA is the path of the authority's certificate, from the file's own folder. Without one there is no TLS.
 	CA      string            `json:"ca,omitempty"`
 	Regions map[string][]Node `json:"regions"`

@@ -117,7 +117,7 @@ func Run(ctx context.Context, c Config) error {
 	// node.
 	server := api.New(api.Config{
 		Backend: cluster, Upstream: cluster, Region: region, MemoryBytes: int(2 * memory.Callers(c.Memory)),
-		TLS: security, Keys: keys, Registry: registry, Log: log,
+		TLS: security, Keys: keys, Registry: registry, Log: log, Cluster: nodes.Cluster,
 	})
 	go cluster.review(ctx)
 	go reportMislabelled(ctx, nodes, log)
@@ -173,7 +173,7 @@ func (c Config) connect(region pb.Region, dial dialer, beside *client.Client) (*
 	}
 	return client.New(client.Config{
 		East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Local: region, TLS: security, Dial: dial,
-		Gateway: true, Beside: beside,
+		Cluster: layout.ClusterName, Gateway: true, Beside: beside,
 	})
 }
 

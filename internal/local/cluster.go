@@ -106,7 +106,8 @@ func (c *Cluster) save(s *state) error {
 		return err
 	}
 	layout := clusterfile.Layout{
-		Token: token, Regions: map[string][]clusterfile.Node{}, Gateways: map[string]clusterfile.Node{},
+		ClusterName: s.Name,
+		Token:       token, Regions: map[string][]clusterfile.Node{}, Gateways: map[string]clusterfile.Node{},
 		Link: &clusterfile.Node{Name: linkName, PID: c.lastPID(linkName)},
 	}
 	if s.TLS {

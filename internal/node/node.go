@@ -134,6 +134,7 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 	server := api.New(api.Config{
 		Backend: running, Usage: running.Usage(), Node: n.Name, Region: n.region, AdminToken: n.token,
 		MemoryBytes: int(memory.Callers(n.config.Memory)), TLS: n.forClients(), Registry: n.registry, Log: n.log,
+		Cluster:    func() string { return n.config.Cluster },
 		RemoteURLs: running.RemoteURLs,
 		Keys:       n.keys,
 	})

@@ -181,7 +181,10 @@ type ChangesResponse struct {
 	Behind bool `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
 	// An override or lost disks have undone some of what the consumer was given. Its resets have come, but none can
 	// name a tenant that was lost with every disk that knew it. So drop the tenants that the cluster no longer has.
-	Undone        bool `protobuf:"varint,5,opt,name=undone,proto3" json:"undone,omitempty"`
+	Undone bool `protobuf:"varint,5,opt,name=undone,proto3" json:"undone,omitempty"`
+	// The region that answered may have been taken over, and the other may have any number of later writes. Such a page
+	// is never caught_up. Go on from its `next` in the other region.
+	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +250,13 @@ func (x *ChangesResponse) GetBehind() bool {
 func (x *ChangesResponse) GetUndone() bool {
 	if x != nil {
 		return x.Undone
+	}
+	return false
+}
+
+func (x *ChangesResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -813,13 +823,14 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"partitions\x18\x04 \x01(\rR\n" +
 	"partitions\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"\x9d\x01\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\"\xbf\x01\n" +
 	"\x0fChangesResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.ChangeR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\bR\x06behind\x12\x16\n" +
-	"\x06undone\x18\x05 \x01(\bR\x06undone\"\x95\x01\n" +
+	"\x06undone\x18\x05 \x01(\bR\x06undone\x12 \n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\x95\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +

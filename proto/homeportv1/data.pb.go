@@ -198,7 +198,9 @@ type Error struct {
 	// other over. Without it the refusal may end within seconds, so the request is worth holding.
 	LinkCut bool `protobuf:"varint,9,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
 	// With CODE_PRECONDITION_FAILED: each operation that its record does not allow.
-	Failed        []*FailedOp `protobuf:"bytes,10,rep,name=failed,proto3" json:"failed,omitempty"`
+	Failed []*FailedOp `protobuf:"bytes,10,rep,name=failed,proto3" json:"failed,omitempty"`
+	// The region that answered may have been taken over, so this may be of any age.
+	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *Error) GetFailed() []*FailedOp {
 	return nil
 }
 
+func (x *Error) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
 type FailedOp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its index in the commit.
@@ -385,7 +394,9 @@ type Tenant struct {
 	// The home that it was created with.
 	FirstHome Region `protobuf:"varint,120,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
 	// Tells the tenant from another of its name that a takeover has undone. Zero if it is older than this field.
-	Creation      uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
+	Creation uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
+	// The region that answered may have been taken over, so this may be of any age.
+	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +520,13 @@ func (x *Tenant) GetCreation() uint64 {
 		return x.Creation
 	}
 	return 0
+}
+
+func (x *Tenant) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // SetQuotaRequest is answered with the Tenant.
@@ -1339,8 +1357,10 @@ type GetResponse struct {
 	// Names the prefix of the tenant's order that was read.
 	Token string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	// The last sequence number of that prefix, and the tenant's epoch there.
-	Seq           uint64 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
-	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seq   uint64 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The region that answered may have been taken over, so this may be of any age.
+	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1408,6 +1428,13 @@ func (x *GetResponse) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *GetResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // GetManyRequest reads up to 1,000 records, all after one write of their tenant.
@@ -1485,9 +1512,11 @@ type GetManyResponse struct {
 	// One for each key, in the order asked.
 	Items []*Record `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// As in GetResponse.
-	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Seq           uint64 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seq   uint64 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	// The region that answered may have been taken over, so this may be of any age.
+	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1548,6 +1577,13 @@ func (x *GetManyResponse) GetSeq() uint64 {
 		return x.Seq
 	}
 	return 0
+}
+
+func (x *GetManyResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // SnapshotRequest reads a page of a tenant's records. All the pages of one moment show the tenant after the same write.
@@ -1936,12 +1972,14 @@ func (x *Record) GetAbsent() bool {
 
 // ListResponse is one page. Any page may be short; only an empty `next` marks the end.
 type ListResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*Record              `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	Next          string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Seq           uint64                 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
-	Token         string                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*Record              `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Next  string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seq   uint64                 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	Token string                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	// The region that answered may have been taken over, so this may be of any age.
+	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2009,6 +2047,13 @@ func (x *ListResponse) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *ListResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type ReadLogRequest struct {
@@ -2106,7 +2151,9 @@ type ReadLogResponse struct {
 	// The offset of the log's last entry in this region.
 	End uint64 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
 	// Where to go on from: it names the last item or, if there is none, is the request's.
-	Mark          string `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark string `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The region that answered may have been taken over, so this may be of any age.
+	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2160,6 +2207,13 @@ func (x *ReadLogResponse) GetMark() string {
 		return x.Mark
 	}
 	return ""
+}
+
+func (x *ReadLogResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type LogEntry struct {
@@ -2534,7 +2588,7 @@ var File_proto_homeportv1_data_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xc4\x02\n" +
+	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xe6\x02\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.homeport.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12'\n" +
@@ -2546,11 +2600,12 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x19\n" +
 	"\blink_cut\x18\t \x01(\bR\alinkCut\x12-\n" +
 	"\x06failed\x18\n" +
-	" \x03(\v2\x15.homeport.v1.FailedOpR\x06failed\"@\n" +
+	" \x03(\v2\x15.homeport.v1.FailedOpR\x06failed\x12 \n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"@\n" +
 	"\bFailedOp\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
-	"\x04etag\x18\x03 \x01(\tR\x04etag\"\xb0\x03\n" +
+	"\x04etag\x18\x03 \x01(\tR\x04etag\"\xd2\x03\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -2566,7 +2621,8 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\town_quota\x18\x0f \x01(\bR\bownQuota\x122\n" +
 	"\n" +
 	"first_home\x18x \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1b\n" +
-	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreationB\f\n" +
+	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12 \n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmedB\f\n" +
 	"\n" +
 	"_max_bytes\"\x82\x01\n" +
 	"\x0fSetQuotaRequest\x12\x16\n" +
@@ -2636,23 +2692,25 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"u\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\x97\x01\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"k\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12 \n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"k\n" +
 	"\x0eGetManyRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"z\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\x9c\x01\n" +
 	"\x0fGetManyResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.RecordR\x05items\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x04 \x01(\x04R\x03seq\"\xc3\x01\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12 \n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\xc3\x01\n" +
 	"\x0fSnapshotRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x16\n" +
@@ -2684,13 +2742,14 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x12\n" +
 	"\x04etag\x18\x03 \x01(\tR\x04etag\x12\x16\n" +
-	"\x06absent\x18\x04 \x01(\bR\x06absent\"\x8b\x01\n" +
+	"\x06absent\x18\x04 \x01(\bR\x06absent\"\xad\x01\n" +
 	"\fListResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.RecordR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\tR\x05token\"\xbb\x01\n" +
+	"\x05token\x18\x05 \x01(\tR\x05token\x12 \n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\xbb\x01\n" +
 	"\x0eReadLogRequest\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x19\n" +
@@ -2698,11 +2757,12 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x12\n" +
 	"\x04mark\x18\x06 \x01(\tR\x04markB\b\n" +
-	"\x06_after\"d\n" +
+	"\x06_after\"\x86\x01\n" +
 	"\x0fReadLogResponse\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.LogEntryR\x05items\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x12\n" +
-	"\x04mark\x18\x03 \x01(\tR\x04mark\"\xbb\x02\n" +
+	"\x04mark\x18\x03 \x01(\tR\x04mark\x12 \n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\xbb\x02\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +

@@ -83,7 +83,9 @@ type ResponseBatch struct {
 	// A reading of the sender's monotonic clock, in nanoseconds. It means nothing beyond this stream. See Request.expiry.
 	Clock int64 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The region of the node or gateway that answers. Only a batch with no responses, which answers a ping, has it.
-	Region        Region `protobuf:"varint,5,opt,name=region,proto3,enum=homeport.v1.Region" json:"region,omitempty"`
+	Region Region `protobuf:"varint,5,opt,name=region,proto3,enum=homeport.v1.Region" json:"region,omitempty"`
+	// The name of its cluster, beside the region. Routes may have addresses at which another cluster's nodes answer.
+	Cluster       string `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,13 @@ func (x *ResponseBatch) GetRegion() Region {
 		return x.Region
 	}
 	return Region_REGION_UNSPECIFIED
+}
+
+func (x *ResponseBatch) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type Request struct {
@@ -1569,7 +1578,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"\x1fproto/homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x1cproto/homeportv1/admin.proto\x1a\x1eproto/homeportv1/changes.proto\x1a\x1bproto/homeportv1/data.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\x84\x02\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\x9e\x02\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12 \n" +
@@ -1578,7 +1587,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\fbusy_writing\x18\a \x01(\bR\vbusyWriting\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x10R\x05clock\x12+\n" +
-	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\x8c\x16\n" +
+	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x18\n" +
+	"\acluster\x18\b \x01(\tR\acluster\"\x8c\x16\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +

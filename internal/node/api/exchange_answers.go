@@ -231,7 +231,7 @@ func (e *exchange) take() *parcel {
 	switch {
 	case len(*queue) > 0:
 	case ponged:
-		return e.newParcel().from(e.server.config.Region)
+		return e.newParcel().from(&e.server.config)
 	default:
 		return nil
 	}

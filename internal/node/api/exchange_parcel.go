@@ -10,7 +10,6 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/system/clock"
-	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // parcel is a message on its way out. A ResponseBatch is encoded as its answers come, while their bytes
@@ -46,6 +45,7 @@ const (
 	behindField    = 3
 	clockField     = 4
 	regionField    = 5
+	clusterField   = 8
 	writeGapField  = 6
 	busyField      = 7
 )
@@ -60,8 +60,12 @@ func (p *parcel) advise(readGap, writeGap time.Duration, behind []uint32) *parce
 	return p
 }
 
-func (p *parcel) from(region pb.Region) *parcel {
-	p.addNumber(regionField, uint64(region))
+func (p *parcel) from(server *Config) *parcel {
+	p.addNumber(regionField, uint64(server.Region))
+	if server.Cluster != nil {
+		p.encoded = protowire.AppendTag(p.encoded, clusterField, protowire.BytesType)
+		p.encoded = protowire.AppendString(p.encoded, server.Cluster())
+	}
 	return p
 }
 

@@ -77,6 +77,8 @@ type Config struct {
 	Usage *quota.Usage
 	// Node is this node's name.
 	Node string
+	// Cluster, if set, returns the cluster's name. A gateway may have to learn it.
+	Cluster func() string
 	// Region is this node's region.
 	Region pb.Region
 	// RemoteURLs, if set, returns the nodes of the other region that the console may ask for their status.

@@ -221,6 +221,6 @@ func (p *feedPage) respond() {
 	behind := len(p.queue) > 0 || p.refusal != nil || slices.ContainsFunc(p.cursor.places, resets)
 	p.cursor.drained = !behind && len(p.items) > 0
 	page := &pb.ChangesResponse{Items: p.items, Next: p.cursor.spell(p.q), Behind: behind, Undone: p.undone}
-	page.CaughtUp = !behind && !p.expecting
+	page.CaughtUp = !behind && !p.expecting && !p.unconfirmed
 	p.reply(&pb.Response{Unconfirmed: p.unconfirmed, Body: &pb.Response_Changes{Changes: page}})
 }

@@ -197,6 +197,7 @@ func (s server) serve(route *route) http.HandlerFunc {
 		}
 		s.node.Call(r.Context(), caller, request, func(response *pb.Response) {
 			if response.Unconfirmed {
+				response.MarkBody()
 				w.Header().Set(unconfirmedHeader, "true")
 			}
 			if response.AnsweredBy.Valid() {
