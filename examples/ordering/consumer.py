@@ -9,6 +9,7 @@ one transaction, so the copy misses nothing and applies nothing twice. The curso
 import argparse
 import json
 import os
+import re
 import sqlite3
 import urllib.parse
 
@@ -18,6 +19,30 @@ SCHEMA = """
     CREATE TABLE IF NOT EXISTS records (tenant TEXT, key TEXT, value TEXT, PRIMARY KEY (tenant, key));
     CREATE TABLE IF NOT EXISTS cursors (feed TEXT PRIMARY KEY, cursor TEXT);
 """
+TOKENS = re.compile(r'("value"\s*:)|"[^"\\]*(?:\\.[^"\\]*)*"|[][{},]')
+
+
+def decode_page(text):
+    """Gives each document as its text. To decode one would round its numbers, and fail if it is deep."""
+    pieces, copied, depth = [], 0, None  # There is a depth only within a document.
+    for token in TOKENS.finditer(text):
+        if depth is None:
+            if token[1]:
+                pieces.append(text[copied:token.end()])
+                copied, depth = token.end(), 0
+        elif depth == 0 and token[0] in (",", "}"):
+            pieces.append(json.dumps(text[copied:token.start()]))
+            copied, depth = token.start(), None
+        elif token[0] in ("[", "{"):
+            depth += 1
+        elif token[0] in ("]", "}"):
+            depth -= 1
+    return json.loads("".join(pieces) + text[copied:])
+
+
+def one_line(document):
+    """Returns the same value in printable ASCII."""
+    return re.sub(r"[^ -~]", lambda odd: " " if odd[0] in "\t\r\n" else json.dumps(odd[0])[1:-1], document)
 
 
 def apply(db, item):
@@ -26,7 +51,7 @@ def apply(db, item):
         db.execute("DELETE FROM records WHERE tenant = ?", [tenant])
     for op in item.get("ops", []):
         if "put" in op:
-            db.execute("REPLACE INTO records VALUES (?, ?, ?)", [tenant, op["put"], json.dumps(op["value"])])
+            db.execute("REPLACE INTO records VALUES (?, ?, ?)", [tenant, op["put"], op["value"]])
         else:
             db.execute("DELETE FROM records WHERE tenant = ? AND key = ?", [tenant, op["delete"]])
 
@@ -37,7 +62,7 @@ def drop_lost_tenants(homeport, db):
         try:
             homeport.send("GET", f"/v1/tenants/{tenant}")
         except Refused as refusal:
-            if refusal.code != "tenant_not_found":
+            if refusal.code != "tenant_not_found" or refusal.unconfirmed:
                 raise
             apply(db, {"kind": "deleted", "tenant": tenant})
 
@@ -47,14 +72,16 @@ def announce(item):
         print(item["tenant"], item["kind"], flush=True)
     for op in item.get("ops", []):
         if op.get("put", "").startswith("order:"):
-            print(item["tenant"], op["put"], json.dumps(op["value"]), flush=True)
+            print(item["tenant"], op["put"], one_line(op["value"]), flush=True)
 
 
 def follow(homeport, db, tenant, once):
     [cursor] = db.execute("SELECT cursor FROM cursors WHERE feed = ?", [tenant]).fetchone() or [""]
     while True:
-        query = {"cursor": cursor, "tenant": tenant, "wait": "0s" if once else "3s", "limit": 1000}
-        page = homeport.send("GET", "/v1/changes?" + urllib.parse.urlencode(query))
+        query = {"cursor": cursor, "wait": "250ms" if once else "3s", "limit": 1000}
+        if tenant:
+            query["tenant"] = tenant
+        page = homeport.send("GET", "/v1/changes?" + urllib.parse.urlencode(query), decode=decode_page)
         cursor = page["next"]
         with db:
             for item in page["items"]:
@@ -81,7 +108,8 @@ def main():
     db.executescript(SCHEMA)
     follow(Homeport(args.cluster, args.region), db, args.tenant, args.once)
     rows = db.execute("SELECT tenant, key, value FROM records")
-    print(json.dumps({f"{tenant}/{key}": json.loads(value) for tenant, key, value in rows}))
+    members = (json.dumps(f"{tenant}/{key}") + ": " + one_line(value) for tenant, key, value in rows)
+    print("{" + ", ".join(members) + "}")
 
 
 if __name__ == "__main__":

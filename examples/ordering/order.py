@@ -23,8 +23,8 @@ the order stays in the ledger, for the merchant to decide on.
 
 import argparse
 import collections
+import functools
 import http.client
-import itertools
 import json
 import os
 import ssl
@@ -35,6 +35,11 @@ import urllib.request
 import uuid
 
 PATIENCE = 60  # seconds; a failover takes about six
+PASSING = 429, 503  # statuses that a retry may end
+CUT_OFF = {
+    "stranded": "A failover has cut off your last changes. They come back when the ledger is replayed.",
+    "lost": "Your last changes may have been lost with their disks. Look for them, and make them again.",
+}
 
 
 class Refused(Exception):
@@ -45,6 +50,17 @@ class Refused(Exception):
         self.code = problem["code"]
         self.failed = problem.get("failed", [])
         self.token = headers.get("Homeport-Token")
+        self.unconfirmed = "Homeport-Unconfirmed" in headers
+
+
+class Undecided(Exception):
+    """A write that has not succeeded, but of which some attempt may have been made.
+
+    A later refusal does not settle it. A failover may have stranded that attempt, and the ledger would then replay it.
+    """
+
+
+Answer = collections.namedtuple("Answer", "status headers text")
 
 
 class Homeport:
@@ -59,29 +75,50 @@ class Homeport:
             urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca)))
         self.authorization = {"Authorization": "Bearer " + cluster["token"]}
         regions = sorted(cluster["regions"], key=lambda region: region != nearest)
-        self.nodes = itertools.cycle(node["http"] for region in regions for node in cluster["regions"][region])
-        self.node = next(self.nodes)
+        self.nodes = collections.deque(node["http"] for region in regions for node in cluster["regions"][region])
 
-    def send(self, method, path, body=None, headers=None):
+    def send(self, method, path, body=None, headers=None, decode=json.loads):
         """Returns the answer's body. The request must be safe to repeat."""
-        headers = {**self.authorization, **(headers or {})}
         data = None if body is None else json.dumps(body).encode()
-        deadline = time.monotonic() + PATIENCE
-        while True:
-            request = urllib.request.Request(self.node + path, data, headers, method=method)
-            try:
-                with self.opener.open(request, timeout=5) as answer:
-                    return json.load(answer)
-            except urllib.error.HTTPError as answer:
-                if answer.code not in (429, 503):
-                    raise Refused(json.load(answer), answer.headers) from None
-                trouble, pause = answer, float(answer.headers.get("Retry-After", 0.2))
-            except (OSError, http.client.HTTPException) as error:
-                trouble, pause = error, 0.2  # no answer: a write may have been made, or not
+        attempt = functools.partial(self.attempt, method, path, data, {**self.authorization, **(headers or {})})
+        deadline, may_be_made = time.monotonic() + PATIENCE, False
+        while (answer := attempt()).status in PASSING:
+            may_be_made = may_be_made or method != "GET" and json.loads(answer.text).get("outcome") != "not_applied"
             if time.monotonic() > deadline:
-                raise trouble
-            self.node = next(self.nodes)
-            time.sleep(pause)
+                break
+            self.nodes.rotate(-1)
+            time.sleep(float(answer.headers.get("Retry-After", 0.2)))
+        if method == "GET" and "Homeport-Unconfirmed" in answer.headers:
+            answer = self.second_opinion(attempt) or answer
+        if answer.status < 300:
+            return decode(answer.text)
+        refusal = Refused(json.loads(answer.text), answer.headers)
+        raise Undecided(refusal) if may_be_made else refusal
+
+    def attempt(self, method, path, data, headers):
+        """Asks one node. Its silence counts as the answer `unavailable`."""
+        request = urllib.request.Request(self.nodes[0] + path, data, headers, method=method)
+        try:
+            try:
+                response = self.opener.open(request, timeout=5)
+            except urllib.error.HTTPError as refusal:
+                response = refusal
+            with response:
+                return Answer(response.status, response.headers, response.read().decode())
+        except (OSError, http.client.HTTPException) as error:
+            unsent = isinstance(getattr(error, "reason", None), ConnectionRefusedError)
+            problem = {"code": "unavailable", "detail": str(error), "outcome": "not_applied" if unsent else "unknown"}
+            return Answer(503, {}, json.dumps(problem))
+
+    def second_opinion(self, attempt):
+        """A region that may have been taken over has answered. Moves on to a node that is sure, if there is one."""
+        for _ in range(len(self.nodes) - 1):
+            self.nodes.rotate(-1)
+            answer = attempt()
+            if answer.status not in PASSING and "Homeport-Unconfirmed" not in answer.headers:
+                return answer
+        print("This answer is unconfirmed, and may be of any age.", file=sys.stderr)
+        return None
 
 
 def change_stock(item, by):
@@ -111,10 +148,10 @@ class Shop:
             after = {"Homeport-After": self.token} if self.token else {}
             return self.homeport.send("GET", self.path + path, headers=after)
         except Refused as refusal:
-            if refusal.code != "stranded":
+            if refusal.code not in CUT_OFF:
                 raise
             self.token = refusal.token  # of what has survived
-        print("A failover has cut off your last changes. They come back when the ledger is replayed.", file=sys.stderr)
+            print(CUT_OFF[refusal.code], file=sys.stderr)
         return self.read(path)
 
     def stock(self, item, count):
@@ -135,6 +172,8 @@ class Shop:
         except Refused as refusal:
             if not refusal.failed:  # Otherwise somebody else was first.
                 raise
+        except Undecided:
+            pass  # It adds no goods, and the delivery is about to show whether the record is there.
 
     def order(self, first, *others):
         lines = collections.Counter()
@@ -186,6 +225,8 @@ def main():
             answer = commands[command](*words)
         except Refused as refusal:
             answer = refusal
+        except Undecided as doubt:
+            answer = f"That may have been done, or may yet be. Ask the merchant before you repeat it. ({doubt})"
         except (KeyError, TypeError, ValueError):
             answer = "Type: stock ITEM COUNT, order ITEM=COUNT ..., cancel ID, or show."
         print(answer, flush=True)
