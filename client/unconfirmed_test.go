@@ -62,6 +62,11 @@ func expectOfEveryRead(t *testing.T, c *client.Client, want error) {
 		"Records":        ending(c.Records(ctx, "acme", "")),
 		"Tenants":        ending(c.Tenants(ctx, 0)),
 		"Takeovers":      takeovers,
+		"ReadLog":        marked(c.ReadLog(ctx, &pb.ReadLogRequest{Origin: pb.East})),
+		"DeletedTenants": ending(c.DeletedTenants(ctx)),
+		"Stranded":       ending(c.Stranded(ctx, "", 0)),
+		"Ledger":         ending(c.Ledger(ctx, "", 0)),
+		"Do":             marked(c.Do(ctx, read("k"))),
 	}
 	for page, err := range c.Follow(ctx, nil) {
 		got["Follow"] = marked(page, err)
@@ -82,6 +87,9 @@ func TestEveryReadPrefersAConfirmedAnswerOrSaysThatItHasNone(t *testing.T) {
 	c := open(t, client.Config{East: []string{east[0].address}, West: []string{west[0].address}, Token: adminToken})
 	expectOfEveryRead(t, c, nil)
 	expectOfEveryRead(t, c.In(pb.East), client.ErrUnconfirmed)
+	if err := marked(c.Digest(t.Context(), &pb.DigestRequest{})); !errors.Is(err, client.ErrUnconfirmed) {
+		t.Errorf("Digest, which is of one region: %v", err)
+	}
 	for _, script := range []func(*pb.Request) *pb.Response{blankAnswers(true), refusing(pb.Code_CODE_UNAVAILABLE)} {
 		for _, a := range west {
 			a.play(script)

@@ -106,14 +106,20 @@ func connect(command *cobra.Command) (*session, error) {
 	return s, nil
 }
 
-// warnOfUnconfirmed returns what tells the user, once, that a command has relied on an unconfirmed answer.
+// warnOfUnconfirmed returns what tells the user that a command has relied on an unconfirmed answer. One that runs for
+// long says so once a minute.
 func warnOfUnconfirmed(command *cobra.Command) func(pb.Region) {
-	var once sync.Once
+	var mu sync.Mutex
+	var warned time.Time
 	return func(region pb.Region) {
-		once.Do(func() {
-			command.PrintErrf("Warning: the answer of %s is unconfirmed. It cannot tell whether it has been taken over, "+
-				"so what it shows may be of any age.\n", region.Name())
-		})
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(warned) < time.Minute {
+			return
+		}
+		warned = time.Now()
+		command.PrintErrf("Warning: the answer of %s is unconfirmed. It cannot tell whether it has been taken over, "+
+			"so what it shows may be of any age.\n", region.Name())
 	}
 }
 

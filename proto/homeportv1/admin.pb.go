@@ -3206,7 +3206,9 @@ type DigestResponse struct {
 	Records  uint64                 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
 	ByTenant []*TenantDigest        `protobuf:"bytes,4,rep,name=by_tenant,json=byTenant,proto3" json:"by_tenant,omitempty"`
 	// The parts of the digest: one for each table that the regions share. Their names may change between releases.
-	Tables        []*TableDigest `protobuf:"bytes,600,rep,name=tables,proto3" json:"tables,omitempty"`
+	Tables []*TableDigest `protobuf:"bytes,600,rep,name=tables,proto3" json:"tables,omitempty"`
+	// The region that answered may have been taken over, so this may be of any age.
+	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3274,6 +3276,13 @@ func (x *DigestResponse) GetTables() []*TableDigest {
 		return x.Tables
 	}
 	return nil
+}
+
+func (x *DigestResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type TableDigest struct {
@@ -5254,13 +5263,14 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\"4\n" +
 	"\rDigestRequest\x12\x19\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
-	"\x06_shard\"\xc7\x01\n" +
+	"\x06_shard\"\xe9\x01\n" +
 	"\x0eDigestResponse\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\x04R\arecords\x126\n" +
 	"\tby_tenant\x18\x04 \x03(\v2\x19.homeport.v1.TenantDigestR\bbyTenant\x121\n" +
-	"\x06tables\x18\xd8\x04 \x03(\v2\x18.homeport.v1.TableDigestR\x06tables\";\n" +
+	"\x06tables\x18\xd8\x04 \x03(\v2\x18.homeport.v1.TableDigestR\x06tables\x12 \n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\";\n" +
 	"\vTableDigest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"\xa1\x01\n" +

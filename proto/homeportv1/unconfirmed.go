@@ -17,6 +17,8 @@ func (r *Response) MarkBody() {
 		body.List.Unconfirmed = true
 	case *Response_ReadLog:
 		body.ReadLog.Unconfirmed = true
+	case *Response_Digest:
+		body.Digest.Unconfirmed = true
 	case *Response_Tenant:
 		body.Tenant.Unconfirmed = true
 	case *Response_ListTenants:

@@ -122,7 +122,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"client: keep a refusal that lies in a frame",
-		[]edit{{"../../client/answers.go", "if response.GetError() == nil {", "if response != nil {"}},
+		[]edit{{"../../client/answers.go", "response.GetError() == nil && ", ""}},
 		catcher{"client", "TestOnlyWhatIsBorrowedSharesItsFrame"},
 	},
 	{

@@ -45,9 +45,9 @@ const (
 	behindField    = 3
 	clockField     = 4
 	regionField    = 5
-	clusterField   = 8
 	writeGapField  = 6
 	busyField      = 7
+	clusterField   = 8
 )
 
 func (p *parcel) advise(readGap, writeGap time.Duration, behind []uint32) *parcel {

@@ -216,7 +216,8 @@ func (s *Server) unaryAnswer(ctx context.Context, response *pb.Response) (any, e
 		_ = grpc.SetHeader(ctx, metadata.Pairs("homeport-answered-by", response.AnsweredBy.Name())) // As below.
 	}
 	if response.Unconfirmed {
-		response.MarkBody()                                                     // A stream has headers only before its first page.
+		// A stream has headers only before its first page.
+		response.MarkBody()
 		_ = grpc.SetHeader(ctx, metadata.Pairs("homeport-unconfirmed", "true")) // Fails only if the caller has left.
 	}
 	if refusal := response.GetError(); refusal != nil {

@@ -14,7 +14,7 @@ kind: ConfigMap
 metadata:
   name: {{ $name }}
 data:
-  cluster.json: {{ dict "ca" "ca.crt" "regions" $regions | toJson | quote }}
+  cluster.json: {{ dict "cluster_name" (toString .Values.cluster) "ca" "ca.crt" "regions" $regions | toJson | quote }}
 ---
 apiVersion: apps/v1
 kind: Deployment

@@ -29,7 +29,7 @@ var (
 		"StrandedWrite.current_digest", "StrandedWrite.emptied", "StrandedWrite.made", "StrandedOp.null_documents",
 		"StrandedWrite.outcome_unknown", "StrandedWrite.incomplete", "StrandedWrite.may_be_in_force", "StrandedOp.if_match", "StrandedOp.if_absent",
 		"GetResponse.unconfirmed", "GetManyResponse.unconfirmed", "ListResponse.unconfirmed", "Tenant.unconfirmed",
-		"ReadLogResponse.unconfirmed", "ChangesResponse.unconfirmed", "Error.unconfirmed",
+		"ReadLogResponse.unconfirmed", "ChangesResponse.unconfirmed", "Error.unconfirmed", "DigestResponse.unconfirmed",
 		"Operation.purged", "LogEntry.erased",
 		"Change.epoch", "Change.seq", "Change.token", "Change.ops",
 		"Record.value", "Record.etag", "Record.absent",
