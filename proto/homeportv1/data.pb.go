@@ -809,6 +809,7 @@ type GetTenantRequest struct {
 	After  string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Answer only after a quorum read, and so with all that this region had committed when it was asked.
+	// If the name is free, the refusal's owner is the region that may create it.
 	Latest bool `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
 	// Asks for the tenant that a DeletionStep's request is for. Only nodes set it.
 	DeletedBy     uint64 `protobuf:"fixed64,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`

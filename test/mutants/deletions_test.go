@@ -32,7 +32,7 @@ var deletionMutants = []mutant{
 	oneEdit("give a new tenant the idempotency keys of a deleted one",
 		"shard/keyspace/idempotency.go", " || t.Predecessor.Include(r.Origin, r.Offset)", "", deletionSeeds),
 	oneEdit("serve a deleted tenant's token from the next of its name",
-		"shard/deletions.go", "return parsed && purged", "return false && parsed && purged", deletionSeeds),
+		"shard/deletions.go", "return !mayBeOfSpared", "return false", deletionSeeds),
 	oneEdit("begin a tenant at the epochs of a deleted one",
 		"shard/handover.go", "max(used, c.aboveDeleted(r.Tenant))", "used", deletionSeeds),
 	oneEdit("give a new tenant the identity of a deleted one",

@@ -175,7 +175,16 @@ func (r *reading) isDeletedToken(name, token string, t *keyspace.Row) bool {
 		return false
 	}
 	p, parsed := ownership.ParseToken(name, token)
-	return parsed && purged.Include(p.Origin, p.Offset) && r.view.Log(p.Origin).Has(p.Incarnation, p.Offset)
+	if !parsed || !purged.Include(p.Origin, p.Offset) || !r.view.Log(p.Origin).Has(p.Incarnation, p.Offset) {
+		return false
+	}
+	mayBeOfSpared := false
+	if r.hasFiled(p) {
+		r.creationsOf(name, func(creation *shardpb.Item) {
+			mayBeOfSpared = mayBeOfSpared || !r.isCondemned(name, keyspace.IdentityOf(creation.Write))
+		})
+	}
+	return !mayBeOfSpared
 }
 
 // errDeletedToken has an epoch, by which a client can tell that it is about the token.

@@ -41,7 +41,7 @@ func (deletionKind) enact(c *change, _ *ledgerWriter, origin pb.Region, offset u
 	c.edit(e.Tenant).Deleted = true
 	c.setDeletion(e.Tenant, e.Removal.Now)
 	c.advancePurge(e.Tenant, stageDeleted, origin, offset)
-	c.sweepAgain(e.Tenant)
+	restartSweep(c.purgeOf(e.Tenant))
 }
 
 func (deletionKind) retract(c *change, _ *ledgerWriter, e *shardpb.Entry) {

@@ -55,9 +55,13 @@ func (c *change) noteCondemned(name string, tenant keyspace.Identity) {
 	c.set(c.Named(schema.Condemned, name), condemnedMark)
 	c.set(c.Condemned(name, keyspace.Condemnation{Tenant: tenant}), condemnedMark)
 	c.state.HasDeletions = true
-	c.sweepAgain(name)
+	first := findPurge(c.state, name) == nil
 	p := c.purgeOf(name)
+	restartSweep(p)
 	p.Removes = true
+	if (first || len(p.Only) > 0) && !c.beforeThirdRelease {
+		p.Only = append(p.Only, &shardpb.Identity{FirstHome: tenant.FirstHome, Creation: tenant.Creation})
+	}
 	if t := c.current(name); t.Live() && t.Identity() == tenant {
 		p.Stage = stageCondemned
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -43,6 +44,14 @@ func (c *change) purgeOf(name string) *shardpb.Purge {
 	return p
 }
 
+// mayConcern reports whether a purge, which may be nil, can have something of a tenant's left to delete.
+func mayConcern(p *shardpb.Purge, tenant keyspace.Identity) bool {
+	isTenant := func(of *shardpb.Identity) bool {
+		return tenant == keyspace.Identity{FirstHome: of.FirstHome, Creation: of.Creation}
+	}
+	return p != nil && (len(p.Only) == 0 || slices.ContainsFunc(p.Only, isTenant))
+}
+
 // advancePurge follows a deletion's entry or a purge's.
 func (c *change) advancePurge(name string, to shardpb.Purge_Stage, origin pb.Region, offset uint64) {
 	p := c.purgeOf(name)
@@ -56,9 +65,14 @@ func (c *change) advancePurge(name string, to shardpb.Purge_Stage, origin pb.Reg
 func (c *change) sweepAgain(name string) {
 	if c.state.HasDeletions && c.hasCondemned(name) {
 		p := c.purgeOf(name)
-		p.From, p.Swept = nil, false
-		p.KeptDictionaries = nil
+		p.Only = nil
+		restartSweep(p)
 	}
+}
+
+func restartSweep(p *shardpb.Purge) {
+	p.From, p.Swept = nil, false
+	p.KeptDictionaries = nil
 }
 
 // mayStep reports whether a purge can go on, given how far the other region has the outbox.

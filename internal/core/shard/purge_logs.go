@@ -61,7 +61,11 @@ func (r *reading) deletionProgress(q *pb.DeletionQuery) *pb.Response {
 	step, state, progress := q.GetStep(), &shardpb.State{}, &pb.DeletionProgress{}
 	r.atOneMoment(func() {
 		r.Load(r.StateKey(), state)
-		progress.Condemned = r.isCondemned(step.GetTenant(), keyspace.Identity{FirstHome: step.GetFirstHome(), Creation: step.GetCreation()})
+		name, tenant := step.GetTenant(), keyspace.Identity{FirstHome: step.GetFirstHome(), Creation: step.GetCreation()}
+		p, row := findPurge(state, name), r.storedRow(name)
+		hasRow := p != nil && row.Exists() && row.Identity() == tenant
+		progress.Condemned = r.isCondemned(name, tenant)
+		progress.Deleted = progress.Condemned && !hasRow && !mayConcern(p, tenant)
 	})
 	latest := state.LogsPurged
 	if n := len(state.LogPurges); n > 0 {
@@ -72,7 +76,6 @@ func (r *reading) deletionProgress(q *pb.DeletionQuery) *pb.Response {
 		through = keyspace.LogEnds{East: min(through.East, earlier.EastOffset), West: min(through.West, earlier.WestOffset)}
 	}
 	progress.EastOffset, progress.WestOffset = through.East, through.West
-	progress.Deleted = progress.Condemned && findPurge(state, step.GetTenant()) == nil
 	switch {
 	case !progress.Deleted:
 		progress.Obstacle = fmt.Sprintf("shard %d has yet to delete the tenant in both regions", r.shard.ID)

@@ -298,6 +298,11 @@ func (r *reading) storedRow(tenant string) *keyspace.Row {
 
 func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {
 	present := r.presentTenant(q)
+	missing := present.GetError().GetCode() == pb.Code_CODE_TENANT_NOT_FOUND
+	if q.Latest && missing && !r.storedRow(q.Tenant).Exists() {
+		_, uncreated := r.shard.tenants.Load().fetch(&r.Source, keyspace.Uncreated)
+		present.GetError().Owner = r.view.trueOwner(uncreated.Owner)
+	}
 	if q.DeletedBy == 0 {
 		return present
 	}

@@ -139,9 +139,13 @@ func (l *leadership) lookUp(actor string, r *pb.DeleteTenantRequest, done func(*
 	ask(false, func(near *pb.Response) {
 		standing := l.lease.Standing()
 		missing := near.GetError().GetCode() == pb.Code_CODE_TENANT_NOT_FOUND && !near.Unconfirmed
-		if missing && standing.LinkUp && !standing.Deposed.Valid() {
+		switch there := l.region.Other(); {
+		case missing && standing.LinkUp && !standing.Deposed.Valid():
 			ask(true, conclude)
-		} else {
+		case missing && near.GetError().Owner == there:
+			done(nil, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s may have created a tenant named %q, and cannot be "+
+				"asked; delete it there, or try again later", there.Name(), r.Tenant))
+		default:
 			conclude(near)
 		}
 	})

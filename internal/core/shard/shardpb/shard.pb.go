@@ -3809,8 +3809,10 @@ type Purge struct {
 	Removes bool `protobuf:"varint,7,opt,name=removes,proto3" json:"removes,omitempty"`
 	// The open writes that were erased, and that the audit trail has yet to count.
 	UnauditedWrites uint64 `protobuf:"varint,8,opt,name=unaudited_writes,json=unauditedWrites,proto3" json:"unaudited_writes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If there are any, nothing is left to delete of any other tenant of the name.
+	Only          []*Identity `protobuf:"bytes,9,rep,name=only,proto3" json:"only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Purge) Reset() {
@@ -3897,6 +3899,13 @@ func (x *Purge) GetUnauditedWrites() uint64 {
 		return x.UnauditedWrites
 	}
 	return 0
+}
+
+func (x *Purge) GetOnly() []*Identity {
+	if x != nil {
+		return x.Only
+	}
+	return nil
 }
 
 type PurgeStep struct {
@@ -7705,7 +7714,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vepoch_bumps\x18\x04 \x01(\x04R\n" +
 	"epochBumps\x121\n" +
-	"\athrough\x18\x05 \x01(\v2\x17.homeport.shard.LogEndsR\athrough\"\xc8\x02\n" +
+	"\athrough\x18\x05 \x01(\v2\x17.homeport.shard.LogEndsR\athrough\"\xf6\x02\n" +
 	"\x05Purge\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x121\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1b.homeport.shard.Purge.StageR\x05stage\x12\x16\n" +
@@ -7714,7 +7723,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05swept\x18\x05 \x01(\bR\x05swept\x12+\n" +
 	"\x11kept_dictionaries\x18\x06 \x03(\x06R\x10keptDictionaries\x12\x18\n" +
 	"\aremoves\x18\a \x01(\bR\aremoves\x12)\n" +
-	"\x10unaudited_writes\x18\b \x01(\x04R\x0funauditedWrites\"@\n" +
+	"\x10unaudited_writes\x18\b \x01(\x04R\x0funauditedWrites\x12,\n" +
+	"\x04only\x18\t \x03(\v2\x18.homeport.shard.IdentityR\x04only\"@\n" +
 	"\x05Stage\x12\x0f\n" +
 	"\vSTAGE_SWEEP\x10\x00\x12\x13\n" +
 	"\x0fSTAGE_CONDEMNED\x10\x01\x12\x11\n" +
@@ -8274,72 +8284,73 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	74,  // 83: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
 	56,  // 84: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
 	1,   // 85: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
-	20,  // 86: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	56,  // 87: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	37,  // 88: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	37,  // 89: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 90: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	41,  // 91: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	41,  // 92: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	74,  // 93: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	41,  // 94: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	74,  // 95: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	74,  // 96: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	41,  // 97: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	43,  // 98: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	56,  // 99: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	56,  // 100: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	74,  // 101: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	74,  // 102: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	74,  // 103: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	74,  // 104: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	74,  // 105: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	81,  // 106: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	47,  // 107: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	29,  // 108: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	74,  // 109: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	81,  // 110: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	47,  // 111: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	78,  // 112: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	42,  // 113: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	74,  // 114: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	81,  // 115: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	51,  // 116: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	52,  // 117: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	56,  // 118: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	78,  // 119: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	62,  // 120: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	63,  // 121: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	63,  // 122: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	65,  // 123: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	64,  // 124: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	61,  // 125: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	60,  // 126: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	56,  // 127: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	56,  // 128: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	56,  // 129: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	57,  // 130: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	57,  // 131: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	56,  // 132: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	58,  // 133: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	33,  // 134: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	35,  // 135: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	35,  // 136: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	80,  // 137: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	55,  // 138: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	22,  // 139: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	59,  // 140: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	56,  // 141: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	56,  // 142: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	80,  // 143: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	69,  // 144: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	82,  // 145: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	65,  // 146: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	147, // [147:147] is the sub-list for method output_type
-	147, // [147:147] is the sub-list for method input_type
-	147, // [147:147] is the sub-list for extension type_name
-	147, // [147:147] is the sub-list for extension extendee
-	0,   // [0:147] is the sub-list for field type_name
+	30,  // 86: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
+	20,  // 87: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	56,  // 88: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	37,  // 89: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	37,  // 90: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 91: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	41,  // 92: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	41,  // 93: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	74,  // 94: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	41,  // 95: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	74,  // 96: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	74,  // 97: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	41,  // 98: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	43,  // 99: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	56,  // 100: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	56,  // 101: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	74,  // 102: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	74,  // 103: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	74,  // 104: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	74,  // 105: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	74,  // 106: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	81,  // 107: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	47,  // 108: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	29,  // 109: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	74,  // 110: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	81,  // 111: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	47,  // 112: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	78,  // 113: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	42,  // 114: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	74,  // 115: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	81,  // 116: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	51,  // 117: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	52,  // 118: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	56,  // 119: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	78,  // 120: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	62,  // 121: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	63,  // 122: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	63,  // 123: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	65,  // 124: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	64,  // 125: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	61,  // 126: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	60,  // 127: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	56,  // 128: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	56,  // 129: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	56,  // 130: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	57,  // 131: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	57,  // 132: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	56,  // 133: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	58,  // 134: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	33,  // 135: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	35,  // 136: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	35,  // 137: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	80,  // 138: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	55,  // 139: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	22,  // 140: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	59,  // 141: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	56,  // 142: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	56,  // 143: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	80,  // 144: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	69,  // 145: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	82,  // 146: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	65,  // 147: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	148, // [148:148] is the sub-list for method output_type
+	148, // [148:148] is the sub-list for method input_type
+	148, // [148:148] is the sub-list for extension type_name
+	148, // [148:148] is the sub-list for extension extendee
+	0,   // [0:148] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }

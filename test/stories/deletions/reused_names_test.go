@@ -1,0 +1,57 @@
+package deletions
+
+import (
+	"testing"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+func TestOnlyTheRegionThatCreatesANameSaysInACutThatItHasNoTenantToDelete(t *testing.T) {
+	c := withAcme(t)
+	c.Cut()
+	c.Must(East, Creation("shop", East))
+	c.Run(5 * time.Second)
+	for _, key := range []string{"", "once"} {
+		c.Expect(pb.Code_CODE_OWNER_UNREACHABLE, West, deletion("shop", key))
+		c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, East, deletion("nobody", key))
+	}
+}
+
+func TestADeletionInACutDoesNotJoinThatOfAnEarlierTenant(t *testing.T) {
+	c := withAcme(t)
+	first := c.Begin(West, deletion("acme", "first"))
+	c.Run(2 * time.Second)
+	c.Cut()
+	c.Must(East, Creation("acme", East))
+	c.Run(5 * time.Second)
+	c.Expect(pb.Code_CODE_OWNER_UNREACHABLE, West, deletion("acme", "second"))
+	c.Heal()
+	c.Converge()
+	second := c.Ended(West, c.Begin(West, deletion("acme", "second")), "done")
+	Equal(c, "that they are one operation", second.Id == first.Id, false)
+	c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, East, Get("acme", "a", ""))
+}
+
+func TestLaterDeletionsUnderANameDoNotKeepTheFirstRunning(t *testing.T) {
+	c := withAcme(t)
+	first := c.Begin(East, deletion("acme", ""))
+	for end := c.Now() + 15*time.Second; c.Now() < end; {
+		if c.Do(East, Creation("acme", East)).GetError() == nil {
+			c.Begin(East, deletion("acme", ""))
+		}
+		c.Run(10 * time.Millisecond)
+	}
+	ask := &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: first.Id}}}
+	Equal(c, "the first", c.Must(East, ask).GetOperation().State, "done")
+}
+
+func TestATokenStaysStrandedWhenAnotherTenantOfItsNameIsDeleted(t *testing.T) {
+	c := withAnnStranded(t, openingBalance())
+	c.BringBack(East)
+	token := c.ItemsOfShop()[1].Token
+	bringAnnBack(c)
+	c.Converge()
+	c.Expect(pb.Code_CODE_STRANDED, West, Get("shop", "balance", token))
+}
