@@ -395,6 +395,8 @@ type Tenant struct {
 	FirstHome Region `protobuf:"varint,120,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
 	// Tells the tenant from another of its name that a takeover has undone. Zero if it is older than this field.
 	Creation uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
+	// The epoch that it was created with. Only a GetTenant with latest fills it.
+	FirstEpoch uint64 `protobuf:"varint,950,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	// The region that answered may have been taken over, so this may be of any age.
 	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -518,6 +520,13 @@ func (x *Tenant) GetFirstHome() Region {
 func (x *Tenant) GetCreation() uint64 {
 	if x != nil {
 		return x.Creation
+	}
+	return 0
+}
+
+func (x *Tenant) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
 	}
 	return 0
 }
@@ -2606,7 +2615,7 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\bFailedOp\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
-	"\x04etag\x18\x03 \x01(\tR\x04etag\"\xd2\x03\n" +
+	"\x04etag\x18\x03 \x01(\tR\x04etag\"\xf4\x03\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -2623,6 +2632,8 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\n" +
 	"first_home\x18x \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1b\n" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12 \n" +
+	"\vfirst_epoch\x18\xb6\a \x01(\x04R\n" +
+	"firstEpoch\x12 \n" +
 	"\vunconfirmed\x18( \x01(\bR\vunconfirmedB\f\n" +
 	"\n" +
 	"_max_bytes\"\x82\x01\n" +

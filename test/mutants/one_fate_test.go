@@ -23,6 +23,11 @@ var oneFateMutants = []mutant{
 		catcher{"test/stories/deletions", "TestAPurgeLeavesAnotherTenantsStrandedEditsInOrder"},
 	},
 	{
+		"condemn a later tenant of the same identity",
+		[]edit{{"shard/keyspace/identity.go", "d.FirstEpoch == 0 || firstEpoch <= d.FirstEpoch", "true"}},
+		catcher{"test/stories/deletions", "TestAStrandedDeletionSparesATenantThatWasCreatedAgainUnderTheSameKey"},
+	},
+	{
 		"look behind a retry without minding the edits that it replaced",
 		[]edit{{"shard/retried.go", "seq := j.lastForeign(mark)", "seq := uint64(0)"}},
 		catcher{"test/stories/ledger", "TestRetriesOfEarlierWritesAreNoConflictAndHideNone"},

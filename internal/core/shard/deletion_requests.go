@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
@@ -21,8 +23,10 @@ func DeletionOf(r *pb.DeleteTenantRequest) uint64 {
 	return nameRequest(r.Tenant, r.IdempotencyKey)
 }
 
+// hasCondemnation reports whether one is stored that reaches as far.
 func (s *source) hasCondemnation(name string, d keyspace.Condemnation) bool {
-	return s.Get(s.Condemned(name, d)) != nil
+	stored := s.Get(s.Condemned(name, d))
+	return stored != nil && d.WithValue(stored).Reaches(cmp.Or(d.FirstEpoch, math.MaxUint64))
 }
 
 // tenantToDelete says which tenant a request is for, given the answer about the one that has the name. Of a tenant
@@ -30,9 +34,9 @@ func (s *source) hasCondemnation(name string, d keyspace.Condemnation) bool {
 func (r *reading) tenantToDelete(name string, request uint64, present *pb.Response) *pb.Response {
 	var first *pb.Tenant
 	start := r.CondemnedBy(name, request)
-	r.Scan(start, keyspace.Past(start), func(key, _ []byte) bool {
-		tenant := keyspace.ParseCondemnation(key[len(start):]).Tenant
-		first = &pb.Tenant{Name: name, FirstHome: tenant.FirstHome, Creation: tenant.Creation}
+	r.Scan(start, keyspace.Past(start), func(key, value []byte) bool {
+		d := keyspace.ParseCondemnation(key[len(start):]).WithValue(value)
+		first = &pb.Tenant{Name: name, FirstHome: d.Tenant.FirstHome, Creation: d.Tenant.Creation, FirstEpoch: d.FirstEpoch}
 		return false
 	})
 	switch {

@@ -28,11 +28,21 @@ import (
 // Some things outlive a purge for a while: entries of the logs, idempotency records, and clients' tokens. All have a
 // place in a log, and the next tenant's row says where the logs ended before it.
 
-// condemnedMark is the value of every key of that table.
-var condemnedMark = []byte{1}
+// isCondemned takes the epoch that the tenant began at. With zero, it asks whether any of that identity is.
+func (s *source) isCondemned(name string, tenant keyspace.Identity, firstEpoch uint64) bool {
+	return s.hasCondemnation(name, keyspace.Condemnation{Tenant: tenant, FirstEpoch: max(firstEpoch, 1)})
+}
 
-func (s *source) isCondemned(name string, tenant keyspace.Identity) bool {
-	return s.hasCondemnation(name, keyspace.Condemnation{Tenant: tenant})
+// createsCondemned is for a creation in the ledger.
+func (s *source) createsCondemned(creation *shardpb.Item) bool {
+	return s.isCondemned(creation.Write.Tenant, keyspace.IdentityOf(creation.Write), beganAt(creation))
+}
+
+func condemnationOf(order *pb.DeletionStep) keyspace.Condemnation {
+	return keyspace.Condemnation{
+		Tenant:  keyspace.Identity{FirstHome: order.GetFirstHome(), Creation: order.GetCreation()},
+		Request: order.GetRequest(), FirstEpoch: order.GetFirstEpoch(),
+	}
 }
 
 // hasCondemned reports whether any tenant of a name is condemned.
@@ -54,10 +64,7 @@ func (rs *resolver) orderDeletion(c *change, order *pb.DeletionStep) Result {
 		return refused(e)
 	}
 	name, end := order.GetTenant(), c.shardState.Outbox.End
-	rs.condemn(c, name, keyspace.Condemnation{
-		Tenant:  keyspace.Identity{FirstHome: order.GetFirstHome(), Creation: order.GetCreation()},
-		Request: order.GetRequest(),
-	})
+	rs.condemn(c, name, condemnationOf(order))
 	rs.outbox.deleteIfCondemned(c, name)
 	if c.shardState.Outbox.End > end && !c.beforeThirdRelease {
 		c.purgeOf(name).Awaits = c.shardState.Outbox.End
@@ -78,15 +85,16 @@ func (c *change) awaitedBy(order *pb.DeletionStep) uint64 {
 
 func (rs *resolver) condemn(c *change, name string, d keyspace.Condemnation) {
 	if !c.hasCondemnation(name, d) {
-		condemned := []*shardpb.Identity{{FirstHome: d.Tenant.FirstHome, Creation: d.Tenant.Creation}}
-		rs.outbox.append(c, keyspace.Erasure(name, &shardpb.Removal{Condemned: condemned, Request: d.Request}))
+		removal := d.Removal()
+		removal.Condemned = []*shardpb.Identity{{FirstHome: d.Tenant.FirstHome, Creation: d.Tenant.Creation}}
+		rs.outbox.append(c, keyspace.Erasure(name, removal))
 	}
 }
 
 // deleteIfCondemned reports whether it has appended a deletion.
 func (o *outboxWriter) deleteIfCondemned(c *change, name string) bool {
 	t := c.current(name)
-	if !t.Live() || t.Owner != c.here || !c.isCondemned(name, t.Identity()) {
+	if !t.Live() || t.Owner != c.here || !c.isCondemned(name, t.Identity(), t.FirstEpoch) {
 		return false
 	}
 	was := c.DeletionOf(name)
@@ -124,7 +132,7 @@ func (c *change) judgeWithheld(name string) Result {
 // uncondemned returns the identity for a new tenant. Its request may have the idempotency key of one that was deleted,
 // whose credentials must not work again.
 func (c *change) uncondemned(name string, tenant keyspace.Identity) keyspace.Identity {
-	for c.state.HasDeletions && c.isCondemned(name, tenant) {
+	for c.state.HasDeletions && c.isCondemned(name, tenant, 0) {
 		tenant.Creation += 2 * (1 + c.DeletionOf(name).GetEpoch()) // It stays odd, and so is never zero.
 	}
 	return tenant
@@ -145,7 +153,8 @@ func (c *change) succeedDeleted(t *keyspace.Row, creation *shardpb.Handover) {
 		return
 	}
 	t.Predecessor = keyspace.LogEndsOf(c.DeletionOf(creation.Tenant).GetThrough())
-	if c.isCondemned(creation.Tenant, keyspace.Identity{FirstHome: creation.Home, Creation: creation.Creation}) {
+	tenant := keyspace.Identity{FirstHome: creation.Home, Creation: creation.Creation}
+	if c.isCondemned(creation.Tenant, tenant, creation.Epoch) {
 		c.purgeOf(creation.Tenant).Stage = stageCondemned
 	}
 }
@@ -181,7 +190,7 @@ func (r *reading) isDeletedToken(name, token string, t *keyspace.Row) bool {
 	mayBeOfSpared := false
 	if r.hasFiled(p) {
 		r.creationsOf(name, func(creation *shardpb.Item) {
-			mayBeOfSpared = mayBeOfSpared || !r.isCondemned(name, keyspace.IdentityOf(creation.Write))
+			mayBeOfSpared = mayBeOfSpared || !r.createsCondemned(creation)
 		})
 	}
 	return !mayBeOfSpared

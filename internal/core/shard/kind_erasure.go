@@ -27,8 +27,11 @@ func (erasureKind) check(e *shardpb.Entry) error {
 func (erasureKind) enact(c *change, l *ledgerWriter, _ pb.Region, _ uint64, e *shardpb.Entry) {
 	for _, condemned := range e.Removal.Condemned {
 		tenant := keyspace.Identity{FirstHome: condemned.FirstHome, Creation: condemned.Creation}
-		c.noteCondemned(e.Tenant, tenant)
-		c.set(c.Condemned(e.Tenant, keyspace.Condemnation{Tenant: tenant, Request: e.Removal.Request}), condemnedMark)
+		d := keyspace.CondemnationBy(e.Removal, tenant)
+		c.noteCondemned(e.Tenant, keyspace.Condemnation{Tenant: tenant, FirstEpoch: d.FirstEpoch})
+		if !c.hasCondemnation(e.Tenant, d) {
+			c.set(c.Condemned(e.Tenant, d), d.Value())
+		}
 	}
 	for _, name := range e.Removal.Items {
 		l.erase(c, name)
@@ -41,19 +44,18 @@ func (k erasureKind) strand(c *change, l *ledgerWriter, _ *ownership.Stranding, 
 
 func (erasureKind) recover(a *salvage.Audit, _ ownership.Position, e *shardpb.Entry, _ bool) {
 	for _, condemned := range e.Removal.GetCondemned() {
-		a.SetAsideCondemned(e.Tenant, keyspace.Condemnation{
-			Tenant:  keyspace.Identity{FirstHome: condemned.FirstHome, Creation: condemned.Creation},
-			Request: e.Removal.Request,
-		})
+		tenant := keyspace.Identity{FirstHome: condemned.FirstHome, Creation: condemned.Creation}
+		a.SetAsideCondemned(e.Tenant, keyspace.CondemnationBy(e.Removal, tenant))
 	}
 }
 
-func (c *change) noteCondemned(name string, tenant keyspace.Identity) {
-	if c.isCondemned(name, tenant) {
+func (c *change) noteCondemned(name string, d keyspace.Condemnation) {
+	if c.hasCondemnation(name, d) {
 		return
 	}
-	c.set(c.Named(schema.Condemned, name), condemnedMark)
-	c.set(c.Condemned(name, keyspace.Condemnation{Tenant: tenant}), condemnedMark)
+	tenant := d.Tenant
+	c.set(c.Named(schema.Condemned, name), listed)
+	c.set(c.Condemned(name, d), d.Value())
 	c.state.HasDeletions = true
 	first := findPurge(c.state, name) == nil
 	p := c.purgeOf(name)
@@ -62,7 +64,7 @@ func (c *change) noteCondemned(name string, tenant keyspace.Identity) {
 	if (first || len(p.Only) > 0) && !c.beforeThirdRelease {
 		p.Only = append(p.Only, &shardpb.Identity{FirstHome: tenant.FirstHome, Creation: tenant.Creation})
 	}
-	if t := c.current(name); t.Live() && t.Identity() == tenant {
+	if t := c.current(name); t.Live() && t.Identity() == tenant && d.Reaches(t.FirstEpoch) {
 		p.Stage = stageCondemned
 	}
 }

@@ -26,7 +26,7 @@ func (r *reading) isPurged(p ownership.Position, e *shardpb.Entry, stranded bool
 
 // condemnationIn returns what was set aside so.
 func condemnationIn(decision *shardpb.Item) keyspace.Condemnation {
-	return keyspace.Condemnation{Tenant: ledger.WrittenTo(decision), Request: decision.Write.Removal.GetRequest()}
+	return keyspace.CondemnationBy(decision.Write.Removal, ledger.WrittenTo(decision))
 }
 
 // withoutDeleted returns what is to be filed of some rescued items. A write of a condemned tenant is filed without its

@@ -61,11 +61,11 @@ func (r *reading) deletionProgress(q *pb.DeletionQuery) *pb.Response {
 	step, state, progress := q.GetStep(), &shardpb.State{}, &pb.DeletionProgress{}
 	r.atOneMoment(func() {
 		r.Load(r.StateKey(), state)
-		name, tenant := step.GetTenant(), keyspace.Identity{FirstHome: step.GetFirstHome(), Creation: step.GetCreation()}
+		name, d := step.GetTenant(), condemnationOf(step)
 		p, row := findPurge(state, name), r.storedRow(name)
-		hasRow := p != nil && row.Exists() && row.Identity() == tenant
-		progress.Condemned = r.isCondemned(name, tenant)
-		progress.Deleted = progress.Condemned && !hasRow && !mayConcern(p, tenant)
+		hasRow := p != nil && row.Exists() && row.Identity() == d.Tenant && d.Reaches(row.FirstEpoch)
+		progress.Condemned = r.isCondemned(name, d.Tenant, d.FirstEpoch)
+		progress.Deleted = progress.Condemned && !hasRow && !mayConcern(p, d.Tenant)
 	})
 	latest := state.LogsPurged
 	if n := len(state.LogPurges); n > 0 {

@@ -317,5 +317,8 @@ func (r *reading) presentTenant(q *pb.GetTenantRequest) *pb.Response {
 	r.preferLeader() // so that whoever has just moved or written the tenant sees it
 	t := r.shard.describeTenant(q.Tenant, reached)
 	t.History = r.history(q.Tenant)
+	if q.Latest {
+		t.FirstEpoch = reached.FirstEpoch
+	}
 	return &pb.Response{Body: &pb.Response_Tenant{Tenant: t}}
 }

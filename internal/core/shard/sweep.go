@@ -25,7 +25,7 @@ func (s *source) doomedUnder(name string, tenant *keyspace.Row) func(*shardpb.It
 	lastEpoch := s.DeletionOf(name).GetEpoch()
 	return func(item *shardpb.Item) bool {
 		if of := tenantAmong(creations, item); of.Known() {
-			return s.isCondemned(name, of)
+			return s.isCondemned(name, of, firstEpochFor(item, of, creations, tenant))
 		}
 		ofTombstone := tenant.Deleted && tenant.FirstEpoch <= madeUnder(item)
 		if !ofTombstone && !s.beforeThirdRelease && s.mayBeOfSpared(creations, item) {
@@ -36,11 +36,28 @@ func (s *source) doomedUnder(name string, tenant *keyspace.Row) func(*shardpb.It
 	}
 }
 
+// firstEpochFor returns the last epoch at which an item's tenant may have begun, or zero if no creation of it is known.
+func firstEpochFor(item *shardpb.Item, of keyspace.Identity, creations []*shardpb.Item, row *keyspace.Row) uint64 {
+	if ledger.IsCreation(item) {
+		return beganAt(item)
+	}
+	var epoch uint64
+	if row.Identity() == of && (madeUnder(item) == 0 || row.FirstEpoch <= madeUnder(item)) {
+		epoch = row.FirstEpoch
+	}
+	for _, creation := range creations {
+		if keyspace.IdentityOf(creation.Write) == of && mayPrecede(creation, item) {
+			epoch = max(epoch, beganAt(creation))
+		}
+	}
+	return epoch
+}
+
 // mayBeOfSpared reports whether a write that does not say whose it is may be of one of the ledger's creations whose
 // tenant is not condemned. It is then left for an operator to discard, since nothing could bring it back.
 func (s *source) mayBeOfSpared(creations []*shardpb.Item, write *shardpb.Item) bool {
 	return slices.ContainsFunc(creations, func(creation *shardpb.Item) bool {
-		return mayPrecede(creation, write) && !s.isCondemned(write.Write.Tenant, keyspace.IdentityOf(creation.Write))
+		return mayPrecede(creation, write) && !s.createsCondemned(creation)
 	})
 }
 
@@ -94,7 +111,11 @@ func (rs *resolver) sweep(c *change, p *shardpb.Purge, room page) {
 	c.creationsOf(p.Tenant, func(creation *shardpb.Item) { creations = append(creations, creation) })
 	for _, creation := range creations {
 		if tenant.Deleted && creation.State == ledger.Replayed { // To force it was to say that the two tenants are one.
-			rs.condemn(c, p.Tenant, keyspace.Condemnation{Tenant: keyspace.IdentityOf(creation.Write)})
+			d := keyspace.Condemnation{Tenant: keyspace.IdentityOf(creation.Write)}
+			if !c.beforeThirdRelease {
+				d.FirstEpoch = beganAt(creation)
+			}
+			rs.condemn(c, p.Tenant, d)
 		}
 	}
 	doomed := c.doomedUnder(p.Tenant, tenant)

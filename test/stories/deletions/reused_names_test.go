@@ -55,3 +55,29 @@ func TestATokenStaysStrandedWhenAnotherTenantOfItsNameIsDeleted(t *testing.T) {
 	c.Converge()
 	c.Expect(pb.Code_CODE_STRANDED, West, Get("shop", "balance", token))
 }
+
+// An application may make its keys of creation from the name. The survivor cannot know that this one has been used.
+func TestAStrandedDeletionSparesATenantThatWasCreatedAgainUnderTheSameKey(t *testing.T) {
+	t.Parallel()
+	for name, strandedToo := range map[string]bool{"it is in force": false, "its next write is stranded": true} {
+		t.Run(name, func(t *testing.T) {
+			c := withAcme(t)
+			c.Strand("acme", CreationUnder("shop", "shop", East), secretPut("shop", "old"), deletion("shop", "once"))
+			c.Must(West, CreationUnder("shop", "shop", East))
+			c.Must(West, Put("shop", "new", "1", ""))
+			c.BringBack(East)
+			c.Ended(West, c.Begin(West, deletion("shop", "once")), "done")
+			wantEmptyLedger(c)
+			if strandedToo {
+				c.StrandInWest(Put("shop", "next", "2", ""))
+				c.BringBack(West)
+				Equal(c, "the replays that are refused", c.ReplayAll(East), "")
+				c.Converge()
+				c.ReadsTenant("shop", "next", "2")
+			}
+			c.ReadsTenant("shop", "new", "1")
+			c.Ended(West, c.Begin(West, deletion("shop", "again")), "done")
+			c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, East, Get("shop", "new", ""))
+		})
+	}
+}

@@ -37,6 +37,7 @@ type deleting struct {
 	deleted [2]*pb.DeletionProgress
 	// deletedSince is since when both have, or zero.
 	deletedSince machine.Instant
+	keysTold     int
 }
 
 func (j *job) isDeletion() bool { return j.record.GetOperation().GetKind() == kindDelete }
@@ -177,7 +178,8 @@ func (l *leadership) storedDeletion(r *pb.DeleteTenantRequest) *failoverpb.Recor
 func (l *leadership) runningDeletion(name string, tenant *pb.Tenant) *job {
 	for _, j := range l.jobs {
 		of := j.record.Deletion
-		same := tenant == nil || of.GetFirstHome() == tenant.FirstHome && of.GetCreation() == tenant.Creation
+		same := tenant == nil || of.GetFirstHome() == tenant.FirstHome && of.GetCreation() == tenant.Creation &&
+			cmp.Or(of.GetFirstEpoch(), tenant.FirstEpoch) == tenant.FirstEpoch
 		if j.isDeletion() && j.running() && of.Tenant == name && same {
 			return j
 		}
@@ -208,6 +210,7 @@ func (l *leadership) beginDeletion(actor string, tenant *pb.Tenant, request uint
 		},
 		Deletion: &pb.DeletionStep{
 			Tenant: tenant.Name, FirstHome: tenant.FirstHome, Creation: tenant.Creation, Request: request,
+			FirstEpoch: tenant.FirstEpoch,
 		},
 		Actor: actor,
 	}
@@ -224,7 +227,14 @@ func (l *leadership) condemn(actor string, step *pb.DeletionStep, done func(*pb.
 // advanceDeletion asks this region and then the other, if that is due.
 func (l *leadership) advanceDeletion(j *job) {
 	d := &j.deleting
-	if d.asking || l.m.Now() < d.notBefore || j.record.Operation.GetPurged() {
+	if d.asking || l.m.Now() < d.notBefore {
+		return
+	}
+	if j.hasUntoldKeys() {
+		l.tellKey(j)
+		return
+	}
+	if j.record.Operation.GetPurged() {
 		return
 	}
 	d.asking, d.began = true, cmp.Or(d.began, l.m.Now())
@@ -237,6 +247,32 @@ func (l *leadership) advanceDeletion(j *job) {
 			j.noteDeletion(l.m.Now(), cmp.Or(obstacleIn(l.region, near), obstacleIn(l.region.Other(), far)))
 			l.save(j)
 		})
+	})
+}
+
+// hasUntoldKeys reports whether a job is a deletion of release 0.2.0, which kept its keys from the shard. Until that has
+// them, the other region would take a repeat for a new request.
+func (j *job) hasUntoldKeys() bool {
+	step := j.record.GetDeletion()
+	return j.isDeletion() && len(j.record.IdempotencyKeys) > 0 && step.GetRequest() == 0 && step.GetFirstEpoch() == 0
+}
+
+func (l *leadership) tellKey(j *job) {
+	d, keys, step := &j.deleting, j.record.IdempotencyKeys, j.record.Deletion.CloneVT()
+	step.Request = shard.DeletionOf(&pb.DeleteTenantRequest{Tenant: step.Tenant, IdempotencyKey: keys[d.keysTold]})
+	d.asking = true
+	l.condemn(j.record.Actor, step, func(err *pb.Error) {
+		d.asking = false
+		if err != nil {
+			d.notBefore = l.m.Now().Add(longestPauseWhileDeleting)
+			return
+		}
+		d.keysTold++
+		if d.keysTold == len(keys) {
+			j.record.Deletion.Request = step.Request
+			j.dirty = true
+			l.save(j)
+		}
 	})
 }
 

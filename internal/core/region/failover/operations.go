@@ -103,7 +103,7 @@ func (l *leadership) resume() {
 		if o := j.record.GetOperation(); o.GetKind() == kindFailover {
 			l.takeover = j
 		}
-		if !j.running() && !l.awaitsPurge(j) {
+		if !j.running() && !l.awaitsPurge(j) && !j.hasUntoldKeys() {
 			continue
 		}
 		var tenants failoverpb.Tenants
@@ -153,7 +153,7 @@ func (l *leadership) save(j *job) {
 // sweep forgets finished jobs, and deletes one document that is no longer needed.
 func (l *leadership) sweep() {
 	l.jobs = slices.DeleteFunc(l.jobs, func(j *job) bool {
-		return !j.running() && !j.dirty && !j.saving && !l.awaitsPurge(j)
+		return !j.running() && !j.dirty && !j.saving && !l.awaitsPurge(j) && !j.hasUntoldKeys()
 	})
 	if l.sweeping {
 		return

@@ -41,6 +41,38 @@ func MadeFor(scope *pb.TenantScope, tenant *Row) Identity {
 type Condemnation struct {
 	Tenant  Identity
 	Request uint64
+	// FirstEpoch is the tenant's. A survivor that lacks its creation and its deletion may repeat the creation, under a
+	// higher epoch. That tenant has the same identity, and is not condemned. Zero condemns it too.
+	FirstEpoch uint64
+}
+
+// Reaches reports whether it condemns a tenant of its identity that began at an epoch.
+func (d Condemnation) Reaches(firstEpoch uint64) bool {
+	return d.FirstEpoch == 0 || firstEpoch <= d.FirstEpoch
+}
+
+// Value is what its key holds, and is never empty.
+func (d Condemnation) Value() []byte {
+	if d.FirstEpoch == 0 {
+		return []byte{1}
+	}
+	return binary.AppendUvarint([]byte{1}, d.FirstEpoch)
+}
+
+// WithValue completes one that was parsed from its key.
+func (d Condemnation) WithValue(value []byte) Condemnation {
+	d.FirstEpoch, _ = binary.Uvarint(value[min(len(value), 1):])
+	return d
+}
+
+// Removal is its part of an erasure, but for the tenant.
+func (d Condemnation) Removal() *shardpb.Removal {
+	return &shardpb.Removal{Request: d.Request, FirstEpoch: d.FirstEpoch}
+}
+
+// CondemnationBy is the inverse.
+func CondemnationBy(r *shardpb.Removal, tenant Identity) Condemnation {
+	return Condemnation{Tenant: tenant, Request: r.GetRequest(), FirstEpoch: r.GetFirstEpoch()}
 }
 
 // identityBytes is the length of an identity in a key.

@@ -17,15 +17,15 @@ func (a *Audit) wasPurged(item *shardpb.Item) bool {
 }
 
 func (a *Audit) SetAsideCondemned(name string, d keyspace.Condemnation) {
-	item := a.withLogs(keyspace.Erasure(name, &shardpb.Removal{Request: d.Request}))
+	item := a.withLogs(keyspace.Erasure(name, d.Removal()))
 	item.FirstHome, item.Creation = d.Tenant.FirstHome, d.Tenant.Creation
 	a.SetAside(item)
 }
 
 // auditCondemned is for keys whose logs have trimmed or lost entries that the group lacks.
-func (a *Audit) auditCondemned(key, _ []byte) {
+func (a *Audit) auditCondemned(key, value []byte) {
 	name, rest, found := bytes.Cut(a.Rest(key), []byte{0})
 	if found {
-		a.SetAsideCondemned(string(name), keyspace.ParseCondemnation(rest))
+		a.SetAsideCondemned(string(name), keyspace.ParseCondemnation(rest).WithValue(value))
 	}
 }

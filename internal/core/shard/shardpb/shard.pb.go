@@ -3622,7 +3622,9 @@ type Removal struct {
 	Row              []byte   `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`
 	KeptDictionaries []uint64 `protobuf:"fixed64,6,rep,packed,name=kept_dictionaries,json=keptDictionaries,proto3" json:"kept_dictionaries,omitempty"`
 	// It leaves what is noted of other tenants' stranded entries. The purges of release 0.2.0 did not.
-	SparesNotes   bool `protobuf:"varint,8,opt,name=spares_notes,json=sparesNotes,proto3" json:"spares_notes,omitempty"`
+	SparesNotes bool `protobuf:"varint,8,opt,name=spares_notes,json=sparesNotes,proto3" json:"spares_notes,omitempty"`
+	// Of an erasure that condemns: as in a keyspace.Condemnation.
+	FirstEpoch    uint64 `protobuf:"varint,9,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3711,6 +3713,13 @@ func (x *Removal) GetSparesNotes() bool {
 		return x.SparesNotes
 	}
 	return false
+}
+
+func (x *Removal) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
 }
 
 // Deletion is kept for ever of the last tenant that was deleted under a name.
@@ -7698,7 +7707,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bIdentity\x122\n" +
 	"\n" +
 	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
-	"\bcreation\x18\x02 \x01(\x06R\bcreation\"\xab\x02\n" +
+	"\bcreation\x18\x02 \x01(\x06R\bcreation\"\xcc\x02\n" +
 	"\aRemoval\x126\n" +
 	"\tcondemned\x18\x01 \x03(\v2\x18.homeport.shard.IdentityR\tcondemned\x12\x14\n" +
 	"\x05items\x18\x02 \x03(\fR\x05items\x12\x18\n" +
@@ -7707,7 +7716,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x03now\x18\x04 \x01(\v2\x18.homeport.shard.DeletionR\x03now\x12\x10\n" +
 	"\x03row\x18\x05 \x01(\fR\x03row\x12+\n" +
 	"\x11kept_dictionaries\x18\x06 \x03(\x06R\x10keptDictionaries\x12!\n" +
-	"\fspares_notes\x18\b \x01(\bR\vsparesNotes\"\xb9\x01\n" +
+	"\fspares_notes\x18\b \x01(\bR\vsparesNotes\x12\x1f\n" +
+	"\vfirst_epoch\x18\t \x01(\x04R\n" +
+	"firstEpoch\"\xb9\x01\n" +
 	"\bDeletion\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +

@@ -1307,6 +1307,7 @@ func (m *Removal) CloneVT() *Removal {
 	r.Was = m.Was.CloneVT()
 	r.Now = m.Now.CloneVT()
 	r.SparesNotes = m.SparesNotes
+	r.FirstEpoch = m.FirstEpoch
 	if rhs := m.Condemned; rhs != nil {
 		tmpContainer := make([]*Identity, len(rhs))
 		for k, v := range rhs {
@@ -6211,6 +6212,11 @@ func (m *Removal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpoch))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.SparesNotes {
 		i--
@@ -11253,6 +11259,9 @@ func (m *Removal) SizeVT() (n int) {
 	}
 	if m.SparesNotes {
 		n += 2
+	}
+	if m.FirstEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20572,6 +20581,25 @@ func (m *Removal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SparesNotes = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -37049,6 +37077,25 @@ func (m *Removal) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SparesNotes = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
