@@ -30,6 +30,7 @@ const (
 	WritersOverlapped     Code = "writers_overlapped"
 	RivalMachines         Code = "rival_machines"
 	DuplicateNode         Code = "duplicate_node"
+	DirectoryIgnored      Code = "directory_ignored"
 	NoLeader              Code = "no_leader"
 	NoSecondReplica       Code = "no_second_replica"
 	NoGrant               Code = "no_grant"

@@ -118,7 +118,7 @@ func (v *surveys) reportRescuing() *routerpb.Answer {
 
 func (v *surveys) report() *routerpb.Answer {
 	a := v.reportRescuing()
-	a.Alarms = append(v.mirror.Alarms(), v.directory.DuplicateAlarms()...)
+	a.Alarms = append(v.mirror.Alarms(), v.directory.Alarms()...)
 	a.Waits = v.waits()
 	standing := v.lease.Standing()
 	if v.lease.Holds(standing.Term) {

@@ -23,6 +23,7 @@ type agent struct {
 	hintedAt machine.Instant
 	// original is a node that the controller hears under this one's name.
 	original duplicate
+	allegiance
 
 	session  uint64 // the ticket of the present one
 	leader   machine.Peer
@@ -91,7 +92,10 @@ func (a *agent) seek(now machine.Instant) {
 }
 
 func (a *agent) hello(to machine.Peer) {
-	hello := &directorypb.Hello{Ticket: a.ticket, Editions: a.editions(), Version: a.near.clusterMap.Version, Instant: int64(a.m.Now()), Disk: a.Disk()}
+	hello := &directorypb.Hello{
+		Ticket: a.ticket, Editions: a.editions(), Instant: int64(a.m.Now()), Disk: a.Disk(),
+		Version: a.near.clusterMap.Version, Ancestry: a.near.clusterMap.Ancestry,
+	}
 	a.send(to, &directorypb.Message{Body: &directorypb.Message_Hello{Hello: hello}})
 }
 
@@ -120,7 +124,15 @@ func (a *agent) hinted(from machine.Sender, h *directorypb.Hint) {
 
 func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 	fresh := u.Ticket == a.ticket
+	if fresh && !a.mayFollow(u) {
+		a.ignore(from)
+		return
+	}
 	if fresh {
+		a.history = u.Introduction.GetHistory()
+		if a.ignored == from.Address {
+			a.ignored = ""
+		}
 		a.session, a.ticket, a.leader = a.ticket, a.random(), from.Peer
 	} else if u.Ticket != a.session || from.Peer != a.leader || u.Sequence <= a.sequence {
 		return
@@ -130,6 +142,10 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 	}
 	a.sequence, a.heard, a.confirmed = u.Sequence, a.m.Now(), u.Revision
 	a.updated = a.heard
+	if u.InForce && !a.inForce {
+		a.obeyed = 0 // some placements may have waited for that
+	}
+	a.inForce = u.InForce
 	earlier := a.near.clusterMap
 	if from.Name != a.name {
 		a.near.follow(u.Near)
@@ -162,7 +178,7 @@ func (a *agent) place() {
 			// A change of controller costs every node a new session, so whoever leads may stay.
 			nodes = withFirst(nodes, holders(g)[0])
 		}
-		if !g.Unsure {
+		if !g.Unsure && a.mayPlace(g) {
 			a.host.Place(replica.GroupID(g.Id), nodes)
 		}
 	}

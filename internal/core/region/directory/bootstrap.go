@@ -158,7 +158,9 @@ func (c *bootstrapper) told(from machine.Sender, t *directorypb.Tell) {
 	if !c.needed() {
 		return
 	}
-	if t.ClusterMap.GetVersion() > c.near.clusterMap.Version {
+	// A node with replicas must not take another directory's map, by which it would then judge that directory.
+	harmless := c.host.HoldsNoShard() || continues(t.ClusterMap, c.near.clusterMap)
+	if t.ClusterMap.GetVersion() > c.near.clusterMap.Version && harmless {
 		c.near.publish(amended(&clusterMap{}, t.ClusterMap), c.random())
 		c.clusterMapsChanged()
 	}

@@ -31,8 +31,9 @@ func (st *controller) placementUnsure() bool {
 }
 
 // outrun reports whether a node remembers a later cluster map than the directory, and if so asks for it.
-func (st *controller) outrun(from machine.Sender, version uint64) bool {
-	if version <= st.clusterMap().Version || !st.placementUnsure() {
+func (st *controller) outrun(from machine.Sender, h *directorypb.Hello) bool {
+	version := h.Version
+	if version <= st.clusterMap().Version || !st.placementUnsure() || unrelated(h, st.clusterMap()) {
 		return false
 	}
 	now := st.m.Now()
@@ -46,7 +47,7 @@ func (st *controller) outrun(from machine.Sender, version uint64) bool {
 }
 
 func (st *controller) recall(c *clusterMap) {
-	if c.GetVersion() > st.census.recalled.GetVersion() {
+	if c.GetVersion() > st.census.recalled.GetVersion() && !unrelated(c, st.clusterMap()) {
 		st.census.recalled, st.unplanned = amended(&clusterMap{}, c), true
 		st.advance()
 	}
@@ -59,7 +60,7 @@ func (st *controller) takeCensus() (change *clusterMap, counting bool) {
 	}
 	c, now := st.clusterMap(), st.m.Now()
 	timeout := silence(len(st.roll()))
-	if recalled := st.census.recalled; recalled.GetVersion() > c.Version {
+	if recalled := st.census.recalled; recalled.GetVersion() > c.Version && !unrelated(recalled, c) {
 		return st.restore(recalled), true
 	}
 	if st.census.remembered > c.Version {
@@ -104,9 +105,12 @@ func (st *controller) restore(later *clusterMap) *clusterMap {
 		m.Down = false
 		change.Members = append(change.Members, m)
 	}
+	change.Ancestry = ancestry(later.Ancestry).beyond(st.clusterMap().Ancestry)
 	for _, g := range later.Groups {
 		if own := findGroup(st.clusterMap(), g.Id); own == nil || own.Unsure {
 			change.Groups = append(change.Groups, &group{Id: g.Id, Nodes: g.Nodes, Unsure: true})
+		} else if !sameNames(own.Nodes, g.Nodes) {
+			change.Ancestry = nil // It has placed the group without knowing of that map, and so does not continue it.
 		}
 	}
 	return change

@@ -48,11 +48,12 @@ func amended(c, change *clusterMap) *clusterMap {
 		Credentials: overlay(c.Credentials, change.GetCredentials(), byNameAndHash),
 		Levels:      cmp.Or(change.GetLevels(), c.Levels),
 		Refounded:   change.GetRefounded() || c.Refounded,
+		Ancestry:    overlay(c.Ancestry, change.GetAncestry(), byHistory),
 	}
 }
 
-// difference returns the change that makes next of c. There is none if next lacks a group or a
-// credential of c, as it may when the directory has lost its state.
+// difference returns the change that makes next of c. There is none if next lacks a group, a
+// credential or an ancestor of c, as it may when the directory has lost its state.
 func difference(c, next *clusterMap) (change *clusterMap, ok bool) {
 	members, removed := compare(c.Members, next.Members, byName, sameMember)
 	groups, lostGroups := compare(c.Groups, next.Groups, byID, sameGroup)
@@ -64,12 +65,14 @@ func difference(c, next *clusterMap) (change *clusterMap, ok bool) {
 	for _, m := range removed {
 		change.Removed = append(change.Removed, m.Name)
 	}
-	return change, len(lostGroups)+len(lostCredentials) == 0
+	ancestors, lostAncestors := compare(c.Ancestry, next.Ancestry, byHistory, sameAncestor)
+	change.Ancestry = ancestors
+	return change, len(lostGroups)+len(lostCredentials)+len(lostAncestors) == 0
 }
 
 func isEmpty(change *clusterMap) bool {
 	return len(change.GetMembers())+len(change.GetGroups())+len(change.GetCredentials())+len(change.GetRemoved()) == 0 &&
-		change.GetLevels() == nil && !change.GetRefounded()
+		change.GetLevels() == nil && !change.GetRefounded() && len(change.GetAncestry()) == 0
 }
 
 func memberIndex(c *clusterMap, name string) (int, bool) {

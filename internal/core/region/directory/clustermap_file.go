@@ -23,7 +23,7 @@ const (
 )
 
 // clusterMapFile keeps a node's last cluster maps on its disk, so that after a restart it can find its peers and
-// the directory even if the founders are gone. They are only hints: losing them costs time.
+// the directory even if the founders are gone, and tell that directory from another (allegiance.go).
 type clusterMapFile struct {
 	m    machine.Machine
 	fs   vfs.FS
@@ -70,7 +70,8 @@ func (f *clusterMapFile) keep(near, remote *clusterMap) {
 
 func (f *clusterMapFile) flush() {
 	saved := f.latest
-	if f.busy || saved.Near.GetVersion() == f.kept.Near.GetVersion() && saved.Remote.GetVersion() == f.kept.Remote.GetVersion() {
+	sameNear := continues(saved.Near, f.kept.Near) && continues(f.kept.Near, saved.Near)
+	if f.busy || sameNear && saved.Remote.GetVersion() == f.kept.Remote.GetVersion() {
 		return
 	}
 	f.busy = true

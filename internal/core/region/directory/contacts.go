@@ -22,6 +22,7 @@ type contact struct {
 	bootID   uint64
 	ticket   uint64
 	open     bool // a barrier has passed since the ticket arrived
+	follows  bool // it has reported under the ticket
 	sequence uint64
 	editions *directorypb.Editions // that it has, unless a message was lost
 
@@ -129,7 +130,7 @@ func (st *controller) hello(from machine.Sender, h *directorypb.Hello) {
 		st.refuseDuplicate(c, from)
 		return
 	}
-	if st.outrun(from, h.Version) {
+	if st.outrun(from, h) {
 		return
 	}
 	st.noteProcess(c, from.BootID)
@@ -137,6 +138,7 @@ func (st *controller) hello(from machine.Sender, h *directorypb.Hello) {
 	c.instant = machine.Instant(h.Instant)
 	if c.ticket != h.Ticket {
 		c.ticket, c.open = h.Ticket, false
+		c.follows = false
 	}
 	if c.open {
 		st.update(c)
@@ -180,6 +182,10 @@ func (st *controller) update(c *contact) {
 	c.sequence++
 	u := &directorypb.Update{
 		Ticket: c.ticket, Sequence: c.sequence, Revision: c.holdings.GetRevision(), Editions: &directorypb.Editions{},
+		InForce: st.foundings().InForce,
+	}
+	if own := st.clusterMap(); !c.follows {
+		u.Introduction = &directorypb.Introduction{History: st.Restart().Nonce, Version: own.Version, Ancestry: own.Ancestry}
 	}
 	if st.published {
 		u.Near, u.Editions.Near = st.near.since(c.editions.Near), st.near.edition
@@ -199,6 +205,7 @@ func (st *controller) report(from machine.Sender, r *directorypb.Report) bool {
 	now := st.m.Now()
 	c.heard, c.deadline, c.report = now, now.Add(silence(len(st.roll()))), r
 	c.instant = machine.Instant(r.Instant)
+	c.follows = true
 	st.finishSpreading()
 	if c.down {
 		st.m.Log().Info("a node is up", "member", c.name)

@@ -46,7 +46,7 @@ func newController(s *Service) *controller {
 	st := &controller{Service: s, began: s.m.Now(), called: s.m.Now(), contacts: map[string]*contact{}, stale: true, unplanned: true}
 	s.noticeFreeze()
 	st.grantor.until = machine.Instant(s.credentialLeaseUntil.Load())
-	if own := s.near.clusterMap; st.placementUnsure() {
+	if own := s.near.clusterMap; st.placementUnsure() && !unrelated(own, st.clusterMap()) {
 		st.census = census{recalled: own, remembered: own.Version, rememberedAt: st.began}
 	}
 	return st
@@ -131,7 +131,10 @@ func (st *controller) publish() {
 // observed returns the committed cluster map with who is down, and who really holds and leads each group.
 func (st *controller) observed() *clusterMap {
 	c := st.clusterMap()
-	seen := &clusterMap{Version: c.Version, Members: slices.Clone(c.Members), Groups: slices.Clone(c.Groups), Credentials: c.Credentials, Levels: c.Levels, Refounded: c.Refounded}
+	seen := &clusterMap{
+		Version: c.Version, Members: slices.Clone(c.Members), Groups: slices.Clone(c.Groups),
+		Credentials: c.Credentials, Levels: c.Levels, Refounded: c.Refounded, Ancestry: c.Ancestry,
+	}
 	for i, m := range c.Members {
 		if !st.up(m.Name) {
 			seen.Members[i] = m.CloneVT()

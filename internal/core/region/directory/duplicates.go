@@ -47,8 +47,8 @@ func (st *controller) refuseDuplicate(c *contact, from machine.Sender) {
 // IsDuplicate reports whether this node's region ignores it, for another of its name. Call it on the loop.
 func (s *Service) IsDuplicate() bool { return s.bothRun(s.agent.original) }
 
-// DuplicateAlarms names the nodes that this one knows to run twice. Call it on the loop.
-func (s *Service) DuplicateAlarms() (alarms []string) {
+// duplicateAlarms names the nodes that this one knows to run twice.
+func (s *Service) duplicateAlarms() (alarms []string) {
 	raise := func(name, original, duplicate string) {
 		alarms = append(alarms, alarm.DuplicateNode.Sayf("two nodes are named %s. The region hears the one at %s, "+
 			"and ignores the one at %s; stop that one", name, original, duplicate))

@@ -69,7 +69,7 @@ func (st *controller) searchRemote() {
 }
 
 func (st *controller) pull(from machine.Peer) {
-	e := &directorypb.Exchange{Pull: &st.remote.edition}
+	e := &directorypb.Exchange{Pull: &st.remote.edition, Founding: st.Restart().Nonce}
 	if c := st.grantor.catchUp; c != nil {
 		e.Nonce = c.nonce
 	}
@@ -117,7 +117,7 @@ func (s *Service) receiveRemote(from machine.Sender, e *directorypb.Exchange) {
 		}
 	}
 	switch {
-	case st == nil:
+	case st == nil || st.prefersAnotherTo(e.Founding):
 	case e.Pull == nil:
 		st.offered(from.Peer, e)
 	default:
@@ -127,6 +127,13 @@ func (s *Service) receiveRemote(from machine.Sender, e *directorypb.Exchange) {
 			st.pull(from.Peer)
 		}
 	}
+}
+
+// prefersAnotherTo reports whether the founding that this region deals with answers, and is not this one. A second
+// directory's map would otherwise lead the shards away from their peers, and nothing would be mirrored.
+func (st *controller) prefersAnotherTo(founding uint64) bool {
+	l := &st.link
+	return !st.dealsWith(founding) && st.dealsWith(l.founding.incarnation) && st.RemoteAnswers()
 }
 
 func (st *controller) offered(from machine.Peer, e *directorypb.Exchange) {

@@ -26,6 +26,8 @@ type Foundings struct {
 	// Speaks says that the directory has been confirmed or vouched for, and has no sign that another has taken its
 	// place.
 	Speaks bool
+	// InForce says that it also holds a lease just now, or that the other region answers and deals with it.
+	InForce bool
 	// Remote is the incarnation of the other region's directory that this one deals with, or zero if there has been
 	// none.
 	Remote uint64

@@ -69,6 +69,8 @@ func (st *controller) amendNext() {
 		}
 		if !isEmpty(change) {
 			change.Version = max(change.Version, st.clusterMap().Version+1)
+			own := &directorypb.Ancestor{History: st.Restart().Nonce, Version: change.Version}
+			change.Ancestry = overlay(change.Ancestry, ancestry{own}, byHistory)
 		} else {
 			change = nil
 		}

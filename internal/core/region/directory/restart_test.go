@@ -403,3 +403,23 @@ func TestNodesWhoseClusterMapHasOnlyFormerAddressesFindEachOther(t *testing.T) {
 	}
 	r.settle()
 }
+
+// Here every directory is in force, as two can be after a false word.
+func TestANodeDoesNotLeaveADirectoryThatAnswers(t *testing.T) {
+	r := settledRegion(t, "...", 2)
+	members, founders := slices.Clone(r.nodes), r.config.Founders
+	added := r.newNode('.')
+	r.config.Founders = []string{added.name + "=" + added.peer.Address}
+	r.start(added)
+	r.world.Run(10 * time.Second)
+	r.kill(added)
+	r.config.Founders = founders
+	r.start(added)
+	follows := func(n *node) bool { return n.agent.leader == added.peer }
+	if r.world.RunUntil(20*time.Second, func() bool { return slices.ContainsFunc(members, follows) }) {
+		t.Fatal("a member follows the second directory")
+	}
+	if len(members[0].Alarms()) == 0 {
+		t.Error("there is no alarm")
+	}
+}

@@ -102,7 +102,7 @@ func New(m machine.Machine, c Config) *Service {
 	s.agent = agent{Service: s, ticket: s.random()}
 	s.bootstrapper = bootstrapper{Service: s, answers: map[string]*directorypb.Tell{}}
 	s.alone = func() (bool, bool) { return true, true }
-	s.foundings = func() Foundings { return Foundings{Speaks: true} }
+	s.foundings = func() Foundings { return Foundings{Speaks: true, InForce: true} }
 	s.maySit = func([]string) bool { return true }
 	s.view.Store(&view{nearMap: &clusterMap{}, remoteMap: &clusterMap{}})
 	saved := s.saved.load()

@@ -65,6 +65,7 @@ func (s *state) Load() error {
 func (s *state) Loaded() {
 	s.clusterMap, s.documents, s.counters, s.loaded = s.loaded.clusterMap, s.loaded.documents, s.loaded.counters, nil
 	s.clusterMap.Version, s.clusterMap.Levels, s.clusterMap.Refounded = s.counters.ClusterMapVersion, s.counters.Levels, s.counters.Refounded
+	s.clusterMap.Ancestry = s.counters.Ancestry
 }
 
 func (s *state) load(key, value []byte) error {
@@ -140,6 +141,7 @@ func (s *state) restart(b storage.Batch, r replica.Restart) {
 func (s *state) amend(b storage.Batch, change *clusterMap) {
 	s.clusterMap, s.counters.ClusterMapVersion = amended(s.clusterMap, change), change.Version
 	s.counters.Levels, s.counters.Refounded = s.clusterMap.Levels, s.clusterMap.Refounded
+	s.counters.Ancestry = s.clusterMap.Ancestry
 	for _, m := range change.Members {
 		b.Set(key(keyMember, []byte(m.Name)), codec.Encode(m))
 	}

@@ -27,14 +27,20 @@ func (s *Service) foundings() directory.Foundings {
 	k := l.keeper
 	return directory.Foundings{
 		Speaks:         !k.waiting() && !k.mayBeReplaced(s.m.Now(), s.directory.VoterAddresses()),
+		InForce:        !k.waiting() && k.isAcknowledged(s.m.Now()),
 		Remote:         k.leaseRecord.GetRemoteFounding().GetIncarnation(),
 		NamesakeMayRun: k.leaseRecord.GetNamesakeMayRun(),
 	}
 }
 
+// isAcknowledged reports whether this founding holds a lease, or the other region has just answered it as its peer.
+func (k *keeper) isAcknowledged(now machine.Instant) bool {
+	return now < k.share.expires || k.remoteHeard != 0 && now.Sub(k.remoteHeard) < contactTimeout
+}
+
 // mayBeReplaced reports whether the other region may be dealing with another founding in this one's place, without knowing that this one runs.
 func (k *keeper) mayBeReplaced(now machine.Instant, seats []string) bool {
-	if now < k.share.expires || k.remoteHeard != 0 && now.Sub(k.remoteHeard) < contactTimeout {
+	if k.isAcknowledged(now) {
 		return false
 	}
 	return k.isUnseen(seats) || k.supplanted() || k.disownedUntil > k.remoteHeard.Add(contactTimeout)

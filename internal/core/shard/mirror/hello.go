@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -123,8 +122,9 @@ func (s *stream) keepsToPeer(from *peer, h *mirrorpb.Hello) bool {
 }
 
 // isFormerMachine judges a peer by its address alone. Machines that share an address are one peer.
+// A node that is no member at all counts too, since it may have founded its region by itself.
 func (p *peer) isFormerMachine() bool {
-	return p.mirror.geography.Remote().HasElsewhere(p.name, p.address.Address, math.MaxUint64)
+	return p.mirror.geography.Remote().Lacks(p.name, p.address.Address)
 }
 
 // recordRestart commits the incarnation of a peer shard that waits to be confirmed, and only then answers it.

@@ -90,7 +90,9 @@ type ClusterMap struct {
 	// Unset in a change that leaves them as they are.
 	Levels *Levels `protobuf:"bytes,6,opt,name=levels,proto3" json:"levels,omitempty"`
 	// The directory once began from nothing in a region that had shards already, so none of those is new. It is never unset.
-	Refounded     bool `protobuf:"varint,185,opt,name=refounded,proto3" json:"refounded,omitempty"`
+	Refounded bool `protobuf:"varint,185,opt,name=refounded,proto3" json:"refounded,omitempty"`
+	// The histories of the directory whose amendments this map has. Entries only ever rise. See ancestry.go.
+	Ancestry      []*Ancestor `protobuf:"bytes,7,rep,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,66 @@ func (x *ClusterMap) GetRefounded() bool {
 	return false
 }
 
+func (x *ClusterMap) GetAncestry() []*Ancestor {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
+// Ancestor is the last amendment that a cluster map has from one history of a directory.
+type Ancestor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestor) Reset() {
+	*x = Ancestor{}
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestor) ProtoMessage() {}
+
+func (x *Ancestor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
+func (*Ancestor) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Ancestor) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Ancestor) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Levels are the cluster's feature levels, as one region has them. Zero stands for the first. See level.go.
 type Levels struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -187,7 +249,7 @@ type Levels struct {
 
 func (x *Levels) Reset() {
 	*x = Levels{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +261,7 @@ func (x *Levels) String() string {
 func (*Levels) ProtoMessage() {}
 
 func (x *Levels) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +274,7 @@ func (x *Levels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Levels.ProtoReflect.Descriptor instead.
 func (*Levels) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Levels) GetOffered() uint32 {
@@ -259,7 +321,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +333,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +346,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetName() string {
@@ -386,7 +448,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +460,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +473,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Group) GetId() uint32 {
@@ -455,7 +517,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +529,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +542,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Delta) GetFrom() uint64 {
@@ -515,7 +577,7 @@ type Editions struct {
 
 func (x *Editions) Reset() {
 	*x = Editions{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +589,7 @@ func (x *Editions) String() string {
 func (*Editions) ProtoMessage() {}
 
 func (x *Editions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +602,7 @@ func (x *Editions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Editions.ProtoReflect.Descriptor instead.
 func (*Editions) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Editions) GetNear() uint64 {
@@ -575,7 +637,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +649,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +662,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -714,14 +776,16 @@ type Hello struct {
 	// The sender's clock, for Update.trust_until.
 	Instant int64 `protobuf:"varint,4,opt,name=instant,proto3" json:"instant,omitempty"`
 	// As in Holdings.
-	Disk          uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
+	Disk uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
+	// Of the sender's cluster map.
+	Ancestry      []*Ancestor `protobuf:"bytes,5,rep,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +797,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +810,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hello) GetTicket() uint64 {
@@ -784,6 +848,13 @@ func (x *Hello) GetDisk() uint64 {
 	return 0
 }
 
+func (x *Hello) GetAncestry() []*Ancestor {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 // Hint names the leader's address, if it is known. The leader sends it unasked to a silent member.
 type Hint struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -796,7 +867,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +879,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +892,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Hint) GetLeader() string {
@@ -851,13 +922,17 @@ type Update struct {
 	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Until when, by its own clock, the node may judge callers by the near edition's credentials.
 	CredentialLeaseUntil int64 `protobuf:"varint,7,opt,name=credential_lease_until,json=credentialLeaseUntil,proto3" json:"credential_lease_until,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The directory is confirmed, and holds a lease or is in contact with the other region.
+	InForce bool `protobuf:"varint,8,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	// Set until the node has reported in this session.
+	Introduction  *Introduction `protobuf:"bytes,9,opt,name=introduction,proto3" json:"introduction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +944,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +957,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Update) GetTicket() uint64 {
@@ -934,6 +1009,82 @@ func (x *Update) GetCredentialLeaseUntil() int64 {
 	return 0
 }
 
+func (x *Update) GetInForce() bool {
+	if x != nil {
+		return x.InForce
+	}
+	return false
+}
+
+func (x *Update) GetIntroduction() *Introduction {
+	if x != nil {
+		return x.Introduction
+	}
+	return nil
+}
+
+// Introduction says which directory a controller leads.
+type Introduction struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	History uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	// Of its committed cluster map.
+	Version       uint64      `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Ancestry      []*Ancestor `protobuf:"bytes,3,rep,name=ancestry,proto3" json:"ancestry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Introduction) Reset() {
+	*x = Introduction{}
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Introduction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Introduction) ProtoMessage() {}
+
+func (x *Introduction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
+func (*Introduction) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Introduction) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Introduction) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Introduction) GetAncestry() []*Ancestor {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 // Report is a node's heartbeat.
 type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -958,7 +1109,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1121,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1134,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Report) GetTicket() uint64 {
@@ -1068,7 +1219,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1231,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1244,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Work) GetShards() []*ShardWork {
@@ -1120,7 +1271,7 @@ type ShardWork struct {
 
 func (x *ShardWork) Reset() {
 	*x = ShardWork{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1283,7 @@ func (x *ShardWork) String() string {
 func (*ShardWork) ProtoMessage() {}
 
 func (x *ShardWork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1296,7 @@ func (x *ShardWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardWork.ProtoReflect.Descriptor instead.
 func (*ShardWork) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardWork) GetShard() uint32 {
@@ -1184,7 +1335,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1347,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1360,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Holdings) GetRevision() uint64 {
@@ -1299,7 +1450,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1462,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1475,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Replica) GetGroup() uint32 {
@@ -1387,7 +1538,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1550,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1563,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ask) GetClusterMap() bool {
@@ -1436,7 +1587,7 @@ type Tell struct {
 
 func (x *Tell) Reset() {
 	*x = Tell{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1599,7 @@ func (x *Tell) String() string {
 func (*Tell) ProtoMessage() {}
 
 func (x *Tell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1612,7 @@ func (x *Tell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tell.ProtoReflect.Descriptor instead.
 func (*Tell) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tell) GetClusterMap() *ClusterMap {
@@ -1505,7 +1656,7 @@ type Exchange struct {
 	// In a pull: a number to repeat. In an offer: that number, if the sender is a leader whose edition
 	// has every credential that its region knows of.
 	Nonce uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// In a leader's offer: the incarnation of its directory.
+	// From a leader: the incarnation of its directory.
 	Founding uint64 `protobuf:"fixed64,6,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The edition is that leader's own, and its directory speaks for its region. See namesakes.go.
 	Speaks bool `protobuf:"varint,7,opt,name=speaks,proto3" json:"speaks,omitempty"`
@@ -1517,7 +1668,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1680,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1693,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Exchange) GetPull() uint64 {
@@ -1612,7 +1763,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1775,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1788,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Saved) GetNear() *ClusterMap {
@@ -1669,7 +1820,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1832,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1845,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Command) GetId() uint64 {
@@ -1744,7 +1895,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1907,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1920,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Swap) GetName() string {
@@ -1803,7 +1954,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1966,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1979,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Document) GetVersion() uint64 {
@@ -1860,13 +2011,15 @@ type Counters struct {
 	PresumedSince []uint64 `protobuf:"fixed64,500,rep,packed,name=presumed_since,json=presumedSince,proto3" json:"presumed_since,omitempty"`
 	// Of the last restart, if that began no history.
 	ProvedRestart uint64 `protobuf:"fixed64,501,opt,name=proved_restart,json=provedRestart,proto3" json:"proved_restart,omitempty"`
+	// As in the cluster map.
+	Ancestry      []*Ancestor `protobuf:"bytes,6,rep,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2031,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +2044,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Counters) GetClusterMapVersion() uint64 {
@@ -1950,11 +2103,18 @@ func (x *Counters) GetProvedRestart() uint64 {
 	return 0
 }
 
+func (x *Counters) GetAncestry() []*Ancestor {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 var File_internal_core_region_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x1cproto/homeportv1/admin.proto\"\xb7\x02\n" +
+	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x1cproto/homeportv1/admin.proto\"\xf1\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
@@ -1963,7 +2123,11 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\vcredentials\x18\x04 \x03(\v2\x17.homeport.v1.CredentialR\vcredentials\x12\x18\n" +
 	"\aremoved\x18\x05 \x03(\tR\aremoved\x122\n" +
 	"\x06levels\x18\x06 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels\x12\x1d\n" +
-	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded\"U\n" +
+	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded\x128\n" +
+	"\bancestry\x18\a \x03(\v2\x1c.homeport.directory.AncestorR\bancestry\">\n" +
+	"\bAncestor\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"U\n" +
 	"\x06Levels\x12\x18\n" +
 	"\aoffered\x18\x01 \x01(\rR\aoffered\x12\x1a\n" +
 	"\brequired\x18\x02 \x01(\rR\brequired\x12\x15\n" +
@@ -2001,16 +2165,17 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06report\x18\x04 \x01(\v2\x1a.homeport.directory.ReportH\x00R\x06report\x12+\n" +
 	"\x03ask\x18\x05 \x01(\v2\x17.homeport.directory.AskH\x00R\x03ask\x12.\n" +
 	"\x04tell\x18\x06 \x01(\v2\x18.homeport.directory.TellH\x00R\x04tellB\x06\n" +
-	"\x04body\"\xa2\x01\n" +
+	"\x04body\"\xdc\x01\n" +
 	"\x05Hello\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x128\n" +
 	"\beditions\x18\x02 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
 	"\ainstant\x18\x04 \x01(\x03R\ainstant\x12\x13\n" +
-	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\"B\n" +
+	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\x128\n" +
+	"\bancestry\x18\x05 \x03(\v2\x1c.homeport.directory.AncestorR\bancestry\"B\n" +
 	"\x04Hint\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\"\n" +
-	"\rname_taken_at\x18\x02 \x01(\tR\vnameTakenAt\"\xaa\x02\n" +
+	"\rname_taken_at\x18\x02 \x01(\tR\vnameTakenAt\"\x8b\x03\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
@@ -2018,7 +2183,13 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06remote\x18\x04 \x03(\v2\x19.homeport.directory.DeltaR\x06remote\x128\n" +
 	"\beditions\x18\x05 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x124\n" +
-	"\x16credential_lease_until\x18\a \x01(\x03R\x14credentialLeaseUntil\"\x81\x03\n" +
+	"\x16credential_lease_until\x18\a \x01(\x03R\x14credentialLeaseUntil\x12\x19\n" +
+	"\bin_force\x18\b \x01(\bR\ainForce\x12D\n" +
+	"\fintroduction\x18\t \x01(\v2 .homeport.directory.IntroductionR\fintroduction\"|\n" +
+	"\fIntroduction\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x128\n" +
+	"\bancestry\x18\x03 \x03(\v2\x1c.homeport.directory.AncestorR\bancestry\"\x81\x03\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x128\n" +
 	"\beditions\x18\x02 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x128\n" +
@@ -2092,7 +2263,7 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06_value\":\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xd2\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x8c\x03\n" +
 	"\bCounters\x12.\n" +
 	"\x13cluster_map_version\x18\x01 \x01(\x04R\x11clusterMapVersion\x12)\n" +
 	"\x10document_version\x18\x02 \x01(\x04R\x0fdocumentVersion\x12#\n" +
@@ -2101,7 +2272,8 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06levels\x18\x05 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels\x12\x1d\n" +
 	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded\x12&\n" +
 	"\x0epresumed_since\x18\xf4\x03 \x03(\x06R\rpresumedSince\x12&\n" +
-	"\x0eproved_restart\x18\xf5\x03 \x01(\x06R\rprovedRestart*=\n" +
+	"\x0eproved_restart\x18\xf5\x03 \x01(\x06R\rprovedRestart\x128\n" +
+	"\bancestry\x18\x06 \x03(\v2\x1c.homeport.directory.AncestorR\bancestry*=\n" +
 	"\x04Duty\x12\x10\n" +
 	"\fDUTY_SERVING\x10\x00\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x01\x12\x10\n" +
@@ -2120,70 +2292,77 @@ func file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP
 }
 
 var file_internal_core_region_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []any{
 	(Duty)(0),                      // 0: homeport.directory.Duty
 	(*ClusterMap)(nil),             // 1: homeport.directory.ClusterMap
-	(*Levels)(nil),                 // 2: homeport.directory.Levels
-	(*Member)(nil),                 // 3: homeport.directory.Member
-	(*Group)(nil),                  // 4: homeport.directory.Group
-	(*Delta)(nil),                  // 5: homeport.directory.Delta
-	(*Editions)(nil),               // 6: homeport.directory.Editions
-	(*Message)(nil),                // 7: homeport.directory.Message
-	(*Hello)(nil),                  // 8: homeport.directory.Hello
-	(*Hint)(nil),                   // 9: homeport.directory.Hint
-	(*Update)(nil),                 // 10: homeport.directory.Update
-	(*Report)(nil),                 // 11: homeport.directory.Report
-	(*Work)(nil),                   // 12: homeport.directory.Work
-	(*ShardWork)(nil),              // 13: homeport.directory.ShardWork
-	(*Holdings)(nil),               // 14: homeport.directory.Holdings
-	(*Replica)(nil),                // 15: homeport.directory.Replica
-	(*Ask)(nil),                    // 16: homeport.directory.Ask
-	(*Tell)(nil),                   // 17: homeport.directory.Tell
-	(*Exchange)(nil),               // 18: homeport.directory.Exchange
-	(*Saved)(nil),                  // 19: homeport.directory.Saved
-	(*Command)(nil),                // 20: homeport.directory.Command
-	(*Swap)(nil),                   // 21: homeport.directory.Swap
-	(*Document)(nil),               // 22: homeport.directory.Document
-	(*Counters)(nil),               // 23: homeport.directory.Counters
-	(*homeportv1.Credential)(nil),  // 24: homeport.v1.Credential
-	(*homeportv1.AuditRecord)(nil), // 25: homeport.v1.AuditRecord
+	(*Ancestor)(nil),               // 2: homeport.directory.Ancestor
+	(*Levels)(nil),                 // 3: homeport.directory.Levels
+	(*Member)(nil),                 // 4: homeport.directory.Member
+	(*Group)(nil),                  // 5: homeport.directory.Group
+	(*Delta)(nil),                  // 6: homeport.directory.Delta
+	(*Editions)(nil),               // 7: homeport.directory.Editions
+	(*Message)(nil),                // 8: homeport.directory.Message
+	(*Hello)(nil),                  // 9: homeport.directory.Hello
+	(*Hint)(nil),                   // 10: homeport.directory.Hint
+	(*Update)(nil),                 // 11: homeport.directory.Update
+	(*Introduction)(nil),           // 12: homeport.directory.Introduction
+	(*Report)(nil),                 // 13: homeport.directory.Report
+	(*Work)(nil),                   // 14: homeport.directory.Work
+	(*ShardWork)(nil),              // 15: homeport.directory.ShardWork
+	(*Holdings)(nil),               // 16: homeport.directory.Holdings
+	(*Replica)(nil),                // 17: homeport.directory.Replica
+	(*Ask)(nil),                    // 18: homeport.directory.Ask
+	(*Tell)(nil),                   // 19: homeport.directory.Tell
+	(*Exchange)(nil),               // 20: homeport.directory.Exchange
+	(*Saved)(nil),                  // 21: homeport.directory.Saved
+	(*Command)(nil),                // 22: homeport.directory.Command
+	(*Swap)(nil),                   // 23: homeport.directory.Swap
+	(*Document)(nil),               // 24: homeport.directory.Document
+	(*Counters)(nil),               // 25: homeport.directory.Counters
+	(*homeportv1.Credential)(nil),  // 26: homeport.v1.Credential
+	(*homeportv1.AuditRecord)(nil), // 27: homeport.v1.AuditRecord
 }
 var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []int32{
-	3,  // 0: homeport.directory.ClusterMap.members:type_name -> homeport.directory.Member
-	4,  // 1: homeport.directory.ClusterMap.groups:type_name -> homeport.directory.Group
-	24, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
-	2,  // 3: homeport.directory.ClusterMap.levels:type_name -> homeport.directory.Levels
-	0,  // 4: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
-	1,  // 5: homeport.directory.Delta.change:type_name -> homeport.directory.ClusterMap
-	8,  // 6: homeport.directory.Message.hello:type_name -> homeport.directory.Hello
-	9,  // 7: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
-	10, // 8: homeport.directory.Message.update:type_name -> homeport.directory.Update
-	11, // 9: homeport.directory.Message.report:type_name -> homeport.directory.Report
-	16, // 10: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
-	17, // 11: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
-	6,  // 12: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
-	5,  // 13: homeport.directory.Update.near:type_name -> homeport.directory.Delta
-	5,  // 14: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
-	6,  // 15: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
-	6,  // 16: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
-	14, // 17: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
-	12, // 18: homeport.directory.Report.work:type_name -> homeport.directory.Work
-	13, // 19: homeport.directory.Work.shards:type_name -> homeport.directory.ShardWork
-	15, // 20: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
-	1,  // 21: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
-	5,  // 22: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
-	1,  // 23: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
-	1,  // 24: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
-	1,  // 25: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
-	21, // 26: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
-	25, // 27: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
-	2,  // 28: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	4,  // 0: homeport.directory.ClusterMap.members:type_name -> homeport.directory.Member
+	5,  // 1: homeport.directory.ClusterMap.groups:type_name -> homeport.directory.Group
+	26, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
+	3,  // 3: homeport.directory.ClusterMap.levels:type_name -> homeport.directory.Levels
+	2,  // 4: homeport.directory.ClusterMap.ancestry:type_name -> homeport.directory.Ancestor
+	0,  // 5: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
+	1,  // 6: homeport.directory.Delta.change:type_name -> homeport.directory.ClusterMap
+	9,  // 7: homeport.directory.Message.hello:type_name -> homeport.directory.Hello
+	10, // 8: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
+	11, // 9: homeport.directory.Message.update:type_name -> homeport.directory.Update
+	13, // 10: homeport.directory.Message.report:type_name -> homeport.directory.Report
+	18, // 11: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
+	19, // 12: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
+	7,  // 13: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
+	2,  // 14: homeport.directory.Hello.ancestry:type_name -> homeport.directory.Ancestor
+	6,  // 15: homeport.directory.Update.near:type_name -> homeport.directory.Delta
+	6,  // 16: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
+	7,  // 17: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
+	12, // 18: homeport.directory.Update.introduction:type_name -> homeport.directory.Introduction
+	2,  // 19: homeport.directory.Introduction.ancestry:type_name -> homeport.directory.Ancestor
+	7,  // 20: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
+	16, // 21: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
+	14, // 22: homeport.directory.Report.work:type_name -> homeport.directory.Work
+	15, // 23: homeport.directory.Work.shards:type_name -> homeport.directory.ShardWork
+	17, // 24: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
+	1,  // 25: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
+	6,  // 26: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
+	1,  // 27: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
+	1,  // 28: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
+	1,  // 29: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
+	23, // 30: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
+	27, // 31: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
+	3,  // 32: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
+	2,  // 33: homeport.directory.Counters.ancestry:type_name -> homeport.directory.Ancestor
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_directory_directorypb_directory_proto_init() }
@@ -2191,7 +2370,7 @@ func file_internal_core_region_directory_directorypb_directory_proto_init() {
 	if File_internal_core_region_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7].OneofWrappers = []any{
 		(*Message_Hello)(nil),
 		(*Message_Hint)(nil),
 		(*Message_Update)(nil),
@@ -2199,15 +2378,15 @@ func file_internal_core_region_directory_directorypb_directory_proto_init() {
 		(*Message_Ask)(nil),
 		(*Message_Tell)(nil),
 	}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_directory_directorypb_directory_proto_rawDesc), len(file_internal_core_region_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

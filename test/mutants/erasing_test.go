@@ -1,0 +1,32 @@
+package mutants
+
+var (
+	formerFounders = catcher{"test/stories/copies", "TestRestartedNodesKeepTheirReplicasFromFormerFounders"}
+	selfFounded    = catcher{"test/stories/copies", "TestServingNodesIgnoreANewNodeThatOnceFoundedItself"}
+)
+
+// erasingMutants give a replica up on a stranger's word, or before it is safe elsewhere.
+var erasingMutants = []mutant{
+	{
+		"erasing: follow a directory that lacks what the node has seen",
+		[]edit{{"region/directory/allegiance.go", "u.InForce || continues(u.Introduction, a.near.clusterMap)", "true"}},
+		formerFounders,
+	},
+	{
+		"erasing: give up a replica for a directory that is not in force",
+		[]edit{{"region/directory/agent.go", " && a.mayPlace(g)", ""}},
+		formerFounders,
+	},
+	{
+		"erasing: leave a directory that is in force and answers",
+		[]edit{{"region/directory/allegiance.go", "return a.connected() && a.inForce", "return false"}},
+		catcher{"internal/core/region/directory", "TestANodeDoesNotLeaveADirectoryThatAnswers"},
+	},
+	{
+		"erasing: mirror to the other region's second directory",
+		[]edit{{"region/directory/link.go", " || st.prefersAnotherTo(e.Founding)", ""}},
+		selfFounded,
+	},
+}
+
+func init() { mutants = append(mutants, erasingMutants...) }
