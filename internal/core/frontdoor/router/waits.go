@@ -23,7 +23,7 @@ func (v *surveys) waits() []*pb.Wait {
 				"Mend the link", here, other),
 		})
 	}
-	for _, node := range v.host.Awaited() {
+	for _, node := range slices.Concat(v.host.Awaited(), v.directory.Awaited()) {
 		waits = append(waits, &pb.Wait{
 			Code: pb.WaitVotersMissing,
 			Detail: fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. "+

@@ -135,6 +135,30 @@ func (st *controller) found() *clusterMap {
 	return change
 }
 
+// mayHide returns the silent members that a group must wait for, if most of its replicas are not to be seen.
+//
+// One that was drained or replaced is in no group, unless the directory has forgotten that it was put back to work.
+// That is no reason to wait while too few are silent to hold a group by themselves: each group that had moved to them
+// has a voter that reports, and either tells of them or has lost its disk, in which case a possible loss is listed.
+func (st *controller) mayHide() []string {
+	silent := st.unreported()
+	if len(silent) >= placement.Replicas {
+		return silent
+	}
+	return slices.DeleteFunc(silent, func(name string) bool {
+		return !eligible(findMember(st.clusterMap(), name)) && len(st.groupsOn(name)) == 0
+	})
+}
+
+// Awaited names the silent members without which some group cannot be placed. It knows them only at the directory's
+// leader. Call it on the loop.
+func (s *Service) Awaited() []string {
+	if st := s.controller; st != nil && st.census.over && st.placementUnsure() {
+		return st.mayHide()
+	}
+	return nil
+}
+
 // vouchedFor reports whether a group may go on with those of its voters that are here, replicas or not,
 // on an operator's word that the silent nodes will not be back.
 func (st *controller) vouchedFor(voters []string) bool {
@@ -144,13 +168,16 @@ func (st *controller) vouchedFor(voters []string) bool {
 // confirmGroups makes sure of each group whose whereabouts have become clear.
 func (st *controller) confirmGroups() *clusterMap {
 	c, change := st.clusterMap(), &clusterMap{}
-	complete := st.placementUnsure() && len(st.unreported()) == 0
+	complete := st.placementUnsure() && len(st.mayHide()) == 0
 	for _, g := range c.Groups {
 		if !g.Unsure {
 			continue
 		}
 		s := st.sighting(g.Id)
 		nodes, voters := g.Nodes, s.replica.GetVoters()
+		if s.replica == nil {
+			voters = nodes
+		}
 		// Without a leader, a lone replica may be left over from a group that has moved on to nodes now
 		// silent. Placing it with empty companions would revive it as a second group.
 		if !complete && !s.replica.GetLeading() && 2*s.replicas <= len(voters) && !st.vouchedFor(voters) {
