@@ -34,6 +34,10 @@ const (
 	DefaultLogBudgetBytes = 4 << 30
 )
 
+// withoutDirectory is the handicap of a shard's replica that cannot reach the directory. If it led, it would get no
+// grant and take no write, so this outweighs all troubles in reaching the other region.
+const withoutDirectory = 100
+
 // Config is what the parts of a node are told. Each field is described where it is used.
 type Config struct {
 	FS          vfs.FS
@@ -121,6 +125,9 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	handicap := func(id replica.GroupID) uint32 {
 		if id == replica.DirectoryGroup && l.MissesWitness() {
 			return link.Handicap(id) + 1
+		}
+		if id != replica.DirectoryGroup && d.LeaderIsSilent() {
+			return link.Handicap(id) + withoutDirectory
 		}
 		return link.Handicap(id)
 	}

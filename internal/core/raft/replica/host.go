@@ -39,7 +39,7 @@ type Config struct {
 	JobBytes        int
 	Resolve         func(node string) (machine.Peer, bool)
 	NewStateMachine func(*Group) StateMachine
-	// Handicap, if set, counts this node's troubles in reaching the other region for a group. See succession.go.
+	// Handicap, if set, counts this node's troubles in reaching those that a group's leader needs. See succession.go.
 	Handicap func(GroupID) uint32
 	// RemoteReplicas, if set, returns the nodes of the other region that have a replica of a shard, and can be reached.
 	RemoteReplicas func(shard uint32) []machine.Peer

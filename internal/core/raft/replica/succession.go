@@ -21,7 +21,7 @@ type handicap struct {
 	diskFull bool
 	// nearlyFull says that it would refuse all but deletes (pressure.go).
 	nearlyFull bool
-	// linkFaults counts its troubles in reaching the other region (Config.Handicap).
+	// linkFaults counts its troubles in reaching the other region and the directory (Config.Handicap).
 	linkFaults uint32
 	// slow says that its syncs take much longer than a peer's, or did when it last led (slow.go).
 	slow bool
