@@ -35,22 +35,34 @@ func cellsOfShards(c *Cluster) string {
 	return fmt.Sprint(firsts)
 }
 
+func readFor(c *Cluster, d time.Duration, busy []string) {
+	for range d / (100 * time.Millisecond) {
+		for i := range 120 {
+			c.Submit(East, Get(busy[i%2], "order", ""))
+		}
+		c.Run(100 * time.Millisecond)
+	}
+}
+
+func TestABurstOfLessThanTwentySecondsMovesNoShard(t *testing.T) {
+	c := NewClusterOf(t, 6, func(config *core.Config) { config.Shards = 4 })
+	tenants := tenantsOfEachShard(c)
+	for range 3 { // each at another moment of a period
+		c.Run(22 * time.Second)
+		readFor(c, 19900*time.Millisecond, tenants[:2])
+	}
+	c.Run(30 * time.Second)
+	Equal(c, "the cells", cellsOfShards(c), "[0 0 3 3]")
+}
+
 func TestAShardLeavesABusyCellOnlyIfThatLastsAndStaysUnderANewController(t *testing.T) {
 	c := NewClusterOf(t, 6, func(config *core.Config) { config.Shards = 4 })
 	tenants := tenantsOfEachShard(c)
-	readFor := func(d time.Duration, busy []string) {
-		for range d / (100 * time.Millisecond) {
-			for i := range 120 {
-				c.Submit(East, Get(busy[i%2], "order", ""))
-			}
-			c.Run(100 * time.Millisecond)
-		}
-	}
 	for _, busy := range [][]string{tenants[2:], tenants[:2], tenants[2:]} {
-		readFor(8*time.Second, busy)
+		readFor(c, 8*time.Second, busy)
 	}
 	Equal(c, "the cells, after a load that wandered", cellsOfShards(c), "[0 0 3 3]")
-	readFor(45*time.Second, tenants[:2])
+	readFor(c, 45*time.Second, tenants[:2])
 	moved := cellsOfShards(c)
 	if moved != "[3 0 3 3]" && moved != "[0 3 3 3]" {
 		t.Fatalf("after a lasting load, the cells are %s", moved)

@@ -28,6 +28,8 @@ type workMeter struct {
 	period  cooldown
 	readAt  machine.Instant
 	counted map[uint32]uint64 // by shard
+	// worked says that the last report had work. The next is then sent even if empty, or that one would count twice.
+	worked bool
 }
 
 // measureWork returns what the node has to report once in each period, or nil.
@@ -50,9 +52,10 @@ func (a *agent) measureWork(now machine.Instant) *directorypb.Work {
 		}
 	}
 	meter.readAt, meter.counted = now, counted
-	if work.SizeVT() == 0 {
+	if work.SizeVT() == 0 && !meter.worked {
 		return nil
 	}
+	meter.worked = work.SizeVT() != 0
 	return work
 }
 
@@ -63,7 +66,14 @@ func resized(told, now uint64) bool { return max(told, now)-min(told, now) > tol
 type weigher struct {
 	period cooldown
 	work   [][]float64 // in the cluster map's order; the latest period first
+	// wanted counts the periods in a row after which a move was called for.
+	wanted int
 }
+
+// confirmingPeriods is for how many more a move must be called for, before it is made. The periods that Relieve looks at
+// overstate a burst: it may barely touch the first and the last, and each node's begin at other moments than the
+// controller's. Each of the three can add a period.
+const confirmingPeriods = 3
 
 // weigh runs at every tick of the controller.
 func (st *controller) weigh(now machine.Instant) {
@@ -105,7 +115,8 @@ func (st *controller) shardGroups() []*group {
 
 // relieve changes the goal, once that has been reached, if some cell has too much.
 func (st *controller) relieve() {
-	groups := st.shardGroups()
+	groups, wanted := st.shardGroups(), st.weigher.wanted
+	st.weigher.wanted = 0
 	if len(st.goal.groups) != len(groups)+1 {
 		return
 	}
@@ -119,6 +130,10 @@ func (st *controller) relieve() {
 	}
 	relieved := placement.Relieve(st.goal.nodes, st.goal.groups[:len(groups)], weights, st.diskOf)
 	if relieved == nil {
+		return
+	}
+	if wanted < confirmingPeriods {
+		st.weigher.wanted = wanted + 1
 		return
 	}
 	for i, nodes := range relieved {

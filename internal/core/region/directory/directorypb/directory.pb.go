@@ -1101,7 +1101,7 @@ type Report struct {
 	// As in Hello.
 	Version uint64 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	Instant int64  `protobuf:"varint,10,opt,name=instant,proto3" json:"instant,omitempty"`
-	// Set once in each period of placement, unless it would be empty.
+	// Set once in each period of placement, unless it would be empty again.
 	Work          *Work `protobuf:"bytes,11,opt,name=work,proto3" json:"work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
