@@ -158,9 +158,9 @@ func (c *bootstrapper) told(from machine.Sender, t *directorypb.Tell) {
 	if !c.needed() {
 		return
 	}
-	// A node with replicas must not take another directory's map, by which it would then judge that directory.
-	harmless := c.host.HoldsNoShard() || continues(t.ClusterMap, c.near.clusterMap)
-	if t.ClusterMap.GetVersion() > c.near.clusterMap.Version && harmless {
+	// A node judges directories by its map, so it takes another's only if that cannot form without it.
+	seated := slices.Contains(findGroup(t.ClusterMap, uint32(replica.DirectoryGroup)).GetNodes(), c.name)
+	if own := c.near.clusterMap; t.ClusterMap.GetVersion() > own.Version && (seated || continues(t.ClusterMap, own)) {
 		c.near.publish(amended(&clusterMap{}, t.ClusterMap), c.random())
 		c.clusterMapsChanged()
 	}

@@ -87,7 +87,8 @@ func findMember(c *clusterMap, name string) *member {
 }
 
 func findGroup(c *clusterMap, id uint32) *group {
-	if at, ok := slices.BinarySearchFunc(c.Groups, id, func(g *group, id uint32) int { return cmp.Compare(g.Id, id) }); ok {
+	order := func(g *group, id uint32) int { return cmp.Compare(g.Id, id) }
+	if at, ok := slices.BinarySearchFunc(c.GetGroups(), id, order); ok {
 		return c.Groups[at]
 	}
 	return nil
