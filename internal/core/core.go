@@ -156,6 +156,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		return nil, err
 	}
 	link.CallRoll, link.Rescuing = host.CallRoll, host.Rescuing
+	link.Keeping = host.Keeping
 	driver := failover.New(m, d, l, r)
 	r.Start(host, driver)
 	core := &Core{region: m.Self().Site.Region(), host: host, directory: d, lease: l, router: r, driver: driver}

@@ -27,6 +27,16 @@ var erasingMutants = []mutant{
 		[]edit{{"region/directory/link.go", " || st.prefersAnotherTo(e.Founding)", ""}},
 		selfFounded,
 	},
+	{
+		"erasing: await no drained member, however many are silent",
+		[]edit{{"region/directory/census.go", "len(silent) >= placement.Replicas", "false"}},
+		catcher{"internal/core/region/directory", "TestAForgottenMoveDoesNotFormTheShardAgain"},
+	},
+	{
+		"erasing: call the ledger complete beside kept files",
+		[]edit{{"raft/replica/kept_files.go", "return slices.Compact(ids)", "return nil"}},
+		catcher{"test/stories/damage", "TestTheLedgerIsNotCompleteWhileKeptFilesMayHaveWrites"},
+	},
 }
 
 func init() { mutants = append(mutants, erasingMutants...) }

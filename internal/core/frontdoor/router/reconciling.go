@@ -64,7 +64,7 @@ func (g *gatherer) askIfRescuing(tenant string, done func(rescuing bool)) {
 	if tenant != "" {
 		g.surveys.rescuing(g.local.shardOf(tenant), done)
 	} else {
-		g.surveys.survey(func(s *survey) { done(len(s.rescuing) > 0) })
+		g.surveys.survey(func(s *survey) { done(len(s.rescuing)+len(s.keeping) > 0) })
 	}
 }
 

@@ -43,6 +43,10 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 				report = report.CloneVT()
 				report.Settled, report.StrandedComplete = false, false
 			}
+			if report != nil && slices.Contains(s.keeping, report.Shard) {
+				report = report.CloneVT()
+				report.StrandedComplete = false
+			}
 			states[report.GetState()]++
 			if report.GetState() == "waiting" {
 				awaitsOther = true

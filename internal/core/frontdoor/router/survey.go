@@ -53,6 +53,7 @@ type survey struct {
 	waits          []*pb.Wait
 	replicasBehind uint32
 	rescuing       []uint32 // see routerpb.Answer
+	keeping        []uint32 // the same
 	leaseTerm      uint64   // the same
 }
 
@@ -104,12 +105,17 @@ func (v *surveys) rescuing(id uint32, done func(bool)) {
 	}
 	q := &routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{OnlyRescuing: true}}}
 	v.askEach(peers, q, func(answers []*routerpb.Answer) {
-		done(slices.ContainsFunc(answers, func(a *routerpb.Answer) bool { return slices.Contains(a.GetRescuing(), id) }))
+		done(slices.ContainsFunc(answers, func(a *routerpb.Answer) bool {
+			return slices.Contains(a.GetRescuing(), id) || slices.Contains(a.GetKeeping(), id)
+		}))
 	})
 }
 
 func (v *surveys) reportRescuing() *routerpb.Answer {
-	a := &routerpb.Answer{Rescuing: v.mirror.RemoteRescuing()}
+	a := &routerpb.Answer{Rescuing: v.mirror.RemoteRescuing(), Keeping: v.mirror.RemoteKeeping()}
+	for _, id := range v.host.Keeping() {
+		a.Keeping = append(a.Keeping, uint32(id))
+	}
 	for _, id := range v.host.Rescuing() {
 		a.Rescuing = append(a.Rescuing, uint32(id))
 	}
@@ -162,9 +168,8 @@ func (v *surveys) report() *routerpb.Answer {
 		a.Alarms = append(a.Alarms, alarm.NodesApart.Sayf("%s and %s cannot reach each other, so their shards would stop if the node that leads them did. "+
 			"Mend the network between the two before you stop any other node", min(self, node), max(self, node)))
 	}
-	for _, dir := range v.host.Unindexed() {
-		a.Alarms = append(a.Alarms, alarm.FilesKept.Sayf("%s has kept the files of a replica with a damaged index in %s. They may have the only copy of writes that the ledger lacks. "+
-			"Move that folder to a safe place, which ends this alarm; see docs/runbooks/damaged-data.md", v.m.Self().Name, dir))
+	for _, f := range v.host.KeptFiles() {
+		a.Alarms = append(a.Alarms, v.keptFileAlarm(f))
 	}
 	if v.host.Pressure().DiskFull {
 		a.Alarms = append(a.Alarms, alarm.DiskFull.Sayf("the disk of %s is nearly full, and writes other than deletes are refused", v.m.Self().Name))
@@ -239,7 +244,8 @@ func (v *surveys) surveyFor(answer func(*routerpb.Answer)) {
 		shards := slices.DeleteFunc(slices.Clone(s.shards), func(report *pb.ShardStatus) bool { return report == nil })
 		answer(&routerpb.Answer{
 			Shards: shards, Traffic: s.traffic, Alarms: s.alarms, ReplicasBehind: s.replicasBehind, Rescuing: s.rescuing, LeaseTerm: s.leaseTerm,
-			Waits: s.waits,
+			Keeping: s.keeping,
+			Waits:   s.waits,
 		})
 	})
 }
@@ -284,6 +290,7 @@ func (s *survey) add(a *routerpb.Answer) {
 	s.waits = mergeWaits(s.waits, a.GetWaits())
 	s.replicasBehind += a.GetReplicasBehind()
 	s.rescuing = append(s.rescuing, a.GetRescuing()...)
+	s.keeping = append(s.keeping, a.GetKeeping()...)
 	s.leaseTerm = max(s.leaseTerm, a.GetLeaseTerm())
 	for _, raised := range a.GetAlarms() {
 		if !slices.Contains(s.alarms, raised) {
@@ -303,4 +310,13 @@ func merge(best, report *pb.ShardStatus) *pb.ShardStatus {
 	}
 	best.LagSeconds, best.Requests = lag, requests
 	return best
+}
+
+func (v *surveys) keptFileAlarm(f replica.KeptFile) string {
+	what, remedy := "the files of a replica with a damaged index", "Move that folder to a safe place"
+	if f.IsLog {
+		what, remedy = "the commands of a damaged shard", "Copy that file to a safe place, and then truncate it"
+	}
+	return alarm.FilesKept.Sayf("%s has kept %s in %s. They may have the only copy of writes that the ledger lacks. "+
+		"%s, which ends this alarm; see docs/runbooks/damaged-data.md", v.m.Self().Name, what, f.Path, remedy)
 }

@@ -58,7 +58,7 @@ func (h *Host) openReplicas() ([]storedReplica, error) {
 			return nil, err
 		}
 	}
-	if err := h.findUnfiled(); err != nil {
+	if err := errors.Join(h.findUnfiled(), h.findKeptFiles(unindexedFolder), h.findKeptFiles(preservedFolder)); err != nil {
 		return nil, err
 	}
 	store, logs, err := openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Random, h.m.Log())

@@ -118,8 +118,8 @@ type Host struct {
 	lastUnfiled  atomic.Uint64
 	newlyUnfiled newlyUnfiled
 
-	unindexed         []string // see unindexed.go
-	checkingUnindexed bool
+	keptFiles         []KeptFile
+	checkingKeptFiles bool
 	// leftAt has, for each group whose replica has left this node since it started, the log's last segment at the time.
 	leftAt map[GroupID]uint32
 
@@ -311,7 +311,7 @@ func (h *Host) tick() {
 		h.probeDisk()
 		h.saveStale()
 		h.retrySaves()
-		h.tendUnindexed()
+		h.tendKeptFiles()
 		for _, g := range h.sorted {
 			g.memberKeeper.meetPeers()
 			g.purger.tendPurge()

@@ -15,6 +15,7 @@ const preservedFolder = "copies/unsent"
 // StateMachine.Load and Apply, and blocks.
 func (g *Group) PreserveLog(name string) error {
 	fs, path := g.host.folder.fs, g.host.folder.path(fmt.Sprintf("%s/%d-%s", preservedFolder, g.id, name))
+	defer g.host.noteIfKept(path)
 	if _, err := fs.Stat(path); err == nil {
 		return durable.SyncFolder(fs, filepath.Dir(path)) // An earlier process may have died just after the rename.
 	}

@@ -364,8 +364,9 @@ func (r *reassembly) mark(err error) {
 		switch {
 		case h.closed:
 		case r.stillWanted() && g.log.holds(marker) && g.log.holds(position{r.applied.Term, r.applied.Index}):
-			r.builder.KeepUnindexedIn(h.folder.path(fmt.Sprintf("%s/%d-%d", unindexedFolder, g.id, marker.index)))
-			next := successor{keys: r.builder}
+			kept := h.folder.path(fmt.Sprintf("%s/%d-%d", unindexedFolder, g.id, marker.index))
+			r.builder.KeepUnindexedIn(kept)
+			next := successor{keys: r.builder, load: func() { h.noteIfKept(kept) }}
 			if !g.eraser.abandoned() { // Abandoned keys set aside all that they have.
 				next.holdings = r.unsent.Holdings()
 			}

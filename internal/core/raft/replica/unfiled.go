@@ -153,7 +153,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			return file.finish(err)
 		}, func(err error) {
 			er.keys.Rewind()
-			h.noteUnindexed(unindexed)
+			h.noteKeptFile(unindexed)
 			if er.failure = err; err != nil {
 				er.logger().Error("could not set aside the writes that only this replica may have; keeping it", "error", err)
 				er.retryAt = h.now + keepFor
@@ -247,9 +247,7 @@ func (g *Group) setAsideOnce(name string, fill func(*fieldFile) error) error {
 	if err := file.finish(fill(file)); err != nil {
 		return err
 	}
-	h.newlyUnfiled.Lock()
-	h.newlyUnfiled.notes = append(h.newlyUnfiled.notes, func() { h.noteUnfiled(g.id, file) })
-	h.newlyUnfiled.Unlock()
+	h.newlyUnfiled.add(func() { h.noteUnfiled(g.id, file) })
 	mark.create()
 	return mark.finish(nil)
 }
@@ -258,6 +256,12 @@ func (g *Group) setAsideOnce(name string, fill func(*fieldFile) error) error {
 type newlyUnfiled struct {
 	sync.Mutex
 	notes []func()
+}
+
+func (n *newlyUnfiled) add(note func()) {
+	n.Lock()
+	defer n.Unlock()
+	n.notes = append(n.notes, note)
 }
 
 // run runs once a tick.
@@ -301,7 +305,7 @@ func (h *Host) findUnfiled() error {
 			h.unfiled[id] = append(h.unfiled[id], path)
 			h.lastUnfiled.Store(max(h.lastUnfiled.Load(), number))
 		} else if strings.Contains(name, unindexedInfix) {
-			h.noteUnindexed(path)
+			h.noteKeptFile(path)
 		} else if filepath.Ext(name) == unfinished {
 			err = errors.Join(err, h.folder.fs.Remove(path)) // Its writes are still where they were.
 		}

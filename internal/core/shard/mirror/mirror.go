@@ -70,6 +70,10 @@ type Mirror struct {
 	CallRoll func()
 	// Rescuing returns the groups of which this node has writes that are yet to be filed in the ledger.
 	Rescuing func() []replica.GroupID
+	// Keeping returns those of which it has files that may have such writes, and that it cannot read.
+	Keeping func() []replica.GroupID
+	// remoteKeeping has until when a node of the other region is taken to have such files, by shard.
+	remoteKeeping map[uint32]machine.Instant
 
 	envelopeRoom [envelopeBytes / 2]byte // in which the usual envelope is encoded
 
@@ -100,6 +104,7 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 	mr := &Mirror{
 		m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control,
 		replicas: map[uint32]*lagProbes{}, failedUntil: map[pairing]machine.Instant{}, readers: readers{m: m},
+		remoteKeeping: map[uint32]machine.Instant{},
 	}
 	holder.SetClaimant(mr)
 	mr.near = call.NewLine(m, machine.TopicLagProbes, mr.showLagProbes)
@@ -177,6 +182,7 @@ func (mr *Mirror) heartbeat() {
 	}
 	mr.tellStuck()
 	mr.tellRescuing()
+	mr.tellKeeping()
 	mr.grantLarge()
 	mr.keepRoom()
 	mr.tellLag()

@@ -174,6 +174,7 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	p.hearHellos(e.Hellos, sent)
 	mr.hearStuck(e.Stuck)
 	mr.hearRescuing(e.Rescuing)
+	mr.hearKeeping(e.Keeping)
 	for _, r := range e.Referrals {
 		if s := mr.stream(r.Shard); s != nil {
 			s.peerLeader, s.referredAt = r.Leader, now

@@ -1,9 +1,11 @@
 package mirror
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -15,11 +17,40 @@ const rescuingShown = 2 * time.Second
 // tellRescuing tells the replicas of each such shard's peer shard, which would otherwise call their ledger complete.
 func (mr *Mirror) tellRescuing() {
 	for _, id := range mr.Rescuing() {
-		remote := mr.geography.Remote()
-		for _, member := range replicasOf(remote, id) {
-			mr.peer(remote.Members[member].Peer).send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Rescuing: []uint32{uint32(id)}})
+		mr.tellPeerShard(id, &mirrorpb.Envelope{Rescuing: []uint32{uint32(id)}})
+	}
+}
+
+// tellKeeping is the same for files whose writes will never be filed.
+func (mr *Mirror) tellKeeping() {
+	for _, id := range mr.Keeping() {
+		mr.tellPeerShard(id, &mirrorpb.Envelope{Keeping: []uint32{uint32(id)}})
+	}
+}
+
+func (mr *Mirror) tellPeerShard(id replica.GroupID, e *mirrorpb.Envelope) {
+	remote := mr.geography.Remote()
+	for _, member := range replicasOf(remote, id) {
+		mr.peer(remote.Members[member].Peer).send(machine.TopicMirrorBeat, e.CloneVT())
+	}
+}
+
+func (mr *Mirror) hearKeeping(ids []uint32) {
+	for _, id := range ids {
+		if mr.replicas[id] != nil {
+			mr.remoteKeeping[id] = mr.m.Now().Add(rescuingShown)
 		}
 	}
+}
+
+// RemoteKeeping returns the shards on this node of which the other region has kept such files, by its last word.
+func (mr *Mirror) RemoteKeeping() []uint32 {
+	now := mr.m.Now()
+	maps.DeleteFunc(mr.remoteKeeping, func(id uint32, until machine.Instant) bool {
+		k := mr.replicas[id]
+		return k == nil || k.lag(now) <= now.Sub(until)
+	})
+	return slices.Sorted(maps.Keys(mr.remoteKeeping))
 }
 
 func (mr *Mirror) hearRescuing(ids []uint32) {

@@ -283,7 +283,7 @@ type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the whole region, not only of the node that is asked.
 	Region bool `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
-	// The answer need have nothing but its field rescuing.
+	// The answer need have nothing but its fields rescuing and keeping.
 	OnlyRescuing  bool `protobuf:"varint,2,opt,name=only_rescuing,json=onlyRescuing,proto3" json:"only_rescuing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -352,6 +352,8 @@ type Answer struct {
 	ReplicasBehind uint32                    `protobuf:"varint,60,opt,name=replicas_behind,json=replicasBehind,proto3" json:"replicas_behind,omitempty"`
 	// The shards of which some replica, in either region, has writes that are yet to be filed in the ledger.
 	Rescuing []uint32 `protobuf:"varint,61,rep,packed,name=rescuing,proto3" json:"rescuing,omitempty"`
+	// Those of which some node has kept files that may have such writes, and that it cannot read.
+	Keeping []uint32 `protobuf:"varint,714,rep,packed,name=keeping,proto3" json:"keeping,omitempty"`
 	// The highest failover term under which a node that was surveyed holds the lease, or zero if none does.
 	LeaseTerm uint64 `protobuf:"varint,62,opt,name=lease_term,json=leaseTerm,proto3" json:"lease_term,omitempty"`
 	// Of a read that showed all that was committed before it: an index that covers that.
@@ -482,6 +484,13 @@ func (x *Answer) GetRescuing() []uint32 {
 	return nil
 }
 
+func (x *Answer) GetKeeping() []uint32 {
+	if x != nil {
+		return x.Keeping
+	}
+	return nil
+}
+
 func (x *Answer) GetLeaseTerm() uint64 {
 	if x != nil {
 		return x.LeaseTerm
@@ -580,7 +589,7 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x04body\"E\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
-	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\xb3\x05\n" +
+	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\xce\x05\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -594,7 +603,8 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12(\n" +
 	"\x05waits\x18\xc4\x04 \x03(\v2\x11.homeport.v1.WaitR\x05waits\x12'\n" +
 	"\x0freplicas_behind\x18< \x01(\rR\x0ereplicasBehind\x12\x1a\n" +
-	"\brescuing\x18= \x03(\rR\brescuing\x12\x1d\n" +
+	"\brescuing\x18= \x03(\rR\brescuing\x12\x19\n" +
+	"\akeeping\x18\xca\x05 \x03(\rR\akeeping\x12\x1d\n" +
 	"\n" +
 	"lease_term\x18> \x01(\x04R\tleaseTerm\x12\x14\n" +
 	"\x05floor\x18\a \x01(\x04R\x05floor\x12!\n" +

@@ -45,7 +45,9 @@ type Envelope struct {
 	// Shards of which the sender has found every replica too damaged to go on. They may have no leader to say so.
 	Stuck []uint32 `protobuf:"varint,460,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
 	// Shards of which the sender has writes that are yet to be filed in the ledger. It need not lead them.
-	Rescuing      []uint32 `protobuf:"varint,461,rep,packed,name=rescuing,proto3" json:"rescuing,omitempty"`
+	Rescuing []uint32 `protobuf:"varint,461,rep,packed,name=rescuing,proto3" json:"rescuing,omitempty"`
+	// Shards of which the sender has kept files that may have writes which the ledger lacks.
+	Keeping       []uint32 `protobuf:"varint,714,rep,packed,name=keeping,proto3" json:"keeping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *Envelope) GetStuck() []uint32 {
 func (x *Envelope) GetRescuing() []uint32 {
 	if x != nil {
 		return x.Rescuing
+	}
+	return nil
+}
+
+func (x *Envelope) GetKeeping() []uint32 {
+	if x != nil {
+		return x.Keeping
 	}
 	return nil
 }
@@ -1292,7 +1301,7 @@ var File_internal_core_shard_mirror_mirrorpb_mirror_proto protoreflect.FileDescr
 
 const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x8e\x03\n" +
+	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xa9\x03\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1309,7 +1318,8 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\treferrals\x18\n" +
 	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\x12\x15\n" +
 	"\x05stuck\x18\xcc\x03 \x03(\rR\x05stuck\x12\x1b\n" +
-	"\brescuing\x18\xcd\x03 \x03(\rR\brescuing\"8\n" +
+	"\brescuing\x18\xcd\x03 \x03(\rR\brescuing\x12\x19\n" +
+	"\akeeping\x18\xca\x05 \x03(\rR\akeeping\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xcc\x04\n" +
