@@ -13,6 +13,9 @@ and [the decision](../decisions/which-directory-a-node-obeys.md) says why.
 **Cost.** A node that a restarted directory has lost track of waits until that is confirmed. While a region has neither a lease nor the link, a drain
 does not finish. The map grows by some 15 bytes for each power loss. A node that founded itself must be emptied before it is added.
 
+**An attempt that failed.** A node with replicas first took no map from a peer unless it continued its own. Nodes whose maps had forked, and whose directory was gone,
+then never agreed on a new one (seed 3000000141). A node now also takes a map that seats the directory on it.
+
 **Test.** `TestServingNodesIgnoreANewNodeThatOnceFoundedItself`, `TestRestartedNodesKeepTheirReplicasFromFormerFounders`,
 `TestANodeDoesNotLeaveADirectoryThatAnswers`.
 
