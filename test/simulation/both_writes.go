@@ -22,8 +22,10 @@ func (r *run) keptIn(region pb.Region, write *history.Call) bool {
 	return r.firstSent(write) > r.truth.disksLost[region] || !slices.ContainsFunc(r.truth.rolledBackTo[region], lacks)
 }
 
-// checkBothWrites demands that such a write is in force if both regions kept it.
+// checkBothWrites demands that such a write is in force if both regions kept it, and at least in the ledger if one did.
 func (r *run) checkBothWrites() {
+	// A trimmed write is filed from its records, and has none if it was overwritten.
+	keepsLogs := r.logRetention == time.Hour && r.logBudgetBytes != tinyBudgetBytes
 	fates := map[string]pb.Code{}
 	for _, call := range r.history.Calls {
 		if call.Final {
@@ -31,11 +33,14 @@ func (r *run) checkBothWrites() {
 		}
 	}
 	for _, call := range r.history.Calls {
+		if !call.OK() || !call.Request.GetCommit().GetBoth() {
+			continue
+		}
+		east, west := r.keptIn(pb.East, call), r.keptIn(pb.West, call)
 		fate := fates[call.Response.GetCommit().GetToken()]
-		undone := fate == pb.Code_CODE_LOST || fate == pb.Code_CODE_STRANDED
-		promised := call.OK() && call.Request.GetCommit().GetBoth()
-		if promised && undone && r.keptIn(pb.East, call) && r.keptIn(pb.West, call) {
-			r.failf("a both write ends as %v, though both regions went on from disks that had it: %v", fate, call)
+		lost, stranded := fate == pb.Code_CODE_LOST, fate == pb.Code_CODE_STRANDED
+		if (lost || stranded) && east && west || lost && (east || west) && keepsLogs {
+			r.failf("a both write ends as %v, though East kept it: %t, and West: %t: %v", fate, east, west, call)
 			return
 		}
 	}

@@ -36,7 +36,7 @@ func newClients(r *run, seed uint64) *clients {
 	c.market.Alike = r.seed%firstStockSeed >= firstAlikeSeed
 	c.market.Stock = r.seed%firstBulkSeed >= firstStockSeed
 	c.market.Bulk = r.seed%firstFeedSeed >= firstBulkSeed
-	if r.seed >= firstFeedSeed {
+	if r.seed%firstCellsSeed >= firstFeedSeed {
 		c.consumers = c.newConsumers()
 	}
 	return c

@@ -15,7 +15,7 @@ const mostReplays = 20
 // reconcile replays, without force, the open items whose records, but for stock, hold the documents that they found.
 // Only those can undo a later write unnoticed, and the buyers' few replays seldom hit on one.
 func (r *run) reconcile() {
-	if r.seed >= firstBulkSeed {
+	if r.seed%firstCellsSeed >= firstBulkSeed {
 		r.reconcileInBulk()
 		return
 	}

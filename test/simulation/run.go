@@ -48,6 +48,9 @@ const firstBulkSeed = 2 * firstStockSeed
 // The seeds from firstFeedSeed on repeat all of that, with consumers of the change feed.
 const firstFeedSeed = 2 * firstBulkSeed
 
+// The seeds from firstCellsSeed on repeat all of that, in regions of several cells. See cells.go.
+const firstCellsSeed = 2 * firstFeedSeed
+
 // kindOf returns a seed of the same kind that is below firstAlikeSeed.
 func kindOf(seed uint64) uint64 { return seed % firstAlikeSeed }
 
@@ -111,6 +114,9 @@ type run struct {
 func drawRun(seed uint64, logs slog.Handler) *run {
 	r := newRun(seed, logs, func(plan *rand.Rand) setting {
 		s := drawSetting(plan)
+		if seed >= firstCellsSeed {
+			s.addCells(rand.New(rand.NewPCG(seed, 910)))
+		}
 		kind := kindOf(seed)
 		s.damaging = kind >= firstDamagingSeed && kind < 2*firstDamagingSeed
 		if kind >= firstStorySeed && kind < endOfStorySeeds {
@@ -266,6 +272,7 @@ func (r *run) form() {
 
 // suffer runs the clients through the plan of faults, until the last has been undone.
 func (r *run) suffer() {
+	r.loadOneCell(rand.New(rand.NewPCG(r.seed, 912)))
 	r.watchLag(rand.New(rand.NewPCG(r.seed, 9)))
 	r.clients.start()
 	r.orphanReseed(rand.New(rand.NewPCG(r.seed, 21)))
@@ -275,6 +282,7 @@ func (r *run) suffer() {
 func (r *run) overlapFaults(operator temper) {
 	r.planFaults()
 	r.planChores()
+	r.planShardMoves(rand.New(rand.NewPCG(r.seed, 911)))
 	r.planRevocations(rand.New(rand.NewPCG(r.seed, 30)))
 	r.planBadLinks(rand.New(rand.NewPCG(r.seed, 2)))
 	r.planBlowsAtLeaders(rand.New(rand.NewPCG(r.seed, 3)))

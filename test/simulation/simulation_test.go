@@ -99,6 +99,16 @@ func TestSeedsWithConsumers(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithCells(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/20, 1) {
+		for _, kind := range []uint64{0, firstDamagingSeed, firstStorySeed, firstCopiesSeed} {
+			list = append(list, firstCellsSeed+kind+*from+i)
+		}
+	}
+	runAll(t, list)
+}
+
 func TestSeedsWithDeletions(t *testing.T) {
 	var list []uint64
 	for i := range max(*seeds/20, 1) {
