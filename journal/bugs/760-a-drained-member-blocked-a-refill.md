@@ -8,7 +8,7 @@ A group with no replica at all was not placed even on `vouch disks`.
 **Fix.** Members that are out of service and in no group are not awaited, if fewer than three are silent (`mayHide`). Any other such wait is listed as `voters_missing`,
 so `homeport recover` ends it. For a group with no replica, the word counts the nodes of its placement.
 
-**Not chosen.** To await no drained member at all. A directory on old disks may have forgotten that three were put back to work (`TestAForgottenMoveDoesNotFormTheShardAgain`).
+**Not chosen.** To await no drained member at all. A directory on old disks may have forgotten that three were put back to work, and hold a whole shard.
 
 **Cost.** If it has forgotten that of one or two, and a shard's other disks are old or empty too, the shard goes on without them and lists a possible loss. Their writes reach the ledger when they return.
 

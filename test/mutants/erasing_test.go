@@ -30,7 +30,7 @@ var erasingMutants = []mutant{
 	{
 		"erasing: await no drained member, however many are silent",
 		[]edit{{"region/directory/census.go", "len(silent) >= placement.Replicas", "false"}},
-		catcher{"internal/core/region/directory", "TestAForgottenMoveDoesNotFormTheShardAgain"},
+		catcher{"test/stories/olddisks", "TestTheWaitForADrainedCellIsListedAndRecoverEndsIt"},
 	},
 	{
 		"erasing: call the ledger complete beside kept files",

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	. "tidewell.dev/homeport/test/stories"
@@ -59,6 +60,15 @@ func TestServingNodesIgnoreANewNodeThatOnceFoundedItself(t *testing.T) {
 			Equal(c, "the number of replicas", replicasOn(c.Nodes[East]), held)
 			Equal(c, "that the write is in force", c.InForce(West, "acme", "y"), true)
 			Equal(c, "the number of losses", len(c.Losses(East)), 0)
+
+			var misled bool
+			c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+				e := &mirrorpb.Envelope{}
+				probe := topic == machine.TopicMirrorBeat && e.UnmarshalVT(body) == nil && e.Probe
+				misled = misled || probe && from.Site == machine.West && to == added.Peer
+			}
+			c.Run(10 * time.Second)
+			Equal(c, "that West looks for East's shards on the new node", misled, false)
 		})
 	}
 }
