@@ -1198,9 +1198,8 @@ type DeletionStep struct {
 	StrandedWrites uint64                 `protobuf:"varint,4,opt,name=stranded_writes,json=strandedWrites,proto3" json:"stranded_writes,omitempty"`
 	// Names the client's request, if that has an idempotency key.
 	Request uint64 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`
-	// Why the answer need not wait for the other region. The shard's leader sets them.
-	LinkCut      bool `protobuf:"varint,6,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
-	OtherDeposed bool `protobuf:"varint,7,opt,name=other_deposed,json=otherDeposed,proto3" json:"other_deposed,omitempty"`
+	// The answer may not need to wait for the other region. The shard's leader sets it.
+	LinkCut bool `protobuf:"varint,6,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
 	// As in Tenant. Release 0.2.0 gave none.
 	FirstEpoch    uint64 `protobuf:"varint,8,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1275,13 +1274,6 @@ func (x *DeletionStep) GetRequest() uint64 {
 func (x *DeletionStep) GetLinkCut() bool {
 	if x != nil {
 		return x.LinkCut
-	}
-	return false
-}
-
-func (x *DeletionStep) GetOtherDeposed() bool {
-	if x != nil {
-		return x.OtherDeposed
 	}
 	return false
 }
@@ -5085,7 +5077,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"superseded\"V\n" +
 	"\x13DeleteTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"\x9a\x02\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"\xfb\x01\n" +
 	"\fDeletionStep\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x122\n" +
 	"\n" +
@@ -5093,10 +5085,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\bcreation\x18\x03 \x01(\x06R\bcreation\x12'\n" +
 	"\x0fstranded_writes\x18\x04 \x01(\x04R\x0estrandedWrites\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x19\n" +
-	"\blink_cut\x18\x06 \x01(\bR\alinkCut\x12#\n" +
-	"\rother_deposed\x18\a \x01(\bR\fotherDeposed\x12\x1f\n" +
+	"\blink_cut\x18\x06 \x01(\bR\alinkCut\x12\x1f\n" +
 	"\vfirst_epoch\x18\b \x01(\x04R\n" +
-	"firstEpoch\"\x8d\x01\n" +
+	"firstEpochJ\x04\b\a\x10\b\"\x8d\x01\n" +
 	"\rDeletionQuery\x12-\n" +
 	"\x04step\x18\x01 \x01(\v2\x19.homeport.v1.DeletionStepR\x04step\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x127\n" +

@@ -345,7 +345,6 @@ func (m *DeletionStep) CloneVT() *DeletionStep {
 	r.StrandedWrites = m.StrandedWrites
 	r.Request = m.Request
 	r.LinkCut = m.LinkCut
-	r.OtherDeposed = m.OtherDeposed
 	r.FirstEpoch = m.FirstEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2513,16 +2512,6 @@ func (m *DeletionStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpoch))
 		i--
 		dAtA[i] = 0x40
-	}
-	if m.OtherDeposed {
-		i--
-		if m.OtherDeposed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.LinkCut {
 		i--
@@ -6277,9 +6266,6 @@ func (m *DeletionStep) SizeVT() (n int) {
 		n += 9
 	}
 	if m.LinkCut {
-		n += 2
-	}
-	if m.OtherDeposed {
 		n += 2
 	}
 	if m.FirstEpoch != 0 {
@@ -10172,26 +10158,6 @@ func (m *DeletionStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LinkCut = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OtherDeposed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OtherDeposed = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
@@ -20850,26 +20816,6 @@ func (m *DeletionStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LinkCut = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OtherDeposed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OtherDeposed = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)

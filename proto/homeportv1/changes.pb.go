@@ -370,7 +370,9 @@ type ShardChangesRequest struct {
 	// A walk may begin or go on.
 	MayWalk bool `protobuf:"varint,9,opt,name=may_walk,json=mayWalk,proto3" json:"may_walk,omitempty"`
 	// The consumer will not wait, so only the leader should say that there is nothing.
-	Impatient     bool `protobuf:"varint,10,opt,name=impatient,proto3" json:"impatient,omitempty"`
+	Impatient bool `protobuf:"varint,10,opt,name=impatient,proto3" json:"impatient,omitempty"`
+	// The region that was taken over and is not yet reinstated, if any.
+	Deposed       Region `protobuf:"varint,11,opt,name=deposed,proto3,enum=homeport.v1.Region" json:"deposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +475,13 @@ func (x *ShardChangesRequest) GetImpatient() bool {
 		return x.Impatient
 	}
 	return false
+}
+
+func (x *ShardChangesRequest) GetDeposed() Region {
+	if x != nil {
+		return x.Deposed
+	}
+	return Region_REGION_UNSPECIFIED
 }
 
 type ShardChanges struct {
@@ -837,7 +846,7 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12!\n" +
-	"\x03ops\x18\x06 \x03(\v2\x0f.homeport.v1.OpR\x03ops\"\xaa\x02\n" +
+	"\x03ops\x18\x06 \x03(\v2\x0f.homeport.v1.OpR\x03ops\"\xd9\x02\n" +
 	"\x13ShardChangesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x05place\x18\x02 \x01(\v2\x16.homeport.v1.FeedPlaceR\x05place\x12\x16\n" +
@@ -851,7 +860,8 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"\x05first\x18\b \x01(\bR\x05first\x12\x19\n" +
 	"\bmay_walk\x18\t \x01(\bR\amayWalk\x12\x1c\n" +
 	"\timpatient\x18\n" +
-	" \x01(\bR\timpatient\"\xc0\x01\n" +
+	" \x01(\bR\timpatient\x12-\n" +
+	"\adeposed\x18\v \x01(\x0e2\x13.homeport.v1.RegionR\adeposed\"\xc0\x01\n" +
 	"\fShardChanges\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.ChangeR\x05items\x12,\n" +
 	"\x05place\x18\x02 \x01(\v2\x16.homeport.v1.FeedPlaceR\x05place\x12\x14\n" +
@@ -912,23 +922,25 @@ var file_proto_homeportv1_changes_proto_goTypes = []any{
 	(*LogOffsets)(nil),          // 7: homeport.v1.LogOffsets
 	(*FeedWalk)(nil),            // 8: homeport.v1.FeedWalk
 	(*Op)(nil),                  // 9: homeport.v1.Op
+	(Region)(0),                 // 10: homeport.v1.Region
 }
 var file_proto_homeportv1_changes_proto_depIdxs = []int32{
 	3,  // 0: homeport.v1.ChangesResponse.items:type_name -> homeport.v1.Change
 	9,  // 1: homeport.v1.Change.ops:type_name -> homeport.v1.Op
 	6,  // 2: homeport.v1.ShardChangesRequest.place:type_name -> homeport.v1.FeedPlace
-	3,  // 3: homeport.v1.ShardChanges.items:type_name -> homeport.v1.Change
-	6,  // 4: homeport.v1.ShardChanges.place:type_name -> homeport.v1.FeedPlace
-	0,  // 5: homeport.v1.ShardChanges.stop:type_name -> homeport.v1.FeedStop
-	7,  // 6: homeport.v1.FeedPlace.at:type_name -> homeport.v1.LogOffsets
-	7,  // 7: homeport.v1.FeedPlace.relies_on:type_name -> homeport.v1.LogOffsets
-	8,  // 8: homeport.v1.FeedPlace.walk:type_name -> homeport.v1.FeedWalk
-	7,  // 9: homeport.v1.FeedWalk.since:type_name -> homeport.v1.LogOffsets
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 3: homeport.v1.ShardChangesRequest.deposed:type_name -> homeport.v1.Region
+	3,  // 4: homeport.v1.ShardChanges.items:type_name -> homeport.v1.Change
+	6,  // 5: homeport.v1.ShardChanges.place:type_name -> homeport.v1.FeedPlace
+	0,  // 6: homeport.v1.ShardChanges.stop:type_name -> homeport.v1.FeedStop
+	7,  // 7: homeport.v1.FeedPlace.at:type_name -> homeport.v1.LogOffsets
+	7,  // 8: homeport.v1.FeedPlace.relies_on:type_name -> homeport.v1.LogOffsets
+	8,  // 9: homeport.v1.FeedPlace.walk:type_name -> homeport.v1.FeedWalk
+	7,  // 10: homeport.v1.FeedWalk.since:type_name -> homeport.v1.LogOffsets
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_changes_proto_init() }

@@ -114,6 +114,7 @@ func (m *ShardChangesRequest) CloneVT() *ShardChangesRequest {
 	r.First = m.First
 	r.MayWalk = m.MayWalk
 	r.Impatient = m.Impatient
+	r.Deposed = m.Deposed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -483,6 +484,11 @@ func (m *ShardChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Deposed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Deposed))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Impatient {
 		i--
@@ -1008,6 +1014,9 @@ func (m *ShardChangesRequest) SizeVT() (n int) {
 	}
 	if m.Impatient {
 		n += 2
+	}
+	if m.Deposed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Deposed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1989,6 +1998,25 @@ func (m *ShardChangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Impatient = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deposed", wireType)
+			}
+			m.Deposed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Deposed |= Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3657,6 +3685,25 @@ func (m *ShardChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Impatient = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deposed", wireType)
+			}
+			m.Deposed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Deposed |= Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,7 +19,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: show records that have not crossed the link",
-		[]edit{{"shard/feed_walk.go", "min(f.place.At.Of(origin), f.view.safeThrough(origin))", "f.place.At.Of(origin)"}},
+		[]edit{{"shard/feed_walk.go", "min(f.place.At.Of(origin), f.safeThrough(origin))", "f.place.At.Of(origin)"}},
 		feedThroughACut,
 	},
 	{
@@ -84,13 +84,38 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: let a reset keep a consumer from the logs",
-		[]edit{{"frontdoor/router/feed_page.go", " || slices.ContainsFunc(p.cursor.places, (*pb.FeedPlace).GetBacklog)", ""}},
+		[]edit{{"frontdoor/router/feed_page.go", " || slices.ContainsFunc(p.cursor.places, hasBacklog)", ""}},
 		feedStory("TestALongResetDoesNotLetTheLogsOfAnotherShardOutrunItsConsumer"),
 	},
 	{
 		"feed: give only the first operation of a write",
 		[]edit{{"shard/feed_logs.go", "Ops: e.Ops}", "Ops: e.Ops[:min(len(e.Ops), 1)]}"}},
 		catcher{"test/simulation", "TestSeedsWithConsumers"},
+	},
+	{
+		"feed: reinstate a region that lacks what was shown in its outage",
+		[]edit{{"shard/mirror/stream.go", " && s.outageDelivered()", ""}},
+		feedStory("TestARegionIsReinstatedOnlyWithAllThatTheFeedHasShown"),
+	},
+	{
+		"feed: show what a region that is not deposed lacks",
+		[]edit{{"shard/ownership/shard_state.go", "deposed == a.Region.Other() && ", ""}},
+		feedStory("TestTheFeedWaitsWhileAShardOfAServingRegionIsReseeded"),
+	},
+	{
+		"feed: answer a quota at once, though the reinstatement will not wait for it",
+		[]edit{{"shard/ownership/shard_state.go", "a.Region.Other() && a.ForkOpen()", "a.Region.Other()"}},
+		feedStory("TestAQuotaOrADeletionWaitsForARegionThatHasRejoined"),
+	},
+	{
+		"feed: let a stale place wait for its own backlog",
+		[]edit{{"frontdoor/router/feed_page.go", "place.Backlog && !place.AwaitsWalk()", "place.Backlog"}},
+		feedStory("TestAConsumerGoesOnIfOneLogFillsItsPageAndTheOtherIsTrimmed"),
+	},
+	{
+		"feed: wait for a deposed region that has died again",
+		[]edit{{"region/failover/takeover.go", "if standing.Elected && l.leftAgain", "if false && l.leftAgain"}},
+		feedStory("TestTheFeedGoesOnIfTheDeposedRegionDiesAgainAfterItsRejoin"),
 	},
 }
 

@@ -77,7 +77,7 @@ func (rs *resolver) orderDeletion(c *change, order *pb.DeletionStep) Result {
 func (c *change) awaitedBy(order *pb.DeletionStep) uint64 {
 	p, t := findPurge(c.state, order.GetTenant()), c.current(order.GetTenant())
 	holdsName := t.Deleted && t.Owner == c.here // Its purge will follow the request in the outbox.
-	if p == nil || order.GetOtherDeposed() || order.GetLinkCut() && holdsName {
+	if p == nil || order.GetLinkCut() && holdsName {
 		return 0
 	}
 	return p.Awaits

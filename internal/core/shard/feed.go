@@ -121,8 +121,9 @@ func (f *feeding) fateOfPlace() ownership.Fate {
 }
 
 // safeThrough returns the offset up to which no failover can strand a log's entries.
-func (v *view) safeThrough(origin pb.Region) uint64 {
-	if origin != v.Region || v.ForkOpen() {
+func (f *feeding) safeThrough(origin pb.Region) uint64 {
+	v := f.view
+	if origin != v.Region || v.Alone(f.q.Deposed) {
 		return v.Log(origin).End
 	}
 	return min(v.delivered, v.Outbox.End)

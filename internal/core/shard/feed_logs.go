@@ -43,7 +43,7 @@ func (f *feeding) skipQuietLogs() bool {
 		return false
 	}
 	for _, origin := range bothLogs {
-		f.place.At.Raise(origin, lastInForce(f.view.Log(origin), f.view.safeThrough(origin)))
+		f.place.At.Raise(origin, lastInForce(f.view.Log(origin), f.safeThrough(origin)))
 	}
 	return true
 }
@@ -85,7 +85,7 @@ func (f *feeding) outrun(origin pb.Region) bool {
 func (f *feeding) followLog(origin pb.Region) (waits bool) {
 	for f.Err == nil {
 		first, last := f.nextIn(origin)
-		last = min(last, f.view.safeThrough(origin))
+		last = min(last, f.safeThrough(origin))
 		switch {
 		case first > f.view.Log(origin).End:
 			return false
@@ -174,7 +174,7 @@ func changeOf(e *shardpb.Entry) *pb.Change {
 // would lack that write. So it waits until none can, and gets a reset if one does all the same.
 func (f *feeding) passDeleted(tenant string) bool {
 	d := f.DeletionOf(tenant)
-	if d == nil || d.Offset > f.view.safeThrough(d.Origin) {
+	if d == nil || d.Offset > f.safeThrough(d.Origin) {
 		return f.stop(pb.FeedStop_FEED_STOP_CROSSING)
 	}
 	f.relyOn(d.Origin, d.Offset)

@@ -174,7 +174,7 @@ func (f *feeding) visit(name string) bool {
 
 // reached reports whether the place has passed an entry, and that may be shown.
 func (f *feeding) reached(origin pb.Region, offset uint64) bool {
-	return offset <= min(f.place.At.Of(origin), f.view.safeThrough(origin))
+	return offset <= min(f.place.At.Of(origin), f.safeThrough(origin))
 }
 
 // reset gives the next page of the walk's tenant, and reports whether that was the last.

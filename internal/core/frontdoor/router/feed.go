@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -24,6 +25,7 @@ const (
 type feed struct {
 	m      machine.Machine
 	region pb.Region
+	lease  lease.Holder
 
 	local      *localReplicas
 	jobs       *dispatcher

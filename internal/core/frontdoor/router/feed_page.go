@@ -122,9 +122,12 @@ func (p *feedPage) needsAllRoom(turn feedTurn) bool {
 
 func resets(place *pb.FeedPlace) bool { return place.Walk != nil || place.AwaitsWalk() }
 
+// hasBacklog is false for a place that awaits a walk, since only that walk could end its backlog.
+func hasBacklog(place *pb.FeedPlace) bool { return place.Backlog && !place.AwaitsWalk() }
+
 // mayWalk has walks wait while any log has a backlog. Records can wait, and a log is trimmed.
 func (p *feedPage) mayWalk(place *pb.FeedPlace) bool {
-	if !resets(place) && !place.Undone || slices.ContainsFunc(p.cursor.places, (*pb.FeedPlace).GetBacklog) {
+	if !resets(place) && !place.Undone || slices.ContainsFunc(p.cursor.places, hasBacklog) {
 		return false
 	}
 	walks := 0
@@ -152,6 +155,7 @@ func (p *feedPage) askNext() {
 		Items: uint32(share.items), Bytes: uint32(share.bytes),
 		First: p.alone && len(p.items) == 0, MayWalk: p.mayWalk(p.cursor.places[turn.place]),
 		Impatient: p.wait() < feedGap && len(p.items) == 0,
+		Deposed:   p.lease.Standing().Deposed,
 	}
 	// A refusal may come at once, and must not end the round under its caller.
 	answered := func(response *pb.Response) { p.m.Post(func() { p.take(q, response) }) }

@@ -168,7 +168,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 
 	r.gatherer = gatherer{lease: r.Lease, local: &r.local, fence: &r.fence, jobs: &r.jobs, surveys: &r.surveys}
 	r.feed = feed{
-		m: m, region: r.region,
+		m: m, region: r.region, lease: r.Lease,
 		local: &r.local, jobs: &r.jobs, remoteView: &r.remoteView,
 		rounds:    feedRounds{m: m, lines: map[quota.Account]*roundLine{}},
 		nextNudge: map[uint32]machine.Instant{}, spareBytes: passedBytes,

@@ -256,7 +256,7 @@ func (w *writer) command(j *job) *shardpb.Command {
 	case *pb.Request_SetQuota:
 		// A takeover must not undo a quota that was acknowledged. But a cut is when a runaway tenant fills the disks
 		// soonest, so the change is then made all the same, and a takeover that undoes it says so in its report.
-		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !otherDeposed && !cut}
+		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !cut}
 		return &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: change}}
 	case *pb.Request_Resolve:
 		// A region that took over without the discard would find the item open, and could replay it. Even a deposed one may yet take over.
@@ -266,7 +266,7 @@ func (w *writer) command(j *job) *shardpb.Command {
 		return w.replayStep(j)
 	case *pb.Request_DeletionStep:
 		step := body.DeletionStep.CloneVT()
-		step.LinkCut, step.OtherDeposed = cut, otherDeposed
+		step.LinkCut = cut
 		return &shardpb.Command{Body: &shardpb.Command_Condemn{Condemn: step}}
 	case *pb.Request_ClearLosses:
 		return &shardpb.Command{Body: &shardpb.Command_ClearLosses{ClearLosses: &shardpb.ClearLosses{Ids: body.ClearLosses.GetIds(), Actor: j.Actor}}}
@@ -288,7 +288,7 @@ func (w *writer) applied(j *job, s *shard.Shard, result shard.Result) {
 		// It was not applied here, or not yet: the shard has another leader.
 		j.out, j.uncertain = false, j.uncertain || e.OutcomeUnknown
 		w.jobs.later(j, e)
-	case result.Offset != 0 && (j.GetRequest().GetCommit() == nil || j.GetRequest().GetCommit().Both):
+	case result.Offset != 0 && w.awaitsDelivery(j.GetRequest(), s):
 		by := w.m.Now().Add(limits.WriteWait + limits.TimeForSize(j.size))
 		answer := func(confirmed bool) {
 			if confirmed {
@@ -307,5 +307,17 @@ func (w *writer) applied(j *job, s *shard.Shard, result shard.Result) {
 		})
 	default:
 		w.acknowledge(j, s, result)
+	}
+}
+
+// awaitsDelivery reports whether a request that has been applied is answered only once the other region has it.
+func (w *writer) awaitsDelivery(request *pb.Request, s *shard.Shard) bool {
+	switch body := request.GetBody().(type) {
+	case *pb.Request_Commit:
+		return body.Commit.Both
+	case *pb.Request_SetQuota, *pb.Request_DeletionStep:
+		return !s.ShardState().Alone(w.lease.Standing().Deposed)
+	default:
+		return true
 	}
 }

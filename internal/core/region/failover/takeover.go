@@ -72,6 +72,7 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 			standing := l.lease.Standing()
 			if l.gaveTenantsBack(standing, shards) ||
 				word != lease.NoWord && l.mayHaveForgottenItsWrites(standing, shards) ||
+				word != lease.NoWord && l.leftAgain(standing, shards) ||
 				l.vouchIsSpent(standing, word, shards) {
 				l.lease.Miscounted(standing.Term)
 			}
@@ -115,6 +116,14 @@ func (l *leadership) vouchIsSpent(standing lease.Standing, word lease.Word, shar
 		slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
 			return s != nil && ownership.TermOf(s.GetTerm(), s.GetRuler()) < ownership.TermOf(standing.Term, l.region)
 		})
+}
+
+// leftAgain reports whether the deposed region has fallen silent after some shard had rejoined. Until a new term opens
+// that shard's fork again, its change feed and its deletions wait for the region, and it cannot abandon its log.
+func (l *leadership) leftAgain(standing lease.Standing, shards []*pb.ShardStatus) bool {
+	rejoined := func(s *pb.ShardStatus) bool { return s.GetTerm() == standing.Term && s.GetStrandedComplete() }
+	silent := !standing.RemoteDirectoryUp && !slices.ContainsFunc(shards, (*pb.ShardStatus).GetLinked)
+	return standing.Deposed == l.region.Other() && silent && slices.ContainsFunc(shards, rejoined)
 }
 
 // ordered answers an operator's order. If the region ruled already, it is with that takeover.
@@ -186,6 +195,11 @@ func (l *leadership) watchTakeover() {
 		if rules && slices.ContainsFunc(shards, outranks) {
 			l.lease.Outranked(standing.Term)
 			return
+		}
+		// The vote rules out a rival, which a new term would outrank. A shard that waits needs an operator's order.
+		waits := func(s *pb.ShardStatus) bool { return s != nil && s.GetState() != "serving" }
+		if standing.Elected && l.leftAgain(standing, shards) && !slices.ContainsFunc(shards, waits) {
+			l.lease.Outranked(standing.Term)
 		}
 		if rules {
 			l.reinstate(standing, shards)

@@ -42,6 +42,7 @@ type stream struct {
 	// recording says that a proposal to record its restart is out.
 	recording bool
 	roundTrip roundTrip
+	outageEnd *outageEnd // nil until it is known
 
 	sender
 	receiver
@@ -113,8 +114,7 @@ func (s *stream) flowing() bool {
 
 // settled reports whether nothing is left to do about the last takeover, on either side.
 func (s *stream) settled() bool {
-	a := s.shard.ShardState()
-	return s.flowing() && a.Writable() && !a.ForkOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term && s.lossesShared() &&
+	return s.rejoined() && s.outageDelivered() && s.shard.ShardState().Writable() && s.lossesShared() &&
 		s.shard.State().MatchFrom == nil && !s.shard.HandoversPending() && s.epochsRaised() && s.grant().Served
 }
 
@@ -133,6 +133,7 @@ func (s *stream) applied(appended [][]byte) {
 	if now := postureOf(a); now != s.posture {
 		s.m.Log().Info("shard changed", "shard", s.shard.ID, "term", ownership.Term(a.Term), "phase", a.Phase, "waiting", a.Waiting, "cut", a.ForkOffset)
 		s.posture, s.agreed = now, false
+		s.outageEnd = nil
 		s.drop()
 		s.greet()
 		if !s.grant().Served {
@@ -198,6 +199,7 @@ func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 		if b.OutboxEnd > s.peerShardEnd || int64(sent.theirs) == s.peer.newest {
 			s.peerShardEnd = b.OutboxEnd
 		}
+		s.noteOutageEnd()
 		if b.LedAt != 0 {
 			probe := sent.decode(&mirrorpb.LagProbe{Incarnation: b.OutboxIncarnation, End: b.OutboxEnd, At: b.LedAt})
 			s.lagProbes.receive(probe)
