@@ -35,9 +35,10 @@ With an admin's token, --all or --tenant alone has the servers do the work, and 
 
 func strandedDiscardCommand() *cobra.Command {
 	return resolveCommand(&cobra.Command{
-		Use:     "discard [ID...]",
-		Short:   "Close stranded writes without making them",
-		Long:    "The ledger keeps a discarded write and its documents, but it can no longer be replayed.\nAny retry or replay of it that was stranded in its turn is discarded with it.",
+		Use:   "discard [ID...]",
+		Short: "Close stranded writes without making them",
+		Long: `A discarded write can no longer be replayed. The ledger keeps it, and its documents for at least a day.
+Any retry or replay of it that was stranded in its turn is discarded with it.`,
 		Example: "  homeport stranded discard ID\n  homeport stranded discard --tenant acme --prefix cart-",
 	}, func() (reconcile.Action, string) {
 		return reconcile.Discard, "discard %s, for good"

@@ -11,8 +11,9 @@ func tenantDeleteCommand() *cobra.Command {
 		Use:   "delete NAME",
 		Short: "Delete a tenant for good, with its records and its stranded writes",
 		Long: `It waits until neither region has the tenant, and so for a region that is away. The name can then be
-used again, and the old tenant's tokens and credentials do not work for the new one. Within an hour no node's files hold
-the documents, and "homeport operations" says purged. Backups keep them.`,
+used again, and the old tenant's tokens and credentials do not work for the new one. Once no node's files hold the
+documents, "homeport operations" says purged. That takes up to an hour, or until a member that is down returns. Backups
+keep the documents.`,
 		Example:           "  homeport tenant delete acme",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeTenant,

@@ -684,7 +684,7 @@ type CreateTenantRequest struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Home   Region                 `protobuf:"varint,2,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
 	// If the tenant is new, its first epoch is above this one. A restore uses it, so that no epoch
-	// that clients knew in the old cluster is valid in the new. It may be at most 2^63.
+	// that clients knew in the old cluster is valid in the new. It may be at most 2^62.
 	AfterEpoch uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	// If a takeover undoes the creation, only a repeat with the same key and home gives the same tenant again.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`

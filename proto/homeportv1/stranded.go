@@ -43,7 +43,8 @@ func (c StrandedConflict) Explain(record string) string {
 	case c == StrandedConflict_STRANDED_CONFLICT_WRITTEN:
 		return fmt.Sprintf("record %q has been written since, so it is no longer what this write found", record) + choice
 	case c == StrandedConflict_STRANDED_CONFLICT_TENANT:
-		return "its tenant's creation was stranded, and a tenant that has the name now may be another; look at it, then discard this or force the creation"
+		return "it may be of another tenant than the one that has the name now; look at it, then discard it, " +
+			"or force its tenant's creation if the ledger has that, and else this write"
 	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER && record == "":
 		return "its tenant's creation was stranded too; replay that first, which GET /v1/stranded?kind=creation lists"
 	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER:

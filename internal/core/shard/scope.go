@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -33,6 +34,12 @@ func outOfScope(scope *pb.TenantScope, name string, tenant *keyspace.Row) *pb.Er
 	}
 	return pb.Errorf(pb.Code_CODE_FORBIDDEN,
 		"this token was made for an earlier tenant named %q, which was deleted or undone; ask an admin for a new one", name)
+}
+
+// OutOfScope is the same for a tenant that Owner has just found in the cache.
+func (s *Shard) OutOfScope(scope *pb.TenantScope, name string) *pb.Error {
+	_, tenant := s.tenants.Load().cached(name)
+	return outOfScope(scope, name, cmp.Or(tenant, absent))
 }
 
 // foreignItems returns a test for the items of a tenant's ledger that a token may not see: those of another tenant's

@@ -81,3 +81,16 @@ func TestAStrandedDeletionSparesATenantThatWasCreatedAgainUnderTheSameKey(t *tes
 		})
 	}
 }
+
+func TestTheOtherRegionTellsAnOldTokenNothingOfTheNextTenant(t *testing.T) {
+	c := withAcme(t)
+	asFirst := c.TokenOf(East, "holder", "acme")
+	deleteAcme(c, East)
+	createSuccessor(c)
+	write := Put("acme", "a", "1", "")
+	write.GetCommit().Epoch = 1
+	c.Expect(pb.Code_CODE_FORBIDDEN, West, asFirst(write))
+	c.Cut()
+	c.Run(5 * time.Second)
+	c.Expect(pb.Code_CODE_FORBIDDEN, West, asFirst(Put("acme", "a", "1", "")))
+}

@@ -103,7 +103,11 @@ func (w *writer) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
 	request, other := j.GetRequest(), w.region.Other()
 	commit, linked := request.GetCommit(), w.mirror.Linked(s.ID)
 	stale := commit.GetEpoch() != 0 && commit.GetEpoch() < epoch
+	tenant, _ := tenantOf(request)
+	foreign := s.OutOfScope(request.GetScope(), tenant)
 	switch {
+	case foreign != nil:
+		w.jobs.refuse(j, foreign)
 	case (stale || !linked) && !looked && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
 		w.lookForRepeat(j, s, epoch)
 	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
