@@ -46,7 +46,9 @@ func (t *tenant) mayBeExcluded(item *pb.StrandedWrite) bool {
 }
 
 // checkResolves requires a commit that survived to have closed the writes that it resolves, and none of those to survive too.
+// Nor may two commits take the place of one write, through the items of its retries and replays.
 func (t *tenant) checkResolves() {
+	displacedBy := map[*intent]*write{}
 	for _, in := range t.intents {
 		commit := in.survivor()
 		if commit == nil {
@@ -56,7 +58,15 @@ func (t *tenant) checkResolves() {
 			if item.State != pb.StrandedState_STRANDED_STATE_SUPERSEDED {
 				t.violate(ruleResolution, "a commit is in force, and a write that it resolves is not superseded", commit, item)
 			}
-			if w := t.tokens[item.Token]; w != nil && w.intent != nil && w.intent.survivor() != nil {
+			w := t.tokens[item.Token]
+			if w == nil || w.intent == nil {
+				continue
+			}
+			if other := displacedBy[w.intent]; other != nil && other != commit {
+				t.violate(ruleOnce, "two commits are in force in place of one write", other, commit, item)
+			}
+			displacedBy[w.intent] = commit
+			if w.intent.survivor() != nil {
 				t.violate(ruleOnce, "a commit is in force, and so is a write that it resolves", commit, w.intent.survivor())
 			}
 		}

@@ -392,6 +392,9 @@ var violations = []struct {
 	{ruleOneWriter, "a copy of west gives out a seq that west gave out", func(s *story) {
 		s.repeatsSeq()
 	}},
+	{ruleOneWriter, "west gives a seq out twice within a lease, and loses no disk", func(s *story) {
+		s.commit(pb.West, "again", put("c", "5"), acknowledged(2, 4)).Response.GetCommit().Token = "another"
+	}},
 	{ruleOneWriter, "west repeats a seq on old disks, with no word", func(s *story) {
 		s.fault(OldDisks, "west")
 		s.repeatsSeq()

@@ -105,7 +105,7 @@ const longestLease = 5 * time.Second
 // checkSlotsUsedOnce finds two writers under one epoch, such as a region and a copy of it. Lost disks do not excuse
 // that: whoever may have forgotten a write must go on under another epoch.
 //
-// Two writes within a lease of each other may share a slot:
+// Two writes within a lease of each other may share a slot, if their region then loses disks:
 //
 //  1. A leader is cut off, and appends a write. Its successor gives that seq to another, and acknowledges it.
 //  2. The successor's disks are lost. The first leader cannot tell whether its write was acknowledged, so it keeps it.
@@ -117,7 +117,8 @@ func (t *tenant) checkSlotsUsedOnce() {
 		case ack == nil || t.mayBeOfUndoneCreation(w):
 		case rival == nil:
 			users[w.slot] = w
-		case max(w.sent-rival.firstAck().End, rival.sent-ack.End) <= longestLease:
+		case max(w.sent-rival.firstAck().End, rival.sent-ack.End) <= longestLease &&
+			t.disksLostIn(writerOf(w.epoch), min(rival.sent, w.sent)):
 		case t.vouchedForOldDisks(writerOf(w.epoch), min(rival.sent, w.sent), max(rival.firstAck().End, ack.End)):
 		case t.during(FalseWord, min(rival.sent, w.sent), max(rival.firstAck().End, ack.End)) == nil:
 			t.violate(ruleOneWriter, "two writes were acknowledged with one epoch and seq", rival.firstAck(), ack)
