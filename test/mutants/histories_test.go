@@ -1,14 +1,24 @@
 package mutants
 
 // successionUnheeded takes away the other guard against a vouch that an earlier history has used.
-var successionUnheeded = edit{"shard/mirror/grant.go", "max(k.opened, g.SucceededAt)", "max(k.opened, 0)"}
+var successionUnheeded = edit{"region/lease/grant.go", "given.GetVouchSpent()", "false"}
 
 // historyMutants mistake which history a word or a log belongs to.
 var historyMutants = []mutant{
 	{
 		"histories: let an election void a vouch",
-		[]edit{{"shard/mirror/upkeep.go", "k.wentOn = !a.Waiting", "k.wentOn = true"}},
+		[]edit{{"shard/mirror/upkeep.go", "k.opened = max(k.opened, restarted)", "k.intactSince = now"}},
 		catcher{"test/stories/olddisks", "TestAVouchOutlastsAnElection"},
+	},
+	{
+		"histories: let a second Restart of one start spend a vouch",
+		[]edit{{"region/lease/vouch.go", "return page.GetSpentVouches()", "return vouches"}},
+		catcher{"test/stories/olddisks", "TestAVouchOutlastsAStallInTheFirstElection"},
+	},
+	{
+		"histories: date a vouch only by its age",
+		[]edit{{"region/lease/grantor.go", "g.dateOfVouch(asked)", "0"}},
+		catcher{"test/stories/olddisks", "TestAVouchHoldsForNodesThatHearOfItLate"},
 	},
 	{
 		"histories: lead between two Restarts",

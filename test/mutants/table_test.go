@@ -270,7 +270,7 @@ var mutants = []mutant{
 	},
 	{
 		"serve from old disks because the region is the survivor",
-		[]edit{{"region/failover/decide.go", "return f.PeerSilent && f.Standing.Vouched &&", "return f.peerGone() && f.Standing.OldLeaseExpired || f.PeerSilent && f.Standing.Vouched &&"}},
+		[]edit{{"region/failover/decide.go", "return f.PeerSilent && f.Vouched", "return f.peerGone() && f.Standing.OldLeaseExpired || f.PeerSilent && f.Vouched"}},
 		catcher{"test/stories/requests", "TestASurvivorOnOldDisksServesNothingHoweverBrieflyItWasAway"},
 	},
 	{
@@ -541,7 +541,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a replica that stayed up use an earlier vouch",
-		[]edit{successionUnheeded, {"shard/mirror/upkeep.go", "k.opened = now", "_ = now"}},
+		[]edit{successionUnheeded, {"shard/mirror/upkeep.go", "k.shard.ShardState(), now", "k.shard.ShardState(), 0*now"}},
 		catcher{"test/stories/olddisks", "TestAnEarlierVouchDoesNotCoverAShardThatGoesOnFromAStaleReplica"},
 	},
 	{
@@ -1232,7 +1232,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a vouch cover disks that came after it",
-		[]edit{{"region/failover/decide.go", " && f.Standing.VouchedAt > f.Opened", ""}},
+		[]edit{successionUnheeded, {"shard/mirror/words.go", " && standing.VouchedAt > s.lagProbes.intactSince", ""}},
 		catcher{"test/stories/olddisks", "TestAVouchDoesNotCoverAShardThatLosesPowerLater"},
 	},
 	{
@@ -1322,7 +1322,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a shard on unproved disks go on because its peer shard's nodes are up and it has no leader",
-		[]edit{{"shard/mirror/upkeep.go", "switch failover.Decide(", "if standing.LinkUp && s.m.Now().Sub(s.began) > time.Minute {\nstanding.Vouched, standing.VouchedAt = true, s.m.Now()\n}\nswitch failover.Decide("}},
+		[]edit{{"shard/mirror/upkeep.go", "switch failover.Decide(", "if standing.LinkUp && s.m.Now().Sub(s.began) > time.Minute {\nstanding.Vouched, standing.VouchedAt = true, s.m.Now()\ns.grant().VouchSpent = false\n}\nswitch failover.Decide("}},
 		catcher{"test/stories/olddisks", "TestWestWaitsForTheMachineThatMayHaveItsLastWrites"},
 	},
 	{

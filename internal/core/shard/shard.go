@@ -181,6 +181,9 @@ func (s *Shard) LedAt() machine.Instant { return s.group.LedAt() }
 // VotersMetAt returns an instant since which no other voter is known to have restarted.
 func (s *Shard) VotersMetAt() machine.Instant { return s.group.VotersMetAt() }
 
+// Processes returns a digest of the voters' boot IDs.
+func (s *Shard) Processes() uint64 { return s.group.Processes() }
+
 // Hurried reports whether a vouch for the region has lately found one of its voters silent.
 func (s *Shard) Hurried() bool { return s.group.Hurried() }
 

@@ -199,6 +199,17 @@ func (g *Group) VotersMetAt() (latest machine.Instant) {
 	return latest
 }
 
+// Processes returns a digest of the voters' boot IDs, as far as this replica has heard them.
+func (g *Group) Processes() uint64 {
+	digest := g.host.m.Self().BootID
+	for _, name := range without(g.membership().GetVoters(), g.host.name) {
+		if p := g.host.peers[raftID(name)]; p != nil {
+			digest += p.bootID
+		}
+	}
+	return digest
+}
+
 // update notes the peer's latest heartbeat, or that it has fallen silent.
 func (p *peer) update(heard, hearsUs bool) {
 	p.change(func() {

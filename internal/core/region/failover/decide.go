@@ -16,6 +16,8 @@ type Facts struct {
 	PeerSilent bool
 	// Opened is when the leader's replica was opened or, if later, when it saw the shard's other replicas restart.
 	Opened machine.Instant
+	// Vouched says that an operator's word for the region covers the shard.
+	Vouched bool
 	// DisksVouchedIn is the term in which an operator said that this region's disks are all that is left, or zero.
 	DisksVouchedIn uint64
 	// UndoLost says that a shard which is rejoining has lost some of what would undo its stranded writes.
@@ -108,13 +110,7 @@ func (f Facts) NeedsNewTerm() bool {
 //
 // A vouch holds even if the link is up, since the peer shard's replicas may be waiting for a machine that will never
 // return. What they hold cannot confirm this shard in its place: the missing machine may have a write that they lack.
-//
-// The region's vouch stands until the other region answers, which may be days. It speaks only of the disks that there
-// were when it was given, so a replica that has opened since may not use it: its shard may have written meanwhile, and
-// come back on old disks.
-func (f Facts) mayGoOnAlone() bool {
-	return f.PeerSilent && f.Standing.Vouched && f.Standing.VouchedAt > f.Opened
-}
+func (f Facts) mayGoOnAlone() bool { return f.PeerSilent && f.Vouched }
 
 // provedCurrent reports whether a restarted shard needs nobody's word.
 //

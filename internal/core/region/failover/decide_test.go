@@ -23,8 +23,8 @@ func undoing(f *Facts)     { f.Shard.Phase = ownership.Phase_PHASE_UNDOING }
 func undoLost(f *Facts)    { f.UndoLost = true }
 func surrendered(f *Facts) { f.Shard.Phase = ownership.Phase_PHASE_SURRENDERED }
 func seeding(f *Facts)     { f.Shard.Phase = ownership.Phase_PHASE_SEEDING }
-func vouched(f *Facts)     { f.Standing.Vouched, f.Standing.VouchedAt = true, f.Opened+1 }
-func reopened(f *Facts)    { f.Opened = f.Standing.VouchedAt + 1 }
+func vouched(f *Facts)     { f.Standing.Vouched, f.Vouched = true, true }
+func reopened(f *Facts)    { f.Vouched = false }
 func disksVouched(f *Facts) {
 	f.DisksVouchedIn, f.Standing.DisksVouchedAt = f.Standing.Term, f.Opened+1
 }

@@ -14,6 +14,8 @@ import (
 type wishes struct {
 	order *order
 	vouch bool
+	// vouchHeld says that the vouch waits for shards that are starting. See vouch.go.
+	vouchHeld bool
 	// disksVouched says that an operator has spoken for the region's disks. See takeover_unconfirmed.go.
 	disksVouched bool
 	// followsDisksVouch says that this node heard that word just before it came to lead, as when the directory had waited for it.
@@ -95,7 +97,8 @@ func (k *keeper) nextAmendment(now machine.Instant) *amendment {
 		return nil
 	case k.order != nil && !k.order.rehearsed:
 		return &amendment{leaseRecord: c, rehearses: k.order}
-	case k.vouch && k.refusesForPredecessor(now) == nil:
+	case k.vouch && !k.vouchHeld && k.refusesForPredecessor(now) == nil:
+		c.Vouches++
 		c.EpochBumpOwed = c.GetEpochBumpOwed() || k.waiting()
 		k.noteDateOfVouch(now, c)
 		k.confirm(c)

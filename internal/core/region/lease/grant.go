@@ -19,6 +19,8 @@ type Grant struct {
 
 	// SucceededAt is when the node first heard that this history had taken another's place, or zero if it took none.
 	SucceededAt machine.Instant
+	// VouchSpent says that another history may have used the last vouch for the region.
+	VouchSpent bool
 	// Confirmed says that the directory was.
 	Confirmed bool
 	// Served says that the directory has noted that the shard is no longer new.
@@ -26,6 +28,9 @@ type Grant struct {
 	// Allowance may be nil.
 	Allowance *leasepb.Allowance
 }
+
+// Admitted reports whether the directory has named the history as the shard's present one.
+func (g *Grant) Admitted() bool { return g.history != 0 }
 
 // Held reports whether the history is the shard's present one, and no other holds a grant. The region need have no lease.
 func (g *Grant) Held(now machine.Instant) bool { return now < g.until }
@@ -96,7 +101,8 @@ func (s *Service) AskForGrants() {
 func (l *leadership) grantOwnShards() {
 	s, self := l.s, l.s.m.Self()
 	asked := s.m.Now()
-	s.acceptGrants(asked, l.grantor.answer(self.Name, self.Address, s.grantAsk()), func(d time.Duration) time.Duration { return d })
+	grants := l.grantor.answer(self.Name, self.Address, s.stamp(asked), s.grantAsk())
+	s.acceptGrants(asked, grants, func(d time.Duration) time.Duration { return d })
 }
 
 func (s *Service) grantAsk() *leasepb.GrantAsk {
@@ -127,11 +133,12 @@ func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnCl
 		}
 		return asked.Add(onOwnClock(min(time.Duration(left), Longest.lasts())))
 	}
+	s.view.share.learnVouch(min(machine.Instant(a.GetVouchedAt()), s.m.Now()), a.GetDirectory())
 	for _, given := range a.GetShards() {
 		g := &Grant{
 			history: given.GetPresent(), directory: a.GetDirectory(), asked: asked,
 			Confirmed: a.GetConfirmed(), Served: given.GetServed(),
-			Allowance: a.GetAllowance(),
+			Allowance: a.GetAllowance(), VouchSpent: given.GetVouchSpent(),
 		}
 		if given.GetDisplaces() {
 			g.SucceededAt = s.m.Now()
@@ -192,7 +199,8 @@ func (s *Service) relayAsk(from machine.Sender, ask *leasepb.ShareAsk) {
 func (s *Service) receiveRelay(from machine.Sender, r *leasepb.Relay) {
 	switch l := s.leadership(); {
 	case r.GetAsk() != nil && l != nil:
-		grants := l.grantor.answer(r.GetName(), r.GetAddress(), r.GetAsk())
+		s.lastAsks[r.GetName()] = lastAsk{r.GetAsked().CloneVT(), s.m.Now()}
+		grants := l.grantor.answer(r.GetName(), r.GetAddress(), r.GetAsked(), r.GetAsk())
 		s.sendRelay(from.Peer, &leasepb.Relay{Address: r.GetAddress(), Asked: r.GetAsked(), Grants: grants})
 	case r.GetAsk() != nil:
 	case r.GetAddress() != "":

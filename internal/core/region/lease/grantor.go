@@ -29,6 +29,9 @@ type grantor struct {
 	swaps  int
 	// changed has the shards whose nodes are yet to be told that their pages have changed.
 	changed map[uint32]bool
+	// formingUntil is a little after a node last told of a shard that may be about to replace its history.
+	formingUntil machine.Instant
+	dates        vouchDates
 }
 
 // page is a shard's Histories. Only the leader changes one, so it is read once in a leadership.
@@ -90,10 +93,11 @@ func (g *grantor) allowance() *leasepb.Allowance {
 }
 
 // answer acts on a node's claims, and returns its grants.
-func (g *grantor) answer(name, address string, ask *leasepb.GrantAsk) *leasepb.Grants {
+func (g *grantor) answer(name, address string, asked *leasepb.Stamp, ask *leasepb.GrantAsk) *leasepb.Grants {
 	s, k, now := g.l.s, g.l.keeper, g.l.s.m.Now()
 	grants := &leasepb.Grants{Directory: k.incarnation, Confirmed: !k.waiting(), Allowance: g.allowance()}
 	grants.MayBeRetired = k.witnessAddress() != "" && k.witnessAnswered == 0
+	grants.VouchedAt = g.dateOfVouch(asked)
 	if g.readAt != 0 && g.mayGrant(now) {
 		until := g.readAt.Add(s.config.Length.lasts())
 		grants.Remaining = int64(max(until.Sub(now), 0))
@@ -105,6 +109,11 @@ func (g *grantor) answer(name, address string, ask *leasepb.GrantAsk) *leasepb.G
 			grants.Ended = append(grants.Ended, claim)
 		}
 	}
+	for _, shard := range ask.GetForming() {
+		if g.page(shard).GetDirectory() == k.incarnation {
+			g.formingUntil = now.Add(s.config.Length.overdue())
+		}
+	}
 	for _, shard := range ask.GetShards() {
 		p := g.page(shard)
 		grants.Shards = append(grants.Shards, &leasepb.Grant{
@@ -113,6 +122,8 @@ func (g *grantor) answer(name, address string, ask *leasepb.GrantAsk) *leasepb.G
 			Withheld:  p.GetDirectory() != k.incarnation || p.GetPredecessorLingers() || p.retiring,
 			Served:    p.GetServed(),
 			Displaces: p.GetDisplaces(),
+
+			VouchSpent: p.GetSpentVouches() >= k.leaseRecord.GetVouches(),
 		})
 	}
 	return grants
@@ -146,13 +157,17 @@ func (g *grantor) isCurrent(p *page) bool {
 	return d.PredatesGrants() || d.PresumedWholeSince(p.GetDirectory())
 }
 
-// update notes that the present history has served, and that its predecessor is waited out. A later leader would
-// otherwise have to wait again.
+// update notes that the present history is confirmed or has served, and that its predecessor is waited out. A later
+// leader would otherwise have to wait again.
 func (g *grantor) update(now machine.Instant, claim *leasepb.Claim, p *page) {
 	lingers := p.GetPredecessorLingers() && now < p.outstanding
 	served := p.GetServed() || claim.GetServed()
-	if lingers != p.GetPredecessorLingers() || served != p.GetServed() {
+	confirmed := p.GetProcesses() != 0 && claim.GetKind() != leasepb.Claim_NEW
+	if lingers != p.GetPredecessorLingers() || served != p.GetServed() || confirmed {
 		next := p.CloneVT()
+		if confirmed {
+			next.Processes = 0
+		}
 		next.PredecessorLingers, next.Served = lingers, served
 		g.swap(claim.GetShard(), p, next)
 	}
@@ -162,6 +177,8 @@ func (g *grantor) replace(now machine.Instant, claim *leasepb.Claim, p *page) {
 	k := g.l.keeper
 	next := admit(p.Histories, claim.GetHistory(), k.incarnation)
 	next.Served = next.Served || claim.GetServed() || servedBeforeGrants(k.leaseRecord, claim.GetShard())
+	next.SpentVouches = spentVouches(p.Histories, claim, k.incarnation, k.leaseRecord.GetVouches())
+	next.Processes = claim.GetProcesses()
 	if !p.GetPredecessorLingers() {
 		p.outstanding = max(p.outstanding, now.Add(k.config.Length.WaitOut()))
 	}

@@ -196,6 +196,7 @@ func (l *leadership) swap() {
 	s, proposed := l.s, l.s.m.Now()
 	l.dropStaleWords(proposed)
 	l.keeper.keepPace(proposed)
+	l.keeper.vouchHeld = l.holdsVouch(proposed)
 	if l.keeper.mustBeginHistory(proposed) {
 		l.beginHistory()
 		return
@@ -206,6 +207,10 @@ func (l *leadership) swap() {
 	}
 	l.keeper.noteLapse(proposed, s.m.Wall(), a)
 	l.swapping = true
+	var dates []*leasepb.VouchDate
+	if a.vouch {
+		dates = s.datesOf(proposed)
+	}
 	if a.word && !a.vouch {
 		l.keeper.wordProposed = proposed
 	}
@@ -220,7 +225,7 @@ func (l *leadership) swap() {
 		l.keeper.amended(a, proposed, s.m.Now())
 		l.beat()
 		if a.vouch {
-			l.answerVouches(nil)
+			l.storeVouchDates(dates)
 		}
 	})
 }

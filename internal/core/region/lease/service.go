@@ -67,6 +67,8 @@ type Service struct {
 	lapses          uint64
 
 	proposals proposals
+	// lastAsks is by the node's name.
+	lastAsks map[string]lastAsk
 	// witnessUnanswered counts the pings to the witness since it last answered one.
 	witnessUnanswered int
 	// refusal is the one that was last logged.
@@ -84,6 +86,7 @@ type view struct {
 func New(m machine.Machine, d *directory.Service, c Config) *Service {
 	c.Length = cmp.Or(c.Length, Default)
 	s := &Service{m: m, directory: d, config: c, started: m.Now(), proposals: proposals{}}
+	s.lastAsks = map[string]lastAsk{}
 	s.view.share.region = m.Self().Site.Region()
 	s.publish()
 	d.SetMaySit(s.maySit)
@@ -252,13 +255,14 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 		if near.HasElsewhere(from.Name, from.Address, body.ShareAsk.GetDisk()) {
 			return // see acceptShare
 		}
+		s.lastAsks[from.Name] = lastAsk{body.ShareAsk.GetStamp().CloneVT(), s.m.Now()}
 		offer := share.offer(s.m.Now(), body.ShareAsk)
 		if offer.Members = near.MembersDigest(); near.Lacks(from.Name, from.Address) && !body.ShareAsk.GetHoldsNoShard() {
 			offer.Remaining = 0 // it may be the former machine of a node that was removed
 		}
 		if l := s.leadership(); l != nil {
 			offer.Bulletin = share.bulletin
-			offer.Grants = l.grantor.answer(from.Name, from.Address, body.ShareAsk.GetGrants())
+			offer.Grants = l.grantor.answer(from.Name, from.Address, body.ShareAsk.GetStamp(), body.ShareAsk.GetGrants())
 		} else {
 			s.relayAsk(from, body.ShareAsk)
 		}

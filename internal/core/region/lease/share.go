@@ -85,6 +85,12 @@ func (s *share) dateOfVouch(incarnation uint64) machine.Instant {
 	return s.vouchedAt
 }
 
+func (s *share) learnVouch(at machine.Instant, incarnation uint64) {
+	if at > s.vouchedAt {
+		s.vouchedAt, s.vouchedFor = at, incarnation
+	}
+}
+
 func (s *share) learnShardsTerm(term uint64) { s.shardsTerm = max(s.shardsTerm, term) }
 
 // extend takes a lease that was given to the directory which this node leads. It counts from asked.
@@ -139,9 +145,7 @@ func (s *share) accept(offer *leasepb.Share) {
 	}
 	s.decision.learn(termEvent{offer.GetDecidedTerm(), asked.Add(-stretch(max(time.Duration(offer.GetDecisionAge()), 0)))})
 	s.disksVouch.learn(termEvent{offer.GetDisksVouchedIn(), asked.Add(-stretch(max(time.Duration(offer.GetDisksVouchAge()), 0)))})
-	if at := DateWord(asked, offer.VouchAge); at > s.vouchedAt {
-		s.vouchedAt, s.vouchedFor = at, offer.GetVouchedFor()
-	}
+	s.learnVouch(DateWord(asked, offer.VouchAge), offer.GetVouchedFor())
 	if offer.GetBulletin() != nil && asked >= s.bulletinAsked {
 		s.bulletin, s.bulletinAsked = offer.GetBulletin(), asked
 	}

@@ -56,6 +56,11 @@ func (mr *Mirror) Claims() *leasepb.GrantAsk {
 	for _, s := range mr.streams {
 		ask.Claims = append(ask.Claims, s.claim())
 	}
+	for _, id := range ask.Shards {
+		if sh := mr.replicas[id].shard; !sh.Status().Ready || !mr.grant(sh).Admitted() {
+			ask.Forming = append(ask.Forming, id)
+		}
+	}
 	return ask
 }
 
@@ -66,6 +71,7 @@ func (s *stream) claim() *leasepb.Claim {
 	switch {
 	case a.Waiting && !a.Proved:
 		claim.Kind = leasepb.Claim_NEW
+		claim.Processes = s.shard.Processes()
 	case a.Waiting || k.restarted:
 		claim.Kind = leasepb.Claim_RESTARTED
 	}

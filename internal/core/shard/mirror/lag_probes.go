@@ -29,6 +29,10 @@ type lagProbes struct {
 	// opened is when the replica was opened or, if later, when it saw its shard restart around it. incarnation is the last that it saw.
 	opened      machine.Instant
 	incarnation uint64
+	// intactSince is when the replica was opened or, if later, when its shard may last have lost entries. history is
+	// the last that it saw.
+	intactSince machine.Instant
+	history     uint64
 	// wentOn says that the shard did not wait to be confirmed when the replica last saw it.
 	wentOn bool
 	// received is of the peer shard's log. delivered is of the outbox, for a peer shard that comes back knowing nothing.

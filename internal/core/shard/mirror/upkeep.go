@@ -83,18 +83,20 @@ func (k *lagProbes) noticeRestart(now machine.Instant) {
 	if !k.shard.Status().Ready {
 		return
 	}
-	a := k.shard.ShardState()
-	switch {
-	case !a.Waiting && !a.NeedsEpochBump || k.incarnation == a.Incarnation:
-	case !k.wentOn, k.shard.Hurried():
+	a, restarted := k.shard.ShardState(), now
+	if !k.wentOn || k.shard.Hurried() {
 		// A shard that waits begins an incarnation at each election too, and a vouch can itself bring a Restart about.
 		// Either way the vouch covers the machines that were running when it was given. But this replica may have been
 		// out of touch, while the others used the vouch and then lost their disks.
-		k.opened = max(k.opened, k.shard.VotersMetAt())
-	default:
-		k.opened = now
+		restarted = k.shard.VotersMetAt()
 	}
-	k.incarnation = a.Incarnation
+	if (a.Waiting || a.NeedsEpochBump) && k.incarnation != a.Incarnation {
+		k.opened = max(k.opened, restarted)
+	}
+	if k.history != k.shard.History() {
+		k.intactSince = max(k.intactSince, restarted)
+	}
+	k.incarnation, k.history = a.Incarnation, k.shard.History()
 	k.wentOn = !a.Waiting
 }
 
@@ -148,6 +150,7 @@ func (s *stream) facts(standing lease.Standing) failover.Facts {
 		HoldsLease:     s.mirror.lease.Holds(standing.Term) && s.grant().Leased(s.m.Now()),
 		PeerSilent:     !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter,
 		Opened:         s.lagProbes.opened,
+		Vouched:        s.vouched(standing),
 		DisksVouchedIn: s.vouchedFor,
 		UndoLost:       a.Phase == ownership.Phase_PHASE_UNDOING && s.shard.UndoLost(),
 	}
@@ -254,7 +257,7 @@ func (s *stream) holdReseedForEpochBump(m *shardpb.Reconcile) {
 // bumpedOrExcused reports whether a shard that may have forgotten writes has raised its epochs past theirs, and asks for that if not.
 // If the other region has fallen silent since it confirmed the shard, a vouch ends this wait as it would have ended that one.
 func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
-	if standing.Vouched && standing.VouchedAt > s.lagProbes.opened && !standing.RemoteDirectoryUp {
+	if s.vouched(standing) && !standing.RemoteDirectoryUp {
 		return true
 	}
 	used := s.shard.ShardState().EpochBumpsAtLoss

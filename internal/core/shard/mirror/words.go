@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -60,6 +61,13 @@ func (mr *Mirror) hearFor(k *lagProbes, request *pb.VouchRequest) {
 // holds reports whether a word is in force. None is from while another history could still write.
 func (s *stream) holds(w heardWord) bool {
 	return w.at > s.grant().SucceededAt && w.history == s.shard.History() && s.m.Now().Sub(w.at) < wordLasts
+}
+
+// vouched reports whether the region's vouch covers this shard. That stands until the other region answers, which may
+// be days. It speaks only of the disks that there were when it was given, so a replica that has opened since may not
+// use it: its shard may have written meanwhile, and come back on old disks. See lease/vouch.go.
+func (s *stream) vouched(standing lease.Standing) bool {
+	return standing.Vouched && standing.VouchedAt > s.lagProbes.intactSince && !s.grant().VouchSpent
 }
 
 // recoveryWord returns nil unless the shard may go on with a peer shard that does not remember.

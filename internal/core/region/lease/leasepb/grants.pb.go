@@ -70,7 +70,7 @@ func (x Claim_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Claim_Kind.Descriptor instead.
 func (Claim_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Histories is one shard's page of the lease record. It is a document of its own, so that no ask for the region's
@@ -87,7 +87,11 @@ type Histories struct {
 	// The shard has served, so if it is empty it has lost its disks.
 	Served bool `protobuf:"varint,6,opt,name=served,proto3" json:"served,omitempty"`
 	// That directory had granted another history before the present one.
-	Displaces     bool `protobuf:"varint,7,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	Displaces bool `protobuf:"varint,7,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	// The lease record's count of vouches when another history could last have used one. See vouch.go.
+	SpentVouches uint64 `protobuf:"varint,8,opt,name=spent_vouches,json=spentVouches,proto3" json:"spent_vouches,omitempty"`
+	// As in the claim that was admitted, until that history is confirmed.
+	Processes     uint64 `protobuf:"fixed64,9,opt,name=processes,proto3" json:"processes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +168,127 @@ func (x *Histories) GetDisplaces() bool {
 	return false
 }
 
+func (x *Histories) GetSpentVouches() uint64 {
+	if x != nil {
+		return x.SpentVouches
+	}
+	return 0
+}
+
+func (x *Histories) GetProcesses() uint64 {
+	if x != nil {
+		return x.Processes
+	}
+	return 0
+}
+
+// VouchDates is the document that dates the last vouch for the region on each node's own clock. See vouch.go.
+type VouchDates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The incarnation of the directory that it was for.
+	Directory     uint64       `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Dates         []*VouchDate `protobuf:"bytes,2,rep,name=dates,proto3" json:"dates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchDates) Reset() {
+	*x = VouchDates{}
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchDates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchDates) ProtoMessage() {}
+
+func (x *VouchDates) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchDates.ProtoReflect.Descriptor instead.
+func (*VouchDates) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *VouchDates) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *VouchDates) GetDates() []*VouchDate {
+	if x != nil {
+		return x.Dates
+	}
+	return nil
+}
+
+type VouchDate struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// No later than the vouch.
+	Instant       int64 `protobuf:"varint,2,opt,name=instant,proto3" json:"instant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchDate) Reset() {
+	*x = VouchDate{}
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchDate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchDate) ProtoMessage() {}
+
+func (x *VouchDate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchDate.ProtoReflect.Descriptor instead.
+func (*VouchDate) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *VouchDate) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *VouchDate) GetInstant() int64 {
+	if x != nil {
+		return x.Instant
+	}
+	return 0
+}
+
 // Allowance is the latest failover term in which a shard may take over, and the count of epoch bumps that it may raise its epochs for.
 type Allowance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -175,7 +300,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[1]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +312,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[1]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +325,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Allowance) GetTerm() uint64 {
@@ -222,14 +347,16 @@ type GrantAsk struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// One for each that it leads.
-	Claims        []*Claim `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claims []*Claim `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	// Those whose replicas have yet to compare logs, or are in a history that the node has no grant for.
+	Forming       []uint32 `protobuf:"varint,3,rep,packed,name=forming,proto3" json:"forming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GrantAsk) Reset() {
 	*x = GrantAsk{}
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[2]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +368,7 @@ func (x *GrantAsk) String() string {
 func (*GrantAsk) ProtoMessage() {}
 
 func (x *GrantAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[2]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +381,7 @@ func (x *GrantAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantAsk.ProtoReflect.Descriptor instead.
 func (*GrantAsk) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GrantAsk) GetShards() []uint32 {
@@ -267,6 +394,13 @@ func (x *GrantAsk) GetShards() []uint32 {
 func (x *GrantAsk) GetClaims() []*Claim {
 	if x != nil {
 		return x.Claims
+	}
+	return nil
+}
+
+func (x *GrantAsk) GetForming() []uint32 {
+	if x != nil {
+		return x.Forming
 	}
 	return nil
 }
@@ -284,13 +418,15 @@ type Claim struct {
 	SeenDirectory uint64 `protobuf:"fixed64,6,opt,name=seen_directory,json=seenDirectory,proto3" json:"seen_directory,omitempty"`
 	// Set if the history is new, but passes for intact on the standing word for the disks: all that it descends from.
 	PresumedLineage []uint64 `protobuf:"fixed64,7,rep,packed,name=presumed_lineage,json=presumedLineage,proto3" json:"presumed_lineage,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With NEW: a digest of the voters' boot IDs.
+	Processes     uint64 `protobuf:"fixed64,8,opt,name=processes,proto3" json:"processes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +438,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +451,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Claim) GetShard() uint32 {
@@ -367,6 +503,13 @@ func (x *Claim) GetPresumedLineage() []uint64 {
 	return nil
 }
 
+func (x *Claim) GetProcesses() uint64 {
+	if x != nil {
+		return x.Processes
+	}
+	return 0
+}
+
 // Grants answers a GrantAsk.
 type Grants struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -381,14 +524,16 @@ type Grants struct {
 	// Those claims whose histories can never be granted, though no other history has a leader. Each is to begin a new one.
 	Ended []*Claim `protobuf:"bytes,7,rep,name=ended,proto3" json:"ended,omitempty"`
 	// The witness has yet to answer this leader, and may know of a later directory.
-	MayBeRetired  bool `protobuf:"varint,8,opt,name=may_be_retired,json=mayBeRetired,proto3" json:"may_be_retired,omitempty"`
+	MayBeRetired bool `protobuf:"varint,8,opt,name=may_be_retired,json=mayBeRetired,proto3" json:"may_be_retired,omitempty"`
+	// When this directory was last vouched for, on the asker's clock, or zero.
+	VouchedAt     int64 `protobuf:"varint,9,opt,name=vouched_at,json=vouchedAt,proto3" json:"vouched_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +545,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +558,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Grants) GetDirectory() uint64 {
@@ -472,22 +617,31 @@ func (x *Grants) GetMayBeRetired() bool {
 	return false
 }
 
+func (x *Grants) GetVouchedAt() int64 {
+	if x != nil {
+		return x.VouchedAt
+	}
+	return 0
+}
+
 // Grant names a shard's present history. The rest is as in its Histories.
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Present uint64                 `protobuf:"fixed64,2,opt,name=present,proto3" json:"present,omitempty"`
 	// It is given no time yet.
-	Withheld      bool `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
-	Served        bool `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`
-	Displaces     bool `protobuf:"varint,6,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	Withheld  bool `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	Served    bool `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`
+	Displaces bool `protobuf:"varint,6,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	// Another history may have used the last vouch for the region.
+	VouchSpent    bool `protobuf:"varint,7,opt,name=vouch_spent,json=vouchSpent,proto3" json:"vouch_spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +653,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +666,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -550,25 +704,42 @@ func (x *Grant) GetDisplaces() bool {
 	return false
 }
 
+func (x *Grant) GetVouchSpent() bool {
+	if x != nil {
+		return x.VouchSpent
+	}
+	return false
+}
+
 var File_internal_core_region_lease_leasepb_grants_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\n" +
-	"/internal/core/region/lease/leasepb/grants.proto\x12\x0ehomeport.lease\"\xc4\x01\n" +
+	"/internal/core/region/lease/leasepb/grants.proto\x12\x0ehomeport.lease\"\x87\x02\n" +
 	"\tHistories\x12\x18\n" +
 	"\apresent\x18\x01 \x01(\x06R\apresent\x12\x18\n" +
 	"\aretired\x18\x02 \x03(\x06R\aretired\x12\x1c\n" +
 	"\tdirectory\x18\x03 \x01(\x06R\tdirectory\x12/\n" +
 	"\x13predecessor_lingers\x18\x04 \x01(\bR\x12predecessorLingers\x12\x16\n" +
 	"\x06served\x18\x06 \x01(\bR\x06served\x12\x1c\n" +
-	"\tdisplaces\x18\a \x01(\bR\tdisplaces\"@\n" +
+	"\tdisplaces\x18\a \x01(\bR\tdisplaces\x12#\n" +
+	"\rspent_vouches\x18\b \x01(\x04R\fspentVouches\x12\x1c\n" +
+	"\tprocesses\x18\t \x01(\x06R\tprocesses\"[\n" +
+	"\n" +
+	"VouchDates\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
+	"\x05dates\x18\x02 \x03(\v2\x19.homeport.lease.VouchDateR\x05dates\">\n" +
+	"\tVouchDate\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x18\n" +
+	"\ainstant\x18\x02 \x01(\x03R\ainstant\"@\n" +
 	"\tAllowance\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vepoch_bumps\x18\x02 \x01(\x04R\n" +
-	"epochBumps\"Q\n" +
+	"epochBumps\"k\n" +
 	"\bGrantAsk\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12-\n" +
-	"\x06claims\x18\x02 \x03(\v2\x15.homeport.lease.ClaimR\x06claims\"\xa1\x02\n" +
+	"\x06claims\x18\x02 \x03(\v2\x15.homeport.lease.ClaimR\x06claims\x12\x18\n" +
+	"\aforming\x18\x03 \x03(\rR\aforming\"\xbf\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12.\n" +
@@ -576,11 +747,12 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\x06served\x18\x04 \x01(\bR\x06served\x12!\n" +
 	"\fseen_present\x18\x05 \x01(\x06R\vseenPresent\x12%\n" +
 	"\x0eseen_directory\x18\x06 \x01(\x06R\rseenDirectory\x12)\n" +
-	"\x10presumed_lineage\x18\a \x03(\x06R\x0fpresumedLineage\"+\n" +
+	"\x10presumed_lineage\x18\a \x03(\x06R\x0fpresumedLineage\x12\x1c\n" +
+	"\tprocesses\x18\b \x01(\x06R\tprocesses\"+\n" +
 	"\x04Kind\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tRESTARTED\x10\x01\x12\a\n" +
-	"\x03NEW\x10\x02\"\xb5\x02\n" +
+	"\x03NEW\x10\x02\"\xd4\x02\n" +
 	"\x06Grants\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12\x1c\n" +
@@ -589,13 +761,17 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\tallowance\x18\x05 \x01(\v2\x19.homeport.lease.AllowanceR\tallowance\x12-\n" +
 	"\x06shards\x18\x06 \x03(\v2\x15.homeport.lease.GrantR\x06shards\x12+\n" +
 	"\x05ended\x18\a \x03(\v2\x15.homeport.lease.ClaimR\x05ended\x12$\n" +
-	"\x0emay_be_retired\x18\b \x01(\bR\fmayBeRetired\"\x89\x01\n" +
+	"\x0emay_be_retired\x18\b \x01(\bR\fmayBeRetired\x12\x1d\n" +
+	"\n" +
+	"vouched_at\x18\t \x01(\x03R\tvouchedAt\"\xaa\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\x06R\apresent\x12\x1a\n" +
 	"\bwithheld\x18\x03 \x01(\bR\bwithheld\x12\x16\n" +
 	"\x06served\x18\x04 \x01(\bR\x06served\x12\x1c\n" +
-	"\tdisplaces\x18\x06 \x01(\bR\tdisplacesB:Z8tidewell.dev/homeport/internal/core/region/lease/leasepbb\x06proto3"
+	"\tdisplaces\x18\x06 \x01(\bR\tdisplaces\x12\x1f\n" +
+	"\vvouch_spent\x18\a \x01(\bR\n" +
+	"vouchSpentB:Z8tidewell.dev/homeport/internal/core/region/lease/leasepbb\x06proto3"
 
 var (
 	file_internal_core_region_lease_leasepb_grants_proto_rawDescOnce sync.Once
@@ -610,27 +786,30 @@ func file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_region_lease_leasepb_grants_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_lease_leasepb_grants_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_core_region_lease_leasepb_grants_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_core_region_lease_leasepb_grants_proto_goTypes = []any{
-	(Claim_Kind)(0),   // 0: homeport.lease.Claim.Kind
-	(*Histories)(nil), // 1: homeport.lease.Histories
-	(*Allowance)(nil), // 2: homeport.lease.Allowance
-	(*GrantAsk)(nil),  // 3: homeport.lease.GrantAsk
-	(*Claim)(nil),     // 4: homeport.lease.Claim
-	(*Grants)(nil),    // 5: homeport.lease.Grants
-	(*Grant)(nil),     // 6: homeport.lease.Grant
+	(Claim_Kind)(0),    // 0: homeport.lease.Claim.Kind
+	(*Histories)(nil),  // 1: homeport.lease.Histories
+	(*VouchDates)(nil), // 2: homeport.lease.VouchDates
+	(*VouchDate)(nil),  // 3: homeport.lease.VouchDate
+	(*Allowance)(nil),  // 4: homeport.lease.Allowance
+	(*GrantAsk)(nil),   // 5: homeport.lease.GrantAsk
+	(*Claim)(nil),      // 6: homeport.lease.Claim
+	(*Grants)(nil),     // 7: homeport.lease.Grants
+	(*Grant)(nil),      // 8: homeport.lease.Grant
 }
 var file_internal_core_region_lease_leasepb_grants_proto_depIdxs = []int32{
-	4, // 0: homeport.lease.GrantAsk.claims:type_name -> homeport.lease.Claim
-	0, // 1: homeport.lease.Claim.kind:type_name -> homeport.lease.Claim.Kind
-	2, // 2: homeport.lease.Grants.allowance:type_name -> homeport.lease.Allowance
-	6, // 3: homeport.lease.Grants.shards:type_name -> homeport.lease.Grant
-	4, // 4: homeport.lease.Grants.ended:type_name -> homeport.lease.Claim
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 0: homeport.lease.VouchDates.dates:type_name -> homeport.lease.VouchDate
+	6, // 1: homeport.lease.GrantAsk.claims:type_name -> homeport.lease.Claim
+	0, // 2: homeport.lease.Claim.kind:type_name -> homeport.lease.Claim.Kind
+	4, // 3: homeport.lease.Grants.allowance:type_name -> homeport.lease.Allowance
+	8, // 4: homeport.lease.Grants.shards:type_name -> homeport.lease.Grant
+	6, // 5: homeport.lease.Grants.ended:type_name -> homeport.lease.Claim
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_grants_proto_init() }
@@ -644,7 +823,7 @@ func file_internal_core_region_lease_leasepb_grants_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_lease_leasepb_grants_proto_rawDesc), len(file_internal_core_region_lease_leasepb_grants_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

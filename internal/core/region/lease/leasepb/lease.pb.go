@@ -278,6 +278,8 @@ type LeaseRecord struct {
 	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// An operator told the region to go on, and the other region has not been heard since.
 	Vouched bool `protobuf:"varint,6,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// How often that has been said.
+	Vouches uint64 `protobuf:"varint,590,opt,name=vouches,proto3" json:"vouches,omitempty"`
 	// This region is the survivor, and an operator's word stands in for the witness, which could not be had.
 	Alone bool `protobuf:"varint,7,opt,name=alone,proto3" json:"alone,omitempty"`
 	// This region has just learned that it is deposed, and some of its nodes may still hold a lease.
@@ -418,6 +420,13 @@ func (x *LeaseRecord) GetVouched() bool {
 		return x.Vouched
 	}
 	return false
+}
+
+func (x *LeaseRecord) GetVouches() uint64 {
+	if x != nil {
+		return x.Vouches
+	}
+	return 0
 }
 
 func (x *LeaseRecord) GetAlone() bool {
@@ -2823,7 +2832,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\"\n" +
 	"\frecovered_in\x18\x9c\x04 \x01(\x04R\vrecoveredIn\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xd1\f\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xec\f\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12!\n" +
 	"\vinitialized\x18\xc4\x04 \x03(\x06R\vinitialized\x12\x14\n" +
@@ -2831,7 +2840,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
 	"\awitness\x18\x04 \x01(\x04R\awitness\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\avouched\x18\x06 \x01(\bR\avouched\x12\x14\n" +
+	"\avouched\x18\x06 \x01(\bR\avouched\x12\x19\n" +
+	"\avouches\x18\xce\x04 \x01(\x04R\avouches\x12\x14\n" +
 	"\x05alone\x18\a \x01(\bR\x05alone\x12\x1c\n" +
 	"\tlingering\x18\b \x01(\bR\tlingering\x12=\n" +
 	"\vreservation\x18\n" +

@@ -69,6 +69,7 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.Witness = m.Witness
 	r.Incarnation = m.Incarnation
 	r.Vouched = m.Vouched
+	r.Vouches = m.Vouches
 	r.Alone = m.Alone
 	r.Lingering = m.Lingering
 	r.Reservation = m.Reservation.CloneVT()
@@ -940,6 +941,13 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Vouches != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Vouches))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Initialized) > 0 {
 		for iNdEx := len(m.Initialized) - 1; iNdEx >= 0; iNdEx-- {
@@ -3755,6 +3763,9 @@ func (m *LeaseRecord) SizeVT() (n int) {
 	if len(m.Initialized) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Initialized)*8)) + len(m.Initialized)*8
 	}
+	if m.Vouches != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Vouches))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6087,6 +6098,25 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Initialized", wireType)
+			}
+		case 590:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouches", wireType)
+			}
+			m.Vouches = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Vouches |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
