@@ -123,7 +123,9 @@ func (k *keeper) counts(asked machine.Instant, a *leasepb.RegionAnswer) bool {
 	if k.remoteStamp = a.GetStamp(); a.GetDisowns() {
 		k.disownedUntil, k.formerSeats = max(k.disownedUntil, asked.Add(contactTimeout)), a.GetKnownSeats()
 	}
-	if a.GetSupplanted() && !k.waiting() {
+	// The other region judges a word only once it has asked this one, so its first answers are still about the last.
+	judged := k.wordGiven == 0 || asked.Sub(k.wordGiven) >= listen
+	if a.GetSupplanted() && !k.waiting() && judged {
 		k.supplantedAt = max(k.supplantedAt, asked)
 	}
 	k.retired = k.retired || a.GetRetired()
