@@ -56,3 +56,17 @@ func (t *tenant) checkStrandedCreation(item *pb.StrandedWrite) {
 func (t *tenant) hasCreation(state pb.StrandedState) bool {
 	return slices.ContainsFunc(t.creations, func(item *pb.StrandedWrite) bool { return item.State == state })
 }
+
+// isOfUndoneTenant reports whether a write is held back by a creation from before it that was never made again. The
+// name is then another tenant's, whose writes are no retries of it.
+func (t *tenant) isOfUndoneTenant(write *pb.StrandedWrite) bool {
+	conflicts := map[pb.StrandedState]pb.StrandedConflict{
+		pb.StrandedState_STRANDED_STATE_OPEN:      pb.StrandedConflict_STRANDED_CONFLICT_EARLIER,
+		pb.StrandedState_STRANDED_STATE_DISCARDED: pb.StrandedConflict_STRANDED_CONFLICT_TENANT,
+	}
+	return slices.ContainsFunc(t.creations, func(creation *pb.StrandedWrite) bool {
+		conflict, unmade := conflicts[creation.State]
+		strandedApart := write.Conflict == pb.StrandedConflict_STRANDED_CONFLICT_TENANT && creation.Term != write.Term
+		return unmade && creation.Epoch <= write.Epoch && (write.Conflict == conflict || strandedApart)
+	})
+}

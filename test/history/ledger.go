@@ -104,7 +104,7 @@ func (t *tenant) checkResolution(w *write) {
 	}
 	twin := w.intent.survivor()
 	switch {
-	case w.item.State == pb.StrandedState_STRANDED_STATE_OPEN && twin != nil:
+	case w.item.State == pb.StrandedState_STRANDED_STATE_OPEN && twin != nil && !t.isOfUndoneTenant(w.item):
 		t.violate(ruleResolution, "an item is open though its write was made again", w.item, twin)
 	case w.item.State == pb.StrandedState_STRANDED_STATE_REPLAYED && twin == nil && hasPut(w.ops):
 		t.violate(ruleResolution, "an item is replayed, and its write did not survive", w.item)

@@ -176,6 +176,9 @@ func (rs *resolver) replayCreation(c *change, item *shardpb.Item, r *shardpb.Res
 	done := &shardpb.Resolution{Item: ledger.NameOf(item), State: ledger.Replayed, Actor: r.Actor, Order: r.Order}
 	if c.current(tenant).Exists() {
 		rs.close(c, done) // it was forced, which says that the two tenants are one
+		if !c.beforeThirdRelease {
+			c.state.MatchFrom = []byte{} // The later tenant's writes may now be retries.
+		}
 		return
 	}
 	// The undone tenant may have been through every takeover and every raise.

@@ -2,6 +2,7 @@ package deletions
 
 import (
 	"testing"
+	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
@@ -48,9 +49,8 @@ func TestItIsARetryOnceTheTenantsAreDeclaredOne(t *testing.T) {
 	c.BringBack(East)
 	c.Must(West, openingBalance())
 	c.Must(West, Put("shop", "balance", "5", ""))
-	for _, item := range c.ItemsOfShop() {
-		c.Must(West, Force(item.Id))
-	}
+	c.Must(West, Force(c.ItemsOfShop()[0].Id))
+	c.Run(time.Second)
 	Equal(c, "the ledger", c.Outline(), "replayed, superseded")
 	c.ReadsTenant("shop", "balance", "5")
 }
