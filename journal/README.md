@@ -56,6 +56,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Tables and kinds, each declared once](decisions/tables-and-kinds.md): making the compiler ask for every part of a new kind of entry
 - [Packages out of `replica` and `shard`](decisions/packages-out-of-replica-and-shard.md): the log, the keys and salvage moved, and why conflicts and replays did not
 - [Entries that leave a log](decisions/entries-that-leave-a-log.md): one rule for keeping them, and a way from a damaged Raft log to the ledger
+- [Which directory a node obeys](decisions/which-directory-a-node-obeys.md)
 
 ### Speed and size
 
@@ -479,6 +480,64 @@ what that cost, which test shows it and who found it.
 - [451. A group waited for a founder that never led](bugs/451-a-group-waited-for-a-founder-that-never-led.md)
 - [470. A voter gave way to a leader that had only been paused](bugs/470-a-voter-gave-way-to-a-leader-that-had-only-been-paused.md)
 - [471. A lost value was waited for twice](bugs/471-a-lost-value-was-waited-for-twice.md)
+- [390. An accepted vouch was ignored](bugs/390-an-accepted-vouch-was-ignored.md)
+- [391. One old disk undid a move that a voter had missed](bugs/391-one-old-disk-undid-a-move.md)
+- [392. Logs of two histories seemed to match](bugs/392-logs-of-two-histories-seemed-to-match.md)
+- [393. Voters kept a rival that could not lead](bugs/393-voters-kept-a-rival-that-could-not-lead.md)
+- [394. An unconfirmed takeover ignored its date](bugs/394-an-unconfirmed-takeover-ignored-its-date.md)
+- [395. An erased replica blocked every election](bugs/395-an-erased-replica-blocked-every-election.md)
+- [396. A woken node ended a sound process](bugs/396-a-woken-node-ended-a-sound-process.md)
+- [397. `recover` offered a takeover from serving machines](bugs/397-recover-offered-a-takeover-from-serving-machines.md)
+- [398. Two regions' lapses had one id](bugs/398-two-regions-lapses-had-one-id.md)
+- [480. A loss that was dated ahead hid a later one](bugs/480-a-loss-dated-ahead-hid-a-later-one.md)
+- [481. A lapse that is dated behind is not listed](bugs/481-a-lapse-dated-behind-is-not-listed.md)
+- [482. One region lists a loss of the other's copies](bugs/482-one-region-lists-a-loss-of-the-others-copies.md)
+- [400. The first shard to drain had the others' writes held back](bugs/400-a-drained-shard-held-back-the-others.md)
+- [500. Logs that share an empty entry seem to match](bugs/500-logs-that-share-an-empty-entry-seem-to-match.md)
+- [501. An upgraded replica missed a false match](bugs/501-an-upgraded-replica-missed-a-false-match.md)
+- [701. A replica diverged in a bulk replay](bugs/701-a-replica-diverged-in-a-bulk-replay.md)
+- [702 and 703. Nodes erased their replicas for a stranger's directory](bugs/702-nodes-erased-themselves-for-a-stranger.md)
+- [704. A rehearsal wrote to the real cluster](bugs/704-a-rehearsal-wrote-to-the-real-cluster.md)
+- [705. A restore overwrote a deleted tenant's successor](bugs/705-a-restore-overwrote-a-successor.md)
+- [706. Another tenant's write closed a stranded one](bugs/706-another-tenants-write-closed-a-stranded-one.md)
+- [709. An incomplete backup replaced another](bugs/709-an-incomplete-backup-replaced-another.md)
+- [713. A deletion took another tenant's stranded writes](bugs/713-a-deletion-took-another-tenants-stranded-writes.md)
+- [714. The ledger said `complete` while writes lay in kept files](bugs/714-the-ledger-was-complete-beside-kept-files.md)
+- [720. A deposed region was read with no warning](bugs/720-a-deposed-region-was-read-with-no-warning.md)
+- [721. A feed stayed in a deposed region](bugs/721-a-feed-stayed-in-a-deposed-region.md)
+- [722. A takeover stranded what the feed had shown](bugs/722-a-takeover-stranded-what-the-feed-had-shown.md)
+- [723. A resolved write was resolved again](bugs/723-a-resolved-write-was-resolved-again.md)
+- [726. A purge dropped the order of another tenant's stranded writes](bugs/726-a-purge-dropped-another-tenants-order.md)
+- [728. An old token learnt of the name's next tenant](bugs/728-an-old-token-learnt-of-the-next-tenant.md)
+- [731. A reused key passed a false check](bugs/731-a-reused-key-passed-a-false-check.md)
+- [734. A condensed commit named the wrong operation](bugs/734-a-condensed-commit-named-the-wrong-operation.md)
+- [735. Retries made a false conflict](bugs/735-retries-made-a-false-conflict.md)
+- [736. The changes command hid undone](bugs/736-the-changes-command-hid-undone.md)
+- [738. The shop refused an order that was later placed](bugs/738-the-shop-refused-an-order-that-was-later-placed.md)
+- [739. The consumer stuck on a valid document](bugs/739-the-consumer-stuck-on-a-valid-document.md)
+- [740. Operation ids were given out twice](bugs/740-operation-ids-were-given-out-twice.md)
+- [741. A creation succeeded during a deletion](bugs/741-a-creation-succeeded-during-a-deletion.md)
+- [750. An estimate refused deletes](bugs/750-an-estimate-refused-deletes.md)
+- [751. A change of leader voided an accepted vouch](bugs/751-a-change-of-leader-voided-a-vouch.md)
+- [752. A vouch that was heard late was ignored](bugs/752-a-vouch-that-was-heard-late-was-ignored.md)
+- [753. The systemd unit killed a node at its first cold read](bugs/753-the-unit-killed-a-node.md)
+- [757. A frozen file system hung the whole process](bugs/757-a-frozen-file-system-hung-the-process.md)
+- [760. A drained member kept empty disks from being refilled](bugs/760-a-drained-member-blocked-a-refill.md)
+- [762. A feed cursor stuck for ever](bugs/762-a-feed-cursor-stuck-for-ever.md)
+- [771. A bad certificate replaced a good one](bugs/771-a-bad-certificate-replaced-a-good-one.md)
+- [772. A spare certificate made every node unready](bugs/772-a-spare-certificate-made-nodes-unready.md)
+- [774. The chart's update stopped a second pod](bugs/774-the-chart-stopped-a-second-pod.md)
+- [783. A burst of 16 s moved shards](bugs/783-a-burst-moved-shards.md)
+- [796. A clean stop of the whole cluster lists a loss](bugs/796-a-clean-stop-lists-a-loss.md)
+- [799. A leader without a grant kept leading](bugs/799-a-leader-without-a-grant-kept-leading.md)
+- [901. A log of 0.2.0 applied differently](bugs/901-an-old-log-applies-differently.md)
+- [910. A second directory drew the other region's mirror away](bugs/910-a-stranger-drew-the-mirror-away.md)
+- [920. A stale verdict voided a vouch](bugs/920-a-stale-verdict-voided-a-vouch.md)
+- [950. A stranded deletion destroyed the next tenant](bugs/950-a-stranded-deletion-destroyed-the-next-tenant.md)
+- [951. A deletion in a cut missed the other region's new tenant](bugs/951-a-deletion-in-a-cut-missed-the-other-regions-tenant.md)
+- [952. A stranded token passed for a deleted tenant's](bugs/952-a-stranded-token-passed-for-a-deleted-tenants.md)
+- [953. A reused name kept its deletions running](bugs/953-a-reused-name-kept-deletions-running.md)
+- [954. A deletion that was repeated across the upgrade destroyed the next tenant](bugs/954-a-deletion-repeated-across-the-upgrade.md)
 
 ## Old words and new
 
@@ -529,24 +588,3 @@ Names in the API, the flags, the metrics and on disk did not change, so `far`, `
 | trust | credential lease |
 | twin | peer shard |
 | unborn | uncreated tenants |
-- [390. An accepted vouch was ignored](bugs/390-an-accepted-vouch-was-ignored.md)
-- [391. One old disk undid a move that a voter had missed](bugs/391-one-old-disk-undid-a-move.md)
-- [392. Logs of two histories seemed to match](bugs/392-logs-of-two-histories-seemed-to-match.md)
-- [393. Voters kept a rival that could not lead](bugs/393-voters-kept-a-rival-that-could-not-lead.md)
-- [394. An unconfirmed takeover ignored its date](bugs/394-an-unconfirmed-takeover-ignored-its-date.md)
-- [395. An erased replica blocked every election](bugs/395-an-erased-replica-blocked-every-election.md)
-- [396. A woken node ended a sound process](bugs/396-a-woken-node-ended-a-sound-process.md)
-- [397. `recover` offered a takeover from serving machines](bugs/397-recover-offered-a-takeover-from-serving-machines.md)
-- [398. Two regions' lapses had one id](bugs/398-two-regions-lapses-had-one-id.md)
-- [480. A loss that was dated ahead hid a later one](bugs/480-a-loss-dated-ahead-hid-a-later-one.md)
-- [481. A lapse that is dated behind is not listed](bugs/481-a-lapse-dated-behind-is-not-listed.md)
-- [482. One region lists a loss of the other's copies](bugs/482-one-region-lists-a-loss-of-the-others-copies.md)
-- [400. The first shard to drain had the others' writes held back](bugs/400-a-drained-shard-held-back-the-others.md)
-- [500. Logs that share an empty entry seem to match](bugs/500-logs-that-share-an-empty-entry-seem-to-match.md)
-- [501. An upgraded replica missed a false match](bugs/501-an-upgraded-replica-missed-a-false-match.md)
-- [705. A restore overwrote a deleted tenant's successor](bugs/705-a-restore-overwrote-a-successor.md)
-- [709. An incomplete backup replaced another](bugs/709-an-incomplete-backup-replaced-another.md)
-- [750. An estimate refused deletes](bugs/750-an-estimate-refused-deletes.md)
-- [753. The systemd unit killed a node at its first cold read](bugs/753-the-unit-killed-a-node.md)
-- [796. A clean stop of the whole cluster lists a loss](bugs/796-a-clean-stop-lists-a-loss.md)
-- [901. A log of 0.2.0 applies differently](bugs/901-an-old-log-applies-differently.md)
