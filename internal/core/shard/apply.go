@@ -100,6 +100,7 @@ func emptied[T any](list []T) []T {
 func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 	c := s.changeIn(&s.work.batchRoom, b)
 	defer s.applier.decoder.forget()
+	c.effects = written{}
 	for e := range entries {
 		c.beginEntry()
 		end := c.shardState.Outbox.End
@@ -223,6 +224,7 @@ func (ap *applier) command(c *change, data []byte) {
 	c.mayRecount, c.calendarAgreed = command.MayRecount, command.CalendarAgreed
 	c.afterFirstRelease = command.AfterFirstRelease || command.AfterSecondRelease
 	c.beforeThirdRelease = !command.AfterSecondRelease
+	c.effects.counted = c.effects.counted || command.AfterSecondRelease
 	c.scope = command.Scope
 	c.offered = command.Offered.GetStored()
 	c.stepTenants = int(command.StepTenants)
@@ -375,6 +377,7 @@ func (c *change) set(key, value []byte) {
 		c.trial.set(key, value)
 		return
 	}
+	c.noteWritten(key, value)
 	c.batch.Set(key, value)
 }
 
@@ -384,6 +387,7 @@ func (c *change) delete(key []byte) {
 		c.trial.delete(key)
 		return
 	}
+	c.noteWritten(key, nil)
 	c.batch.Delete(key)
 }
 
@@ -393,6 +397,7 @@ func (c *change) deleteRange(start, end []byte) {
 		c.trial.deleteRange(start, end)
 		return
 	}
+	c.noteWritten(start, end)
 	c.batch.DeleteRange(start, end)
 }
 

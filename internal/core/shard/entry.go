@@ -19,6 +19,7 @@ func stamp(e *shardpb.Entry, p ownership.Position) {
 func (l *logStore) extend(c *change, origin pb.Region, e *shardpb.Entry, raw []byte) (offset uint64) {
 	log := c.shardState.Log(origin)
 	log.End++
+	c.noteLogged(log.End, raw)
 	if e.Incarnation != 0 {
 		log.Spans = append(log.Spans, &ownership.Span{
 			First: log.End, Incarnation: e.Incarnation, Term: e.Term, TokenKey: bytes.Clone(e.TokenKey), AfterRequest: log.LastRequest,

@@ -190,6 +190,7 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 		e.Undo = kept
 		raw, e.Undo = codec.Encode(e), whole
 		u.outbox.From(offset)[0] = raw
+		u.c.noteLogged(offset, raw)
 	}
 	size, u.followed = len(raw)+u.followed, 0
 	return e, kept, size

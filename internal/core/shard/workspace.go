@@ -33,7 +33,8 @@ type workspace struct {
 
 	holes *replica.Holes // see reassembled.go
 
-	auditing bool // see owed.go
+	auditing bool    // see owed.go
+	effects  written // see checksum.go
 
 	batchRoom change  // for each batch in turn
 	finished  *change // between Apply and Applied

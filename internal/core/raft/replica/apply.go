@@ -51,6 +51,9 @@ type applyJob struct {
 	err      error
 	failedOn proposalID
 	diverged bool // see void.go
+
+	checksums  []checksumAt
+	comparison uint64 // the nonce of its last entry, if that is one
 }
 
 // applier hands a replica's committed entries to workers, one job at a time.
@@ -150,8 +153,8 @@ func (j *applyJob) run() {
 	j.applied = &replicapb.Applied{
 		Index: j.applied.Index, Term: j.applied.Term, Membership: j.applied.Membership, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
 		Heeded: j.applied.Heeded, Marker: j.applied.Marker, TermEnds: j.applied.TermEnds, Summary: j.applied.Summary,
-		LineageIndexes: j.applied.LineageIndexes,
-		SettledEnds:    j.applied.SettledEnds, UnsettledEnds: j.applied.UnsettledEnds, Reassembled: j.applied.Reassembled, Extents: j.applied.Extents,
+		LineageIndexes: j.applied.LineageIndexes, Checksum: j.applied.Checksum,
+		SettledEnds: j.applied.SettledEnds, UnsettledEnds: j.applied.UnsettledEnds, Reassembled: j.applied.Reassembled, Extents: j.applied.Extents,
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
 		for i, e := range j.offered {
@@ -159,6 +162,11 @@ func (j *applyJob) run() {
 				return
 			}
 			if j.mustFollow(e); !j.take(e, yield) {
+				return
+			}
+			j.addEffects()
+			j.comparison = nonceIn(e, kindComparison)
+			if j.comparison != 0 {
 				return
 			}
 		}
@@ -226,6 +234,7 @@ func (j *applyJob) finish() {
 		g.log.saveHeadWith(j.applied)
 	}
 	g.applied = j.applied
+	g.checker.remember(j.checksums)
 	if g.membership() != before && g.node != nil {
 		g.memberKeeper.switchMembership(before)
 	}
@@ -237,6 +246,9 @@ func (j *applyJob) finish() {
 	began := g.host.m.Now()
 	if g.state.Applied(j.batch); g.lead != nil {
 		g.host.applying += j.took + g.host.m.Now().Sub(began)
+	}
+	if j.comparison != 0 {
+		g.checker.takePart(j.comparison)
 	}
 	g.pipeline.finishTurn()
 	g.repairer.checkpointIfAdvanced()

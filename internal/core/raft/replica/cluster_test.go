@@ -43,6 +43,7 @@ type cluster struct {
 	lazy      bool   // lists write their values only when they are told to settle
 	rereads   bool   // lists read an earlier value for each that they add
 	tolerant  bool   // lists load although some of their values are damaged
+	checksums bool   // lists are compared
 	ballast   []byte // lists store it beside each value that they add
 	// rescued has the values that a leader has taken in after they were given up. It takes none while rescuesWait is set.
 	rescued     []string
@@ -116,6 +117,9 @@ func (c *cluster) config(n *node) Config {
 		Rebuild: valuesAmong, Handicap: func(GroupID) uint32 { return n.linkFaults },
 		NewStateMachine: func(g *Group) StateMachine {
 			n.lists[g.ID()] = &list{cluster: c, node: n, group: g, proposed: map[string]bool{}}
+			if c.checksums {
+				return &summedList{list: n.lists[g.ID()]}
+			}
 			return n.lists[g.ID()]
 		},
 	}

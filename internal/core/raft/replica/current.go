@@ -148,6 +148,7 @@ func (pv *prover) standing() *replicapb.Standing {
 	if pv.lead != nil && pv.status.Leading && pv.status.RaftTerm == pv.term() {
 		s.Commit = pv.log.head.Commit
 	}
+	pv.checker.describe(s)
 	return s
 }
 
@@ -234,7 +235,10 @@ func reachedByMost(instants []machine.Instant) machine.Instant {
 
 // proveCurrent renews the replica's proof, as far as it can.
 func (pv *prover) proveCurrent() {
-	if !pv.status.Ready {
+	if pv.status.Ready {
+		pv.checker.followLeader()
+	}
+	if !pv.status.Ready || pv.checker.disputed() {
 		pv.currentUntil.Store(0)
 		pv.unapplied = nil
 		return

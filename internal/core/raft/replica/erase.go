@@ -155,6 +155,7 @@ func (er *eraser) abandon(why string, caughtUp bool) {
 	}
 	next, inherits := er.closeLog(why)
 	if abandons {
+		next.log.head.Diverged = l.head.Diverged
 		next.applied.Reassembled = er.applied.Reassembled || l.state.GetReassembled()
 		if next.log.head.Abandoned, next.applied.Summary = true, er.applied.Summary; len(er.applied.Summary) == 0 {
 			next.applied.Summary = l.state.GetSummary() // The keys cannot be read, so nothing else names their entries.
@@ -273,6 +274,7 @@ func (er *eraser) replaceKeysBy(next successor, applied *replicapb.Applied) {
 		}
 		er.snapshotter.installing = false
 		er.log.head.Abandoned = false
+		er.checker.forget()
 		er.holder.holding = holding{spoiled: true, shown: er.holder.shown}
 		er.repairer.repair.indexDamaged = false
 		er.applied, er.checkpointer.sealed.applied, er.checkpointer.saved = applied, applied, applied.Index

@@ -50,6 +50,7 @@ type Group struct {
 	logMender    logMender
 	snapshotter  snapshotter
 	purger       purger
+	checker      checker
 }
 
 // ID returns the group's ID. Safe from any goroutine.
@@ -71,6 +72,7 @@ func (g *Group) Pressure() Pressure { return g.host.Pressure() }
 func (g *Group) connectParts() {
 	g.pipeline.Group = g
 	g.purger.Group = g
+	g.checker.Group = g
 	g.applier.Group = g
 	g.checkpointer.Group = g
 	g.elector.Group = g
@@ -100,6 +102,7 @@ func (h *Host) openGroup(c storedReplica) *Group {
 	if g.holder.stateless {
 		g.holder.hold(c.damage)
 	}
+	g.checker.open()
 	g.holder.loadLog(g.log.readAtStart(g.applied.Index))
 	if g.eraser.abandoned() {
 		g.holder.held, g.holder.stateless = errAbandoned, true

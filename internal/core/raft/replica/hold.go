@@ -27,7 +27,7 @@ type holding struct {
 	failedOn  proposalID
 	firstTime bool
 	// stateless says that its state is of no use, so only a snapshot can mend it: its applied index cannot be read, or
-	// see void.go and erase.go.
+	// see void.go, erase.go and divergence.go.
 	stateless bool
 	// shown is the most that it had applied. It is not ready before it is there again, so that no read goes back in
 	// time.
@@ -70,7 +70,8 @@ func (hd *holder) hold(cause error) {
 
 // serving reports whether damage leaves the replica fit to answer and to lead.
 func (hd *holder) serving() bool {
-	return hd.held == nil && !hd.spoiled && hd.applied.Index >= hd.shown && hd.applied.Marker == nil && hd.stopAt == 0
+	return hd.held == nil && !hd.spoiled && hd.applied.Index >= hd.shown && hd.applied.Marker == nil && hd.stopAt == 0 &&
+		!hd.log.head.Diverged
 }
 
 // wantsSnapshot reports whether the replica would take one even though its log reaches that far.

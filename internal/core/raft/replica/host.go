@@ -217,6 +217,8 @@ type ReplicaReport struct {
 	// Damaged counts the values that cannot be read, and one for a damaged index. Held says that they stop it applying.
 	Damaged int
 	Held    bool
+	// Differs is the Group's.
+	Differs bool
 	// Awaited are the nodes that are down, and without which it stays held.
 	Awaited []string
 	// Lost are the values that no replica within reach has supplied.
@@ -251,8 +253,8 @@ func (g *Group) describe() ReplicaReport {
 	return ReplicaReport{
 		ID: g.id, Status: g.status, Behind: g.Behind(),
 		Voters: slices.Clone(membership.GetVoters()), Settled: g.replicator.settled(),
-		Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned(),
-		Awaited: g.repairer.awaited(), Lost: g.LostValues(),
+		Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned() && !g.log.head.Diverged,
+		Differs: g.Differs(), Awaited: g.repairer.awaited(), Lost: g.LostValues(),
 		Unfiled: len(g.host.unfiled[g.id]) > 0, Stuck: cmp.Or(g.eraser.failure, g.logMender.filing.failure),
 	}
 }
@@ -284,6 +286,9 @@ func (h *Host) Close() error {
 	for len(h.sending) > 0 {
 		h.endTransfer(h.sending[0])
 	}
+	for _, g := range h.sorted {
+		g.checker.endScan()
+	}
 	return h.closeDisk()
 }
 
@@ -304,6 +309,7 @@ func (h *Host) tick() {
 	for _, g := range h.sorted {
 		g.repairer.tendRepair()
 		g.logMender.tendKept()
+		g.checker.tendChecks()
 	}
 	h.tendHeldLog()
 	h.retireSegments()
@@ -336,6 +342,7 @@ func (h *Host) add(g *Group) {
 }
 
 func (h *Host) remove(g *Group) {
+	g.checker.endScan()
 	delete(h.groups, g.id)
 	h.leftAt[g.id] = h.logs.LastSegment()
 	h.sorted = slices.DeleteFunc(slices.Clone(h.sorted), func(other *Group) bool { return other == g })

@@ -38,6 +38,8 @@ type leadership struct {
 	waitingSince machine.Instant
 	waitingAt    uint64
 
+	comparisons comparisons
+
 	successor  *peer // to whom it is handing over
 	invited    bool  // Raft has been told of the successor
 	handOverBy ticks
@@ -87,6 +89,7 @@ func (rep *replicator) beginLeadership() {
 func (rep *replicator) endLeadership() {
 	if rep.lead != nil {
 		rep.pipeline.failBarriers()
+		rep.checker.failComparisons()
 		rep.snapshotter.endOutgoing()
 		rep.lead, rep.readBacks = nil, nil
 	}

@@ -30,6 +30,8 @@ const (
 	kindBranch    = 3 // a nonce
 	kindVoid      = 4 // the index and the place of a proposal
 	kindMarker    = 9 // a nonce; see reassemble.go
+
+	kindComparison = 10 // a nonce; see divergence.go
 )
 
 // Propose appends a copy of some data, given in parts, to the group's log. An error means that it did not. The state

@@ -201,6 +201,7 @@ func (sn *snapshotter) installed(in *incoming, loadErr error) {
 	sn.checkpointer.saved = in.offer.Applied.Index
 	at := position{sn.applied.Term, sn.applied.Index}
 	sn.log.head.Abandoned = false
+	sn.checker.forget()
 	sn.log.adoptTerm(in.offer.Term)
 	if sn.log.holds(at) && at.index+1 >= sn.log.firstRecent() && !in.offer.Seed {
 		sn.log.head.Commit = max(sn.log.head.Commit, at.index) // it was held, and keeps the entries that it has acknowledged

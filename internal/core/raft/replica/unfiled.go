@@ -90,7 +90,7 @@ func (er *eraser) holdings() []byte {
 // successor is not sure to have.
 func (er *eraser) mayOwe(holdings []byte) bool {
 	a, can := er.state.(Auditor)
-	if er.abandoned() {
+	if er.abandoned() || er.log.head.Diverged {
 		return can
 	}
 	if !can || er.applied.Index == 0 && er.log.last().index == 0 {
@@ -117,7 +117,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 		}
 		reader := h.logs.Reader()
 		file := h.newUnfiled(er.id)
-		whole := false
+		whole, keep := false, l.head.Diverged
 		unindexed, reassembled := "", l.state.GetReassembled()
 		old := OldKeys{Summary: l.state.GetSummary(), Unindexed: er.indexDamaged, SearchLabels: er.searchLabels}
 		er.keys.Rewind()
@@ -132,7 +132,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			var sources map[uint64]*replicapb.Source
 			old.Entries, sources = er.entriesAfterCheckpoint(fragments, last)
 			old.Batch = er.keys.Batch()
-			keep, saved := false, savedIn(er.id, er.repairer.savedKeys())
+			saved := savedIn(er.id, er.repairer.savedKeys())
 			old.KeepFiles = func() { keep = true }
 			old.Reassembled = saved.GetMarker() != nil || saved == nil && er.repairer.savedKeys().MayBeMarked()
 			old.Extents = extentsOf(saved, engine.Range{Start: er.id.Prefix(), End: er.id.holesKey()})

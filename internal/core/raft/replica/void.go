@@ -68,7 +68,7 @@ func (j *applyJob) skips(p proposalID) bool {
 	return i >= 0
 }
 
-var errDiverged = errors.New("its state is not the group's: it has applied a proposal that was made void, or one of the two was reassembled")
+var errDiverged = errors.New("its state is not the group's")
 
 // pass takes the void's own entry.
 func (j *applyJob) pass(v *void) bool {
@@ -85,7 +85,9 @@ func (j *applyJob) pass(v *void) bool {
 func (hd *holder) noteFailure(j *applyJob) {
 	switch {
 	case j.diverged:
-		hd.stateless, j.err = true, fmt.Errorf("%w: %w", engine.ErrDamaged, errDiverged)
+		hd.stateless = true
+		j.err = fmt.Errorf("%w: %w: it has applied a proposal that was made void, or one of the two was reassembled",
+			engine.ErrDamaged, errDiverged)
 	case isDamage(j.err) && hd.held == nil:
 		hd.failedOn, hd.firstTime = j.failedOn, hd.verifier.sound && j.failedOn.index > max(hd.shown, hd.verifier.bestLog.index)
 	}

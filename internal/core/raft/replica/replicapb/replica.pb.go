@@ -125,7 +125,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Membership is a group's members, by node name.
@@ -228,6 +228,8 @@ type Applied struct {
 	// and of the later ones, of which that is not known yet. See overruled.go.
 	SettledEnds   []*Source `protobuf:"bytes,210,rep,name=settled_ends,json=settledEnds,proto3" json:"settled_ends,omitempty"`
 	UnsettledEnds []*Source `protobuf:"bytes,211,rep,name=unsettled_ends,json=unsettledEnds,proto3" json:"unsettled_ends,omitempty"`
+	// Of all that the entries have written, or zero if none has been counted. See checksum.go.
+	Checksum      uint64 `protobuf:"fixed64,13,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +369,13 @@ func (x *Applied) GetUnsettledEnds() []*Source {
 	return nil
 }
 
+func (x *Applied) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // Source names an entry among all the histories of a group.
 type Source struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -501,6 +510,9 @@ type Head struct {
 	// The replica gave up a rival history, and the group has yet to report that loss. See rival.go.
 	Forked bool    `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
 	Kept   []*Kept `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
+	// The keys are not the group's, or are an earlier release's and have yet to be compared. See divergence.go.
+	Diverged   bool `protobuf:"varint,80,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Uncompared bool `protobuf:"varint,81,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	// That of the last Restart in the log, or else the last of that lineage. Every head has it.
 	RestartId uint64 `protobuf:"fixed64,7,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
 	// The same, as disk format 16 has it. See widen.go.
@@ -614,6 +626,20 @@ func (x *Head) GetKept() []*Kept {
 		return x.Kept
 	}
 	return nil
+}
+
+func (x *Head) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
+func (x *Head) GetUncompared() bool {
+	if x != nil {
+		return x.Uncompared
+	}
+	return false
 }
 
 func (x *Head) GetRestartId() uint64 {
@@ -1425,9 +1451,16 @@ type Standing struct {
 	// The other voters that the replica does not know to be current.
 	Missing []string `protobuf:"bytes,6,rep,name=missing,proto3" json:"missing,omitempty"`
 	// Of the last Restart in its log that may have lost entries.
-	RestartId     uint64 `protobuf:"fixed64,7,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestartId uint64 `protobuf:"fixed64,7,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
+	// Set with commit: its running checksum, and the entry that this follows. See checksum.go.
+	Checksum     uint64 `protobuf:"fixed64,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,9,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// See divergence.go.
+	Comparison      *Comparison `protobuf:"bytes,10,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	WantsComparison bool        `protobuf:"varint,11,opt,name=wants_comparison,json=wantsComparison,proto3" json:"wants_comparison,omitempty"`
+	Diverged        bool        `protobuf:"varint,12,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
@@ -1509,6 +1542,129 @@ func (x *Standing) GetRestartId() uint64 {
 	return 0
 }
 
+func (x *Standing) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Standing) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *Standing) GetComparison() *Comparison {
+	if x != nil {
+		return x.Comparison
+	}
+	return nil
+}
+
+func (x *Standing) GetWantsComparison() bool {
+	if x != nil {
+		return x.WantsComparison
+	}
+	return false
+}
+
+func (x *Standing) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
+// Comparison is what one replica had at a comparison's entry.
+type Comparison struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Nonce   uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Running uint64                 `protobuf:"fixed64,2,opt,name=running,proto3" json:"running,omitempty"`
+	// A checksum of all its keys. Zero while it is scanning them, or if it could not.
+	Keys     uint64 `protobuf:"fixed64,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	Scanning bool   `protobuf:"varint,4,opt,name=scanning,proto3" json:"scanning,omitempty"`
+	// It proposed the entry.
+	Proposed bool `protobuf:"varint,5,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	// Its running checksum was the proposer's, earlier in that term.
+	Agreed        bool `protobuf:"varint,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Comparison) Reset() {
+	*x = Comparison{}
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Comparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Comparison) ProtoMessage() {}
+
+func (x *Comparison) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
+func (*Comparison) Descriptor() ([]byte, []int) {
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Comparison) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Comparison) GetRunning() uint64 {
+	if x != nil {
+		return x.Running
+	}
+	return 0
+}
+
+func (x *Comparison) GetKeys() uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+func (x *Comparison) GetScanning() bool {
+	if x != nil {
+		return x.Scanning
+	}
+	return false
+}
+
+func (x *Comparison) GetProposed() bool {
+	if x != nil {
+		return x.Proposed
+	}
+	return false
+}
+
+func (x *Comparison) GetAgreed() bool {
+	if x != nil {
+		return x.Agreed
+	}
+	return false
+}
+
 // Handicap is what makes a replica a poor leader. See succession.go.
 type Handicap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1524,7 +1680,7 @@ type Handicap struct {
 
 func (x *Handicap) Reset() {
 	*x = Handicap{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1692,7 @@ func (x *Handicap) String() string {
 func (*Handicap) ProtoMessage() {}
 
 func (x *Handicap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1705,7 @@ func (x *Handicap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handicap.ProtoReflect.Descriptor instead.
 func (*Handicap) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Handicap) GetGroup() uint32 {
@@ -1603,7 +1759,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1771,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1784,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 // RollAnswer lists those groups, and the term of each.
@@ -1642,7 +1798,7 @@ type RollAnswer struct {
 
 func (x *RollAnswer) Reset() {
 	*x = RollAnswer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1810,7 @@ func (x *RollAnswer) String() string {
 func (*RollAnswer) ProtoMessage() {}
 
 func (x *RollAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1823,7 @@ func (x *RollAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
 func (*RollAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RollAnswer) GetGroups() []uint32 {
@@ -1702,7 +1858,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1870,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1883,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -1826,7 +1982,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1994,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2007,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Offer) GetRecoveryGeneration() *RecoveryGeneration {
@@ -1915,7 +2071,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2083,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2096,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -1997,7 +2153,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2165,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2178,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -2058,7 +2214,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2226,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2239,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RepairRequest) GetGroup() uint32 {
@@ -2147,7 +2303,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2315,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2328,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PieceRequest) GetStart() []byte {
@@ -2213,7 +2369,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2381,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2394,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Piece) GetPairs() []byte {
@@ -2280,7 +2436,7 @@ type ProposalID struct {
 
 func (x *ProposalID) Reset() {
 	*x = ProposalID{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2448,7 @@ func (x *ProposalID) String() string {
 func (*ProposalID) ProtoMessage() {}
 
 func (x *ProposalID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2461,7 @@ func (x *ProposalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalID.ProtoReflect.Descriptor instead.
 func (*ProposalID) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProposalID) GetIndex() uint64 {
@@ -2336,7 +2492,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2504,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2517,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Wanted) GetKey() []byte {
@@ -2421,7 +2577,7 @@ type RepairReply struct {
 
 func (x *RepairReply) Reset() {
 	*x = RepairReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2589,7 @@ func (x *RepairReply) String() string {
 func (*RepairReply) ProtoMessage() {}
 
 func (x *RepairReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2602,7 @@ func (x *RepairReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReply.ProtoReflect.Descriptor instead.
 func (*RepairReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RepairReply) GetValues() [][]byte {
@@ -2571,7 +2727,7 @@ type GapRequest struct {
 
 func (x *GapRequest) Reset() {
 	*x = GapRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2739,7 @@ func (x *GapRequest) String() string {
 func (*GapRequest) ProtoMessage() {}
 
 func (x *GapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2752,7 @@ func (x *GapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRequest.ProtoReflect.Descriptor instead.
 func (*GapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GapRequest) GetGroup() uint32 {
@@ -2685,7 +2841,7 @@ type GivenUp struct {
 
 func (x *GivenUp) Reset() {
 	*x = GivenUp{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2853,7 @@ func (x *GivenUp) String() string {
 func (*GivenUp) ProtoMessage() {}
 
 func (x *GivenUp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2866,7 @@ func (x *GivenUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
 func (*GivenUp) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GivenUp) GetEntry() *Position {
@@ -2762,7 +2918,7 @@ type GapReply struct {
 
 func (x *GapReply) Reset() {
 	*x = GapReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2930,7 @@ func (x *GapReply) String() string {
 func (*GapReply) ProtoMessage() {}
 
 func (x *GapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2943,7 @@ func (x *GapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReply.ProtoReflect.Descriptor instead.
 func (*GapReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GapReply) GetEntries() [][]byte {
@@ -2852,7 +3008,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +3020,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3033,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Extent) GetStart() []byte {
@@ -2911,7 +3067,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\xfb\x04\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\x97\x05\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12<\n" +
@@ -2930,7 +3086,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vreassembled\x18\xcc\x03 \x01(\bR\vreassembled\x123\n" +
 	"\aextents\x18\xcd\x03 \x03(\v2\x18.homeport.replica.ExtentR\aextents\x12<\n" +
 	"\fsettled_ends\x18\xd2\x01 \x03(\v2\x18.homeport.replica.SourceR\vsettledEnds\x12@\n" +
-	"\x0eunsettled_ends\x18\xd3\x01 \x03(\v2\x18.homeport.replica.SourceR\runsettledEndsJ\x04\b\v\x10\f\"S\n" +
+	"\x0eunsettled_ends\x18\xd3\x01 \x03(\v2\x18.homeport.replica.SourceR\runsettledEnds\x12\x1a\n" +
+	"\bchecksum\x18\r \x01(\x06R\bchecksumJ\x04\b\v\x10\f\"S\n" +
 	"\x06Source\x12\x1f\n" +
 	"\vhistory_tag\x18\x01 \x01(\aR\n" +
 	"historyTag\x12\x12\n" +
@@ -2938,7 +3095,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd4\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x90\x04\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -2951,7 +3108,11 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\tabandoned\x18) \x01(\bR\tabandoned\x12\x1b\n" +
 	"\tcaught_up\x18\x14 \x01(\bR\bcaughtUp\x12\x16\n" +
 	"\x06forked\x182 \x01(\bR\x06forked\x12*\n" +
-	"\x04kept\x18< \x03(\v2\x16.homeport.replica.KeptR\x04kept\x12\x1d\n" +
+	"\x04kept\x18< \x03(\v2\x16.homeport.replica.KeptR\x04kept\x12\x1a\n" +
+	"\bdiverged\x18P \x01(\bR\bdiverged\x12\x1e\n" +
+	"\n" +
+	"uncompared\x18Q \x01(\bR\n" +
+	"uncompared\x12\x1d\n" +
 	"\n" +
 	"restart_id\x18\a \x01(\x06R\trestartId\x12*\n" +
 	"\x11narrow_restart_id\x18F \x01(\aR\x0fnarrowRestartId\"\xa8\x02\n" +
@@ -3039,7 +3200,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05heard\x18\x04 \x01(\bR\x05heard\"S\n" +
 	"\x05Disks\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12.\n" +
-	"\x06latest\x18\x02 \x03(\v2\x16.homeport.replica.DiskR\x06latest\"\xd0\x01\n" +
+	"\x06latest\x18\x02 \x03(\v2\x16.homeport.replica.DiskR\x06latest\"\x96\x03\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12/\n" +
 	"\x13recovery_generation\x18\x02 \x01(\x04R\x12recoveryGeneration\x12\x12\n" +
@@ -3048,7 +3209,23 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x18\n" +
 	"\amissing\x18\x06 \x03(\tR\amissing\x12\x1d\n" +
 	"\n" +
-	"restart_id\x18\a \x01(\x06R\trestartId\"\xb9\x01\n" +
+	"restart_id\x18\a \x01(\x06R\trestartId\x12\x1a\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\x12#\n" +
+	"\rapplied_index\x18\t \x01(\x04R\fappliedIndex\x12<\n" +
+	"\n" +
+	"comparison\x18\n" +
+	" \x01(\v2\x1c.homeport.replica.ComparisonR\n" +
+	"comparison\x12)\n" +
+	"\x10wants_comparison\x18\v \x01(\bR\x0fwantsComparison\x12\x1a\n" +
+	"\bdiverged\x18\f \x01(\bR\bdiverged\"\xa0\x01\n" +
+	"\n" +
+	"Comparison\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
+	"\arunning\x18\x02 \x01(\x06R\arunning\x12\x12\n" +
+	"\x04keys\x18\x03 \x01(\x06R\x04keys\x12\x1a\n" +
+	"\bscanning\x18\x04 \x01(\bR\bscanning\x12\x1a\n" +
+	"\bproposed\x18\x05 \x01(\bR\bproposed\x12\x16\n" +
+	"\x06agreed\x18\x06 \x01(\bR\x06agreed\"\xb9\x01\n" +
 	"\bHandicap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vlink_faults\x18\x02 \x01(\rR\n" +
@@ -3192,7 +3369,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP() []byt
 }
 
 var file_internal_core_raft_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(Kept_Reason)(0),           // 0: homeport.replica.Kept.Reason
 	(Reply_Verdict)(0),         // 1: homeport.replica.Reply.Verdict
@@ -3209,29 +3386,30 @@ var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(*Disk)(nil),               // 12: homeport.replica.Disk
 	(*Disks)(nil),              // 13: homeport.replica.Disks
 	(*Standing)(nil),           // 14: homeport.replica.Standing
-	(*Handicap)(nil),           // 15: homeport.replica.Handicap
-	(*RollCall)(nil),           // 16: homeport.replica.RollCall
-	(*RollAnswer)(nil),         // 17: homeport.replica.RollAnswer
-	(*Transfer)(nil),           // 18: homeport.replica.Transfer
-	(*Offer)(nil),              // 19: homeport.replica.Offer
-	(*Chunk)(nil),              // 20: homeport.replica.Chunk
-	(*Reply)(nil),              // 21: homeport.replica.Reply
-	(*RepairRequest)(nil),      // 22: homeport.replica.RepairRequest
-	(*PieceRequest)(nil),       // 23: homeport.replica.PieceRequest
-	(*Piece)(nil),              // 24: homeport.replica.Piece
-	(*ProposalID)(nil),         // 25: homeport.replica.ProposalID
-	(*Wanted)(nil),             // 26: homeport.replica.Wanted
-	(*RepairReply)(nil),        // 27: homeport.replica.RepairReply
-	(*GapRequest)(nil),         // 28: homeport.replica.GapRequest
-	(*GivenUp)(nil),            // 29: homeport.replica.GivenUp
-	(*GapReply)(nil),           // 30: homeport.replica.GapReply
-	(*Extent)(nil),             // 31: homeport.replica.Extent
+	(*Comparison)(nil),         // 15: homeport.replica.Comparison
+	(*Handicap)(nil),           // 16: homeport.replica.Handicap
+	(*RollCall)(nil),           // 17: homeport.replica.RollCall
+	(*RollAnswer)(nil),         // 18: homeport.replica.RollAnswer
+	(*Transfer)(nil),           // 19: homeport.replica.Transfer
+	(*Offer)(nil),              // 20: homeport.replica.Offer
+	(*Chunk)(nil),              // 21: homeport.replica.Chunk
+	(*Reply)(nil),              // 22: homeport.replica.Reply
+	(*RepairRequest)(nil),      // 23: homeport.replica.RepairRequest
+	(*PieceRequest)(nil),       // 24: homeport.replica.PieceRequest
+	(*Piece)(nil),              // 25: homeport.replica.Piece
+	(*ProposalID)(nil),         // 26: homeport.replica.ProposalID
+	(*Wanted)(nil),             // 27: homeport.replica.Wanted
+	(*RepairReply)(nil),        // 28: homeport.replica.RepairReply
+	(*GapRequest)(nil),         // 29: homeport.replica.GapRequest
+	(*GivenUp)(nil),            // 30: homeport.replica.GivenUp
+	(*GapReply)(nil),           // 31: homeport.replica.GapReply
+	(*Extent)(nil),             // 32: homeport.replica.Extent
 }
 var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 0: homeport.replica.Applied.membership:type_name -> homeport.replica.Membership
 	5,  // 1: homeport.replica.Applied.marker:type_name -> homeport.replica.Position
 	4,  // 2: homeport.replica.Applied.term_ends:type_name -> homeport.replica.Source
-	31, // 3: homeport.replica.Applied.extents:type_name -> homeport.replica.Extent
+	32, // 3: homeport.replica.Applied.extents:type_name -> homeport.replica.Extent
 	4,  // 4: homeport.replica.Applied.settled_ends:type_name -> homeport.replica.Source
 	4,  // 5: homeport.replica.Applied.unsettled_ends:type_name -> homeport.replica.Source
 	8,  // 6: homeport.replica.Head.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
@@ -3242,33 +3420,34 @@ var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	8,  // 11: homeport.replica.Report.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
 	2,  // 12: homeport.replica.Report.membership:type_name -> homeport.replica.Membership
 	2,  // 13: homeport.replica.Report.pending:type_name -> homeport.replica.Membership
-	15, // 14: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
+	16, // 14: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
 	14, // 15: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
 	12, // 16: homeport.replica.NodeHeartbeat.disk:type_name -> homeport.replica.Disk
 	12, // 17: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
 	11, // 18: homeport.replica.NodeHeartbeat.room:type_name -> homeport.replica.Room
 	12, // 19: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
-	19, // 20: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	20, // 21: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	21, // 22: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	8,  // 23: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 24: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	26, // 25: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	1,  // 26: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	26, // 27: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	25, // 28: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	23, // 29: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	25, // 30: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	3,  // 31: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	24, // 32: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	29, // 33: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
-	5,  // 34: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
-	4,  // 35: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	15, // 20: homeport.replica.Standing.comparison:type_name -> homeport.replica.Comparison
+	20, // 21: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	21, // 22: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	22, // 23: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	8,  // 24: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 25: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	27, // 26: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 27: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	27, // 28: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	26, // 29: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	24, // 30: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	26, // 31: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 32: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	25, // 33: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	30, // 34: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	5,  // 35: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	4,  // 36: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_raft_replica_replicapb_replica_proto_init() }
@@ -3277,7 +3456,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 		return
 	}
 	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16].OneofWrappers = []any{
+	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -3288,7 +3467,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

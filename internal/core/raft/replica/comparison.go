@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage"
+)
+
+// This file carries a comparison out. divergence.go says what follows from one.
+
+const (
+	// scanStepBytes of keys and values are summed up by one job.
+	scanStepBytes = 1 << 20
+	// A comparison that settles nothing is repeated after a pause, which doubles between these.
+	shortestComparisonPause = 2 * second
+	longestComparisonPause  = 600 * second
+	// joinWait is how long Compare waits for a voter to reach its entry.
+	joinWait = 10 * second
+)
+
+// Compared is what a comparison found.
+type Compared struct {
+	// Differing are the voters whose state is not the leader's. Unread are those, the leader included, that are down,
+	// behind or damaged.
+	Differing, Unread []string
+}
+
+// comparisons is what a leader keeps of those that it proposes. One runs at a time.
+type comparisons struct {
+	nonce      uint64 // of the last
+	running    bool
+	proposedAt ticks
+	pause      ticks
+	// callers wait for the one that runs, and later ones for the next.
+	callers, later []func(Compared, error)
+}
+
+// Compare has a leader's voters compare all their keys. The state machine must be a Checksummer.
+func (g *Group) Compare(done func(Compared, error)) {
+	if g.lead == nil || !g.status.Leading {
+		done(Compared{}, ErrNotLeader)
+		return
+	}
+	g.lead.comparisons.later = append(g.lead.comparisons.later, done)
+}
+
+// failComparisons is for the end of a leadership.
+func (ck *checker) failComparisons() {
+	c := &ck.lead.comparisons
+	for _, done := range slices.Concat(c.callers, c.later) {
+		ck.host.m.Soon(func() { done(Compared{}, ErrNotLeader) })
+	}
+}
+
+// tendComparisons runs once a tick, while the replica is Leading.
+func (ck *checker) tendComparisons() {
+	c := &ck.lead.comparisons
+	if !c.running {
+		ck.compareIfWanted()
+		return
+	}
+	found, ended := ck.outcome()
+	if !ended {
+		return
+	}
+	for _, done := range c.callers {
+		ck.host.m.Soon(func() { done(found, nil) })
+	}
+	c.running, c.callers = false, nil
+}
+
+func (ck *checker) outcome() (found Compared, ended bool) {
+	own, mayJoin := ck.compared, ck.host.now < ck.lead.comparisons.proposedAt+joinWait
+	if own == nil || own.Nonce != ck.lead.comparisons.nonce {
+		return Compared{Unread: ck.membership().GetVoters()}, !mayJoin
+	}
+	for _, node := range ck.membership().GetVoters() {
+		s, _ := ck.prover.standingOf(node)
+		theirs := ck.partIn(s)
+		switch {
+		case alike(own, theirs):
+		case s.GetDiverged(), theirs != nil && (theirs.Running != own.Running || theirs.Keys != 0 && own.Keys != 0):
+			found.Differing = append(found.Differing, node)
+		case ck.host.Up(node) && (theirs == nil && mayJoin || theirs.GetScanning()):
+			return Compared{}, false
+		default:
+			found.Unread = append(found.Unread, node)
+		}
+	}
+	return found, true
+}
+
+// compareIfWanted repeats a comparison unasked only once every voter is up, since it would end as the last one did.
+func (ck *checker) compareIfWanted() {
+	wanted, allUp := ck.wantsComparison(), true
+	for _, node := range ck.membership().GetVoters() {
+		if node != ck.host.name {
+			s, _ := ck.prover.standingOf(node)
+			wanted = wanted || s.GetWantsComparison()
+			allUp = allUp && ck.host.Up(node)
+		}
+	}
+	switch c := &ck.lead.comparisons; {
+	case len(c.later) > 0:
+		ck.proposeComparison()
+	case !wanted:
+		c.pause = 0
+	case c.pause == 0 || allUp && ck.host.now >= c.proposedAt+c.pause:
+		c.pause = min(max(2*c.pause, shortestComparisonPause), longestComparisonPause)
+		ck.proposeComparison()
+	}
+}
+
+func (ck *checker) proposeComparison() {
+	c, nonce := &ck.lead.comparisons, ck.host.m.Random()|1
+	if ck.node.Propose(binary.BigEndian.AppendUint64([]byte{kindComparison}, nonce)) != nil {
+		return
+	}
+	c.nonce, c.running = nonce, true
+	c.proposedAt = ck.host.now
+	c.callers, c.later = c.later, nil
+	ck.pipeline.touch()
+	ck.wake()
+}
+
+// keyScan sums up a replica's keys, as they were at a comparison.
+type keyScan struct {
+	view     *storage.Snapshot
+	next     []byte // nil after the last key
+	checksum uint64
+	reading  bool // off the loop
+}
+
+// takePart runs when a comparison is the last entry that is applied.
+func (ck *checker) takePart(nonce uint64) {
+	state, can := ck.state.(Checksummer)
+	if !can || !ck.status.Ready {
+		return
+	}
+	ck.endScan()
+	ck.compared = &replicapb.Comparison{
+		Nonce: nonce, Running: max(1, ck.applied.Checksum), Scanning: true,
+		Proposed: ck.lead != nil && ck.lead.comparisons.nonce == nonce, Agreed: ck.agreedIn == ck.applied.Term,
+	}
+	ck.scan = &keyScan{view: ck.keys.Snapshot(), next: ck.id.Prefix(), checksum: state.ChecksumOfMemory()}
+	ck.continueScan(state, ck.scan)
+}
+
+// continueScan rests for as long as it has worked.
+func (ck *checker) continueScan(state Checksummer, s *keyScan) {
+	if ck.scan != s {
+		return
+	}
+	m := ck.host.m
+	began := m.Now()
+	s.reading = true
+	ck.host.offLoop(func() error { return s.step(state, ck.id.prefixEnd()) }, func(err error) {
+		s.reading = false
+		switch {
+		case ck.scan != s:
+			s.view.Close()
+		case err != nil: // The store has noted the damage, and repair.go sees to it.
+			ck.endScan()
+		case s.next == nil:
+			ck.endScan()
+			ck.compared.Keys = max(1, s.checksum)
+		default:
+			m.After(m.Now().Sub(began), func() { ck.continueScan(state, s) })
+		}
+	})
+}
+
+func (s *keyScan) step(state Checksummer, end []byte) error {
+	start, left := s.next, scanStepBytes
+	s.next = nil
+	return s.view.Scan(start, end, func(key, value []byte) bool {
+		if left <= 0 {
+			s.next = slices.Clone(key)
+			return false
+		}
+		left -= len(key) + len(value)
+		s.checksum += state.ChecksumOf(key, value)
+		return true
+	})
+}
+
+func (ck *checker) endScan() {
+	s := ck.scan
+	if s == nil {
+		return
+	}
+	if !s.reading || ck.host.closed {
+		s.view.Close()
+	}
+	ck.scan = nil
+	ck.compared.Scanning = false
+}

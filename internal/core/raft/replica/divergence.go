@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// A comparison is an entry at which each replica notes its running checksum (checksum.go), and begins to sum up all its
+// keys (comparison.go). Heartbeats carry the results, and each replica judges only itself. It has diverged if:
+//
+//   - Its running checksum differs from the proposer's, and was the same earlier in that term. Clients and the other
+//     region have had the leader's outcomes since, so the leader is right even against all its followers.
+//   - Or it differs from all the other voters, which agree, and the first rule condemns none of them.
+//   - Or it differs from all of them, and one of them is the proposer.
+//
+// So one comparison never condemns them all. Two that differ while the third is down wait for it, and only the leader
+// answers meanwhile.
+//
+// A replica that has diverged records that in its log's head, and is held until a snapshot replaces it (hold.go). It
+// may once have led, and then have writes that the others lack under the same offsets. So it keeps its files
+// (unindexed.go).
+
+var errDiffers = fmt.Errorf("%w: %w: its checksum differs", engine.ErrDamaged, errDiverged)
+
+// checker finds out whether a replica's state is its group's.
+type checker struct {
+	*Group
+
+	checksums
+	// compared is its part in the last comparison.
+	compared *replicapb.Comparison
+	scan     *keyScan
+	// keysDiffer says that its keys were last found not to be its leader's.
+	keysDiffer bool
+}
+
+// open marks keys that an earlier release wrote. No running checksum says whether they have diverged already.
+func (ck *checker) open() {
+	_, can := ck.state.(Checksummer)
+	if can && ck.applied.Index != 0 && ck.applied.Checksum == 0 && !ck.holder.stateless {
+		ck.log.head.Uncompared = true
+	}
+	ck.holdIfDiverged()
+}
+
+// forget follows the replacement of the keys.
+func (ck *checker) forget() {
+	ck.endScan()
+	*ck = checker{Group: ck.Group}
+	ck.log.head.Diverged = false
+}
+
+// disputed reports whether the replica follows a leader that has another state.
+func (ck *checker) disputed() bool { return ck.lead == nil && (ck.differs || ck.keysDiffer) }
+
+func (ck *checker) wantsComparison() bool { return ck.disputed() || ck.log.head.Uncompared }
+
+// Differs reports whether the replica answers nobody because its state is not its leader's, or not its group's.
+func (g *Group) Differs() bool { return g.checker.disputed() || g.log.head.Diverged }
+
+func (ck *checker) describe(s *replicapb.Standing) {
+	s.Diverged = ck.log.head.Diverged
+	if ck.status.Ready {
+		s.Comparison, s.WantsComparison = ck.compared, ck.wantsComparison()
+	}
+	if s.Commit != 0 {
+		s.AppliedIndex, s.Checksum = ck.applied.Index, ck.applied.Checksum
+	}
+}
+
+// followLeader brings disputed up to date. The replica is ready.
+func (ck *checker) followLeader() {
+	if ck.leader == nil {
+		return
+	}
+	leader, _ := ck.prover.standingOf(ck.leader.name)
+	if theirs := ck.partIn(leader); theirs.GetKeys() != 0 && ck.compared.Keys != 0 {
+		ck.keysDiffer = theirs.Keys != ck.compared.Keys
+	}
+	ck.followChecksums(leader)
+}
+
+// partIn returns a member's part in this replica's last comparison, or nil.
+func (ck *checker) partIn(s *replicapb.Standing) *replicapb.Comparison {
+	if c := s.GetComparison(); c.GetNonce() == ck.compared.GetNonce() {
+		return c
+	}
+	return nil
+}
+
+// tendChecks runs once a tick.
+func (ck *checker) tendChecks() {
+	if !ck.status.Ready {
+		ck.endScan()
+		return
+	}
+	if ck.status.Leading && ck.lead != nil {
+		ck.tendComparisons()
+	}
+	if ck.compared == nil {
+		return
+	}
+	var others []*replicapb.Comparison
+	for _, node := range without(ck.membership().GetVoters(), ck.host.name) {
+		s, _ := ck.prover.standingOf(node)
+		others = append(others, ck.partIn(s))
+	}
+	if hasDiverged(ck.compared, others) {
+		ck.diverge()
+	} else if !slices.ContainsFunc(others, func(c *replicapb.Comparison) bool { return !alike(ck.compared, c) }) {
+		ck.log.head.Uncompared = false
+		ck.keysDiffer = false
+	}
+}
+
+func alike(a, b *replicapb.Comparison) bool {
+	return a.GetKeys() != 0 && a.Keys == b.GetKeys() && a.Running == b.Running
+}
+
+// hasDiverged applies the rules above. It is given nil for a voter that has not taken part.
+func hasDiverged(own *replicapb.Comparison, others []*replicapb.Comparison) bool {
+	checksum := (*replicapb.Comparison).GetKeys
+	for _, other := range others {
+		switch {
+		case other == nil || other.Running == own.Running:
+		case other.Proposed && own.Agreed:
+			return true
+		case own.Proposed && other.Agreed:
+			return false
+		default:
+			checksum = (*replicapb.Comparison).GetRunning // which needs no wait for the scans
+		}
+	}
+	unanimous := len(others) > 1
+	for _, other := range others {
+		if checksum(own) == 0 || checksum(other) == 0 || checksum(other) == checksum(own) {
+			return false
+		}
+		unanimous = unanimous && checksum(other) == checksum(others[0])
+	}
+	return unanimous || slices.ContainsFunc(others, (*replicapb.Comparison).GetProposed)
+}
+
+// diverge makes a last checkpoint, so that the files which are kept have all that the replica has applied.
+func (ck *checker) diverge() {
+	ck.logger().Error("the replica differs from the others, and will be rebuilt; see docs/runbooks/damaged-data.md")
+	ck.log.head.Diverged = true
+	ck.log.saveHead()
+	ck.host.syncer.request()
+	ck.host.turnSoon()
+	ck.publish()
+	ck.checkpointer.seal()
+	ck.host.awaitSaved([]*Group{ck.Group}, ck.holdIfDiverged)
+}
+
+func (ck *checker) holdIfDiverged() {
+	if ck.log.head.Diverged && !ck.eraser.abandoned() {
+		ck.holder.hold(errDiffers)
+		ck.holder.held, ck.holder.stateless = errDiffers, true // even if damage held it first
+	}
+}

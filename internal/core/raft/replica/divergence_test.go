@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+)
+
+// summedList is a list whose replicas are compared. A test can have it misapply its next entry, or be different
+// without having written anything. Either lasts until it is loaded again.
+type summedList struct {
+	*list
+	misapplied, different uint64
+}
+
+func (l *summedList) TakeEffects() (checksum uint64, counted bool) {
+	checksum, l.misapplied = l.misapplied, 0
+	return checksum, true
+}
+
+func (l *summedList) ChecksumOf(_, value []byte) uint64 { return xxh3.Hash(value) }
+func (l *summedList) ChecksumOfMemory() uint64          { return l.different }
+func (l *summedList) Loaded()                           { l.different = 0 }
+
+func (c *cluster) summed(node string) *summedList {
+	return c.node(node).lists[0].group.state.(*summedList)
+}
+
+// compared returns a group that a leads.
+func compared(t *testing.T) *cluster {
+	c := newCluster(t, 1, 3, 1)
+	c.checksums = true
+	c.start(c.nodes...)
+	c.settle()
+	c.write(5)
+	c.Run(time.Second)
+	return c
+}
+
+// wantRebuilt demands that just these nodes find themselves diverged, in silence, and that all then agree.
+func (c *cluster) wantRebuilt(want ...string) {
+	c.t.Helper()
+	var diverged []string
+	for range 5000 {
+		c.Run(2 * time.Millisecond)
+		for _, n := range c.nodes {
+			g := n.lists[0].group
+			if g.log.head.Diverged {
+				diverged = union(diverged, []string{n.name})
+			}
+			if g.Differs() && g.Current(n.m.Now()) {
+				c.t.Fatalf("%s differs, and would answer", n.name)
+			}
+		}
+	}
+	slices.Sort(diverged)
+	if !slices.Equal(diverged, want) {
+		c.t.Fatalf("%v were rebuilt, want %v", diverged, want)
+	}
+	c.write(1)
+	c.settle()
+	if found := c.compare(); len(found.Differing)+len(found.Unread) > 0 {
+		c.t.Fatalf("a comparison still finds %+v", found)
+	}
+}
+
+func (c *cluster) compare() (found *Compared) {
+	c.leader(0).group.Compare(func(result Compared, err error) {
+		if err != nil {
+			c.t.Error(err)
+		}
+		found = &result
+	})
+	c.await("a comparison", time.Minute, func() bool { return found != nil })
+	return found
+}
+
+func TestAFollowerThatMisappliesAnEntryIsRebuilt(t *testing.T) {
+	c := compared(t)
+	c.summed("c").misapplied = 7
+	c.write(1)
+	c.wantRebuilt("c")
+}
+
+// Its clients have been told its outcomes.
+func TestALeaderIsRightAgainstFollowersThatAgreedWithIt(t *testing.T) {
+	c := compared(t)
+	c.summed("a").misapplied = 7
+	c.write(1)
+	c.wantRebuilt("b", "c")
+}
+
+func TestALeaderThatDivergedBeforeItLedIsRebuilt(t *testing.T) {
+	c := compared(t)
+	a := c.summed("a")
+	a.misapplied = 7
+	term := a.group.term() + 1
+	a.group.replicator.yieldToTerm(term)
+	c.await("a's next term", time.Second, func() bool { return a.status.Leading && a.status.RaftTerm > term })
+	c.wantRebuilt("a")
+}
+
+func TestTwoThatDifferWaitForTheThird(t *testing.T) {
+	c := compared(t)
+	c.summed("b").different = 1
+	c.kill(c.node("c"))
+	found := c.compare()
+	if !slices.Equal(found.Differing, []string{"b"}) || !slices.Equal(found.Unread, []string{"c"}) {
+		t.Fatalf("a comparison found %+v", found)
+	}
+	c.place(0, "b", "a", "c")
+	c.Run(time.Minute)
+	if b := c.summed("b").group; !b.Differs() || b.Current(c.node("b").m.Now()) || b.log.head.Diverged {
+		t.Fatalf("b should neither answer, lead nor be rebuilt\n%s", c)
+	}
+	c.write(1)
+	c.start(c.node("c"))
+	c.wantRebuilt("b")
+}
+
+func TestARestartDoesNotForgetADivergence(t *testing.T) {
+	c := compared(t)
+	c.summed("c").misapplied = 7
+	c.write(1)
+	c.await("the verdict", 5*time.Second, func() bool { return c.summed("c").group.holder.held != nil })
+	c.kill(c.node("c"))
+	c.start(c.node("c"))
+	c.wantRebuilt("c")
+}
+
+func TestKeysOfAnEarlierReleaseAreComparedUnasked(t *testing.T) {
+	for _, odd := range []string{"a", "c"} {
+		c := running(t, 3, 1)
+		c.Run(2 * time.Minute) // for a checkpoint
+		c.killProcess(c.nodes...)
+		c.checksums = true
+		c.start(c.nodes...)
+		c.summed(odd).different = 1
+		c.wantRebuilt(odd)
+	}
+}
+
+func TestAComparisonCondemnsSomeThatDifferAndNeverAll(t *testing.T) {
+	for n := range 27 * 27 * 4 {
+		pick := func(choices int) (choice uint64) {
+			choice, n = uint64(n%choices), n/choices
+			return choice + 1
+		}
+		var parts []*replicapb.Comparison
+		for i := range 3 {
+			parts = append(parts, &replicapb.Comparison{
+				Running: pick(3), Keys: pick(3), Proposed: i == 0, Agreed: i != 0 && pick(2) == 1,
+			})
+		}
+		condemned := 0
+		for i, own := range parts {
+			if hasDiverged(own, slices.Delete(slices.Clone(parts), i, i+1)) {
+				condemned++
+			}
+		}
+		if same := alike(parts[0], parts[1]) && alike(parts[0], parts[2]); condemned == 3 || same != (condemned == 0) {
+			t.Fatalf("%d of these have diverged: %v", condemned, parts)
+		}
+	}
+}
