@@ -131,7 +131,7 @@ func (l *raftLog) keptEntries(reasons ...replicapb.Kept_Reason) iter.Seq2[*repli
 func (lm *logMender) tendKept() {
 	l := lm.log
 	if len(l.head.Kept) == 0 && len(lm.host.unfiled[lm.id]) == 0 || !lm.status.Ready || !lm.rescued(lm.status.Leader) ||
-		lm.repairer.repair.damaged > 0 || len(lm.keys.Damage()) > 0 {
+		lm.repairer.repair.damaged > 0 || lm.keys.DamageCount() > 0 {
 		return
 	}
 	l.setKept(nil)

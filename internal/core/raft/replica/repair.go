@@ -124,7 +124,7 @@ func (rr *repairer) tendRepair() {
 		rr.holder.resume(nil)
 	}
 	// While there is damage, listing it costs too much for every tick.
-	if r.busy || h.now < r.at && (r.damaged > repairValues || rr.eraser.abandoned() || len(rr.keys.Damage()) <= r.damaged) {
+	if r.busy || h.now < r.at && (r.damaged > repairValues || rr.eraser.abandoned() || rr.keys.DamageCount() <= r.damaged) {
 		return
 	}
 	var known []*engine.Damage
@@ -140,6 +140,7 @@ func (rr *repairer) tendRepair() {
 	if len(known) == 0 && rr.holder.held == nil {
 		*r = repair{}
 		rr.lostValues.Store(nil)
+		rr.savedKeys().SetLost(0)
 		if rr.status.Ready {
 			rr.log.scraps = nil
 		}
@@ -401,8 +402,12 @@ func (round *repairRound) finish(left []*engine.Damage) {
 	g := round.group
 	h, r := g.host, &g.repairer.repair
 	lost, repaired := map[string]lostValue{}, len(round.damage)
+	placeFromOne := map[string]int{}
+	for i, d := range slices.Backward(round.damage) {
+		placeFromOne[string(d.Key)] = i + 1
+	}
 	for _, d := range left {
-		i := slices.IndexFunc(round.damage, sameKey(d))
+		i := placeFromOne[string(d.Key)] - 1
 		if i >= 0 {
 			repaired--
 		}
@@ -433,6 +438,7 @@ func (round *repairRound) finish(left []*engine.Damage) {
 	}
 	r.lost, r.damaged = lost, len(left)
 	g.repairer.lostValues.Store(&lost)
+	g.repairer.savedKeys().SetLost(len(lost))
 	r.indexDamaged = len(left) > 0 && left[0].Key == nil
 	if repaired > 0 {
 		g.logger().Info("repaired damage", "repaired", repaired, "left", len(left))

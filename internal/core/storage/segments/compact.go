@@ -36,7 +36,11 @@ func (st *Store) Compact() (more bool, err error) {
 	var neediest *Space
 	var greatest float64
 	for _, s := range st.allSpaces() {
-		if s.tidy() || len(s.damage.suspects(s.current.Load(), false)) > 0 {
+		sweeping := s.tidy()
+		if s.sweepPaused() {
+			continue
+		}
+		if sweeping || len(s.damage.suspects(s.current.Load(), false)) > 0 {
 			return true, s.compact(c)
 		}
 		if need := s.current.Load().need(c); need >= 1 && need > greatest && len(s.current.Load().victims(c)) > 0 {
@@ -143,6 +147,9 @@ func (st *step) run() (ended bool) {
 	i := st.from.pageOf(st.sweep.next)
 	st.next.pages = append(st.next.pages, pages[:i]...)
 	for ; i < len(pages) && st.written < most && st.looked < indexPerStep*most && st.err == nil; i++ {
+		if st.sweep.metDamage && st.space.sweepPaused() {
+			break
+		}
 		st.clear(pages[i])
 		st.job.Rest()
 	}

@@ -30,6 +30,40 @@ type damageList struct {
 	index  *engine.Damage
 	// segments are those in which a read has failed. Each is true once it has been swept.
 	segments map[uint64]bool
+	// lost is how many of the values no repair is expected for.
+	lost int
+}
+
+// A disk can lose millions of values at once, and the list takes memory for each. So a sweep pauses while the store has
+// mostAwaitingRepair listed, unless its own space has few of those.
+const (
+	mostAwaitingRepair = 16 << 10
+	fewAwaitingRepair  = 512
+)
+
+// SetLost says how many of the values in Damage were sought in vain, so that sweeps do not wait for their repair.
+func (s *Space) SetLost(values int) {
+	s.damage.mu.Lock()
+	defer s.damage.mu.Unlock()
+	s.damage.lost = values
+}
+
+func (s *Space) awaitingRepair() int {
+	s.damage.mu.Lock()
+	defer s.damage.mu.Unlock()
+	return max(0, len(s.damage.values)-s.damage.lost)
+}
+
+// sweepPaused reports whether more is damaged than the list can take.
+func (s *Space) sweepPaused() bool {
+	if s.awaitingRepair() < fewAwaitingRepair {
+		return false
+	}
+	all := 0
+	for _, other := range s.store.allSpaces() {
+		all += other.awaitingRepair()
+	}
+	return all >= mostAwaitingRepair
 }
 
 // suspect has a segment swept, unless it has been already. It reports whether the segment was thought sound.
@@ -70,6 +104,7 @@ func (l *damageList) reset() {
 	defer l.mu.Unlock()
 	l.values = map[string]*engine.Damage{}
 	l.index = nil
+	l.lost = 0
 	l.segments = map[uint64]bool{}
 }
 
