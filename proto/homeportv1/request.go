@@ -127,5 +127,6 @@ func (r *Response) Message() proto.Message {
 
 // OnlyDeletes reports whether a commit deletes records and puts or changes none. It is false of nil.
 func (c *CommitRequest) OnlyDeletes() bool {
-	return c != nil && !slices.ContainsFunc(c.Ops, func(op *Op) bool { return len(op.Value) > 0 || op.Edits() })
+	writes := func(op *Op) bool { return len(op.Value) > 0 || op.Edits() }
+	return slices.ContainsFunc(c.GetOps(), (*Op).Replaces) && !slices.ContainsFunc(c.Ops, writes)
 }

@@ -244,7 +244,9 @@ func (ap *applier) command(c *change, data []byte) {
 		return
 	}
 	began, fetched, written := c.shard.m.Now(), c.Fetched, c.written
+	logged := c.logged
 	r := ap.execute(c, command)
+	r.LoggedBytes = int(c.logged - logged)
 	r.Term, r.Took = ownership.Term(c.shardState.Term), c.shard.m.Now().Sub(began)
 	r.ReadBytes, r.WrittenBytes = c.Fetched-fetched, c.written-written
 	c.results = append(c.results, result{command.Id, r})

@@ -75,22 +75,6 @@ func (s *source) countRecord(stored []byte) int {
 	return size
 }
 
-// MayRead returns the most bytes of records that applying a write can read.
-func (s *Shard) MayRead(request *pb.Request) (bytes int) {
-	if request.GetResolve() != nil {
-		return limits.OverwrittenBytes // only the ledger knows its operations
-	}
-	commit := request.GetCommit()
-	largest := limits.RecordBytes
-	if _, t := s.tenants.Load().cached(commit.GetTenant()); t != nil {
-		largest = int(t.Largest)
-	}
-	if commit.WorkedOut() { // The most that it may look into is as dear as the most that a commit may replace.
-		largest *= limits.OverwrittenBytes / limits.InspectedBytes
-	}
-	return min(len(commit.GetOps())*largest, limits.OverwrittenBytes)
-}
-
 // undoLog keeps what each write overwrote, for as long as a takeover could strand the write.
 type undoLog struct {
 	logs *logStore

@@ -48,3 +48,17 @@ func TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion(t *testi
 		}
 	}
 }
+
+func TestAnAddIsWeighedByAPutThatIsNotYetApplied(t *testing.T) {
+	east, _ := peerShards(t)
+	add := &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "a", Add: &pb.Add{Path: "/n", By: 1}}}}
+	put := &pb.CommitRequest{Tenant: "acme", Epoch: 99, Ops: []*pb.Op{putOp("a", largestDocument)}}
+	east.ProposeCommit(east.Compress(put), func(Result) {})
+	if need := east.NeedOf(add); need.Made < limits.RecordBytes || need.Memory < need.Made {
+		t.Errorf("behind the put it needs %+v", need)
+	}
+	east.world.Run(time.Second)
+	if need := east.NeedOf(add); need.Made > 100 {
+		t.Errorf("once the put is refused it needs %+v", need)
+	}
+}

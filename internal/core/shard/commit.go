@@ -91,9 +91,11 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	offset := cm.write(c, entry, made.before, added)
 	*entry = shardpb.Entry{}
 	t = c.current(r.Tenant)
-	return cm.answer(c, r.Tenant, &keyspace.IdempotencyRecord{
+	answer := cm.answer(c, r.Tenant, &keyspace.IdempotencyRecord{
 		Origin: c.here, Offset: offset, Epoch: t.Epoch, Seq: t.Seq, Results: string(made.asked.GetResults()),
 	})
+	answer.Added = added
+	return answer
 }
 
 // errRetryElsewhere refuses the retry of a stranded write in a region that does not own its tenant. Such a write is proposed only because

@@ -170,5 +170,7 @@ func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 		s.proposedFor = pb.TenantScope{FirstHome: t.FirstHome, Creation: t.Creation}
 		command.ProposedFor = &s.proposedFor
 	}
-	s.propose(command, p.encoded, done)
+	need := s.NeedOf(p.request)
+	done = s.noteProposed(p.request, done)
+	s.propose(command, p.encoded, need, done)
 }

@@ -62,6 +62,7 @@ type Shard struct {
 
 	clock clockKeeper
 
+	unapplied   map[string]unapplied // by tenant
 	undelivered undeliveredWrites
 	// decisionsSentAt is where the outbox ended once this leader had last passed on lost decisions.
 	decisionsSentAt uint64
@@ -86,6 +87,7 @@ type Shard struct {
 var (
 	_ replica.StateMachine  = (*Shard)(nil)
 	_ replica.Auditor       = (*Shard)(nil)
+	_ replica.Checksummer   = (*Shard)(nil)
 	_ replica.Purger        = (*Shard)(nil)
 	_ replica.Rescuer       = (*Shard)(nil)
 	_ replica.StandInKeeper = (*Shard)(nil)
@@ -122,6 +124,10 @@ type Result struct {
 	ReadBytes int
 	// WrittenBytes is how much it added to the store, for its records, its entry and its undo.
 	WrittenBytes int
+	// LoggedBytes is the part of that which went into a log.
+	LoggedBytes int
+	// Added is what a commit added to its tenant's size.
+	Added keyspace.Size
 	// Took is how long applying it took this replica, waits for the disk included.
 	Took time.Duration
 }
@@ -129,7 +135,7 @@ type Result struct {
 // New returns the state machine of a shard's group.
 func New(m machine.Machine, group *replica.Group, observer Observer, library *compression.Library, memory *TenantMemory) *Shard {
 	s := &Shard{
-		ID: uint32(group.ID()), m: m, group: group, observer: observer,
+		ID: uint32(group.ID()), m: m, group: group, observer: observer, unapplied: map[string]unapplied{},
 		region: m.Self().Site.Region(), prefix: group.ID().Prefix(), tenantMemory: memory,
 		pending: map[uint64]func(Result){}, proposer: m.Random()>>proposalBits | 1, lastProposal: m.Random(),
 	}
@@ -203,11 +209,11 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 		return
 	}
 	c.StepTenants = cmp.Or(s.StepTenants, StepTenants)
-	s.propose(c, nil, done)
+	s.propose(c, nil, replica.Need{}, done)
 }
 
 // propose takes a command in two parts, of which the second is encoded already. Protobuf reads two messages in a row as one.
-func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
+func (s *Shard) propose(c *shardpb.Command, rest []byte, need replica.Need, done func(Result)) {
 	s.requests.Add(1)
 	s.lastProposal++
 	now, wall := s.m.Now(), s.m.Wall()
@@ -220,7 +226,7 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 	if len(s.state.TokenKey) == 0 { // Replicas must agree on the key, so it comes to them in a command.
 		c.TokenKey = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.m.Random()), s.m.Random())
 	}
-	if err := s.replicate(c, rest); err != nil {
+	if err := s.replicate(c, rest, need); err != nil {
 		done(refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d cannot take a write just now (%v); try again", s.ID, err)))
 		return
 	}
@@ -229,11 +235,11 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 }
 
 // replicate hands a command to the group, which copies it.
-func (s *Shard) replicate(c *shardpb.Command, rest []byte) error {
+func (s *Shard) replicate(c *shardpb.Command, rest []byte, need replica.Need) error {
 	if c.GetBatch() != nil {
 		return s.replicateBatch(c)
 	}
-	return s.group.Propose(codec.Append(s.proposalRoom[:0], c), rest)
+	return s.group.ProposeNeeding(need, codec.Append(s.proposalRoom[:0], c), rest)
 }
 
 func refused(e *pb.Error) Result { return Result{Response: e.Response()} }

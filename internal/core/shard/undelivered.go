@@ -31,6 +31,13 @@ import (
 // backlogsShare is that part: one in so many.
 const backlogsShare = 4
 
+// A full disk takes deletes because they free room. Conditions, and deletes of missing records, free none. So a commit
+// may log twice what it deletes and loggedPerDelete for each record, and a tenant mostWasted more until that is delivered.
+const (
+	loggedPerDelete = 1 << 10
+	mostWasted      = 64 << 10
+)
+
 // undelivered is what a tenant has written from an offset of the outbox on.
 type undelivered struct {
 	first uint64
@@ -38,6 +45,8 @@ type undelivered struct {
 	bytes int64
 	// size is the tenant's after the first of those writes, and growth what its records take of the disk beyond that.
 	size, growth int64
+	// wasted is how much its commits have logged on a full disk, beyond what the records that they deleted explain.
+	wasted int64
 }
 
 // undeliveredWrites belongs to the loop.
@@ -60,7 +69,7 @@ func (s *Shard) stillUndelivered(u undelivered) bool {
 }
 
 // NoteWritten counts a client's commit that this replica proposed.
-func (s *Shard) NoteWritten(tenant string, result Result) {
+func (s *Shard) NoteWritten(tenant string, result Result, onFullDisk bool) {
 	if result.WrittenBytes == 0 {
 		return
 	}
@@ -80,6 +89,10 @@ func (s *Shard) NoteWritten(tenant string, result Result) {
 	w.sinceShort += int64(result.WrittenBytes)
 	w.growth.bytes -= u.growth
 	u.bytes += int64(result.WrittenBytes)
+	if onFullDisk {
+		explained := -min(0, 2*result.Added.Bytes+loggedPerDelete*result.Added.Records)
+		u.wasted = max(0, u.wasted+int64(result.LoggedBytes)-explained)
+	}
 	// A size is counted before compression, and half of what is written is records.
 	u.growth = min(max(size-u.size, 0), u.bytes/2)
 	w.growth.bytes = max(w.growth.bytes+u.growth, 0)
@@ -133,6 +146,10 @@ func (s *Shard) OverItsShare(commit *pb.CommitRequest, space replica.Space) *pb.
 			"delete records, or have an operator make room or give it a quota", t.Size.Bytes>>20, max(room, 0)>>20)
 	}
 	u := s.undelivered.byTenant[commit.Tenant]
+	if space.Full && s.stillUndelivered(u) && u.wasted > mostWasted {
+		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full, and the tenant's deletes have "+
+			"taken more room than they free; try again once %s has them", space.Node, s.region.Other().Name())
+	}
 	// However full the disk is, a tenant may delete what it has: it may write as much as its quota, and without one its
 	// deletes have only their own floor.
 	if !s.stillUndelivered(u) || keyspace.Quota(u.bytes) < q || q == 0 && space.Full {

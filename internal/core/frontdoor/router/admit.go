@@ -10,10 +10,9 @@ import (
 // candidate is a write that waits to be admitted at its shard's leader. Every write passes here,
 // whether it came from a client, another node or the other region.
 type candidate struct {
-	writer  *writer
-	job     *job
-	shard   *shard.Shard
-	mayRead int
+	writer *writer
+	job    *job
+	shard  *shard.Shard
 	// checked says that the fence has let it through in this very step, so that it need not be asked again.
 	checked  bool
 	admitted bool
@@ -37,7 +36,7 @@ func (w *writer) admit(j *job, s *shard.Shard) {
 		tenant = "its creations"
 	}
 	cost := admission.CostOf(len(request.GetCommit().GetOps()), j.size)
-	c := &candidate{writer: w, job: j, shard: s, mayRead: s.MayRead(request), checked: true}
+	c := &candidate{writer: w, job: j, shard: s, checked: true}
 	w.admission.Write(j.Actor, tenant, cost, j.deadline, c)
 	c.checked = false
 	j.queued = j.queued || !c.admitted
@@ -61,7 +60,7 @@ func (c *candidate) Admit(pass admission.Pass) {
 	w.m.Observe(machine.StageAdmission, w.m.Now().Sub(j.began))
 	c.request, c.pass = j.GetRequest(), pass
 	if !j.roomy {
-		c.tookRoom = w.takeRoom(c.request, c.shard, c.mayRead)
+		c.tookRoom = w.takeRoom(c.request, c.shard, c.MayRead())
 	}
 	w.propose(j, c.shard, c.settle)
 }
@@ -73,11 +72,11 @@ func (c *candidate) settle(result shard.Result) {
 		c.tookRoom(result)
 	}
 	if commit := c.request.GetCommit(); commit != nil {
-		c.shard.NoteWritten(commit.Tenant, result)
+		c.shard.NoteWritten(commit.Tenant, result, c.tookRoom != nil)
 	}
 	w.usage.Charge(c.job.account, result.Took)
 	if result.WrittenBytes > 0 { // A repeat has the offset of the first attempt, and adds nothing.
-		w.mirror.Committed(c.shard.ID, result.Offset, c.pass)
+		w.mirror.Committed(c.shard.ID, result.Offset, c.pass.ForEntry(result.LoggedBytes))
 	}
 	c.pass.Settle(result.ReadBytes + result.WrittenBytes)
 	c.pass.End(result.Response.GetCommit() != nil)
@@ -114,7 +113,8 @@ func (r *resolving) end() {
 	}
 }
 
-func (c *candidate) MayRead() int { return c.mayRead }
+// MayRead is worked out afresh, since a large document may have been put while this write waited.
+func (c *candidate) MayRead() int { return c.shard.MayRead(c.job.GetRequest()) }
 
 func (c *candidate) AddsToLag() bool { return c.writer.mirror.CountsWrites(c.shard.ID) }
 

@@ -27,7 +27,7 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 	}
 	space := s.Space()
 	j.roomy = !space.Full
-	switch needs := int64(replica.DiskCopies * j.size); {
+	switch needs := int64(replica.DiskCopies * (j.size + s.NeedOf(request.GetCommit()).Made)); {
 	case !space.Full && space.Room.Writes >= needs:
 	case !request.GetCommit().OnlyDeletes():
 		// The next measurement may find that earlier writes took less than they were counted for.

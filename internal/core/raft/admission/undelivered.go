@@ -62,6 +62,13 @@ type Lag struct {
 // SetLag is to be called many times a second.
 func (c *Control) SetLag(lag Lag) { c.outboxes.Lag = lag }
 
+// ForEntry returns a pass that is only for EnterOutbox, and counts the entry that its write has made. That of an add or
+// a merge has the whole document.
+func (p Pass) ForEntry(bytes int) Pass {
+	p.cost = max(p.cost, CostOf(1, bytes))
+	return p
+}
+
 // EnterOutbox counts the pass's write as undelivered.
 func (p Pass) EnterOutbox() Undelivered {
 	u := Undelivered{p.writes.control, p.tenant.account, p.tenant.credential, p.cost}

@@ -46,6 +46,8 @@ type applyJob struct {
 	// How far it got.
 	applied  *replicapb.Applied
 	bytes    int
+	noticed  int  // bytes of documents
+	notice   Need // if its last entry is one
 	began    machine.Instant
 	took     time.Duration
 	err      error
@@ -63,7 +65,8 @@ type applier struct {
 	committed   []*raftpb.Message // Raft's requests to apply entries, until all their entries are applied
 	listed      bool              // among the host's unapplied
 	lastJobTook time.Duration
-	jobBytes    int // see SetJobBytes
+	jobBytes    int  // see SetJobBytes
+	notice      Need // of the next entry, if that was committed after its notice
 }
 
 // startApplying starts a job for each group that has entries to apply, and may.
@@ -158,13 +161,15 @@ func (j *applyJob) run() {
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
 		for i, e := range j.offered {
-			if i > 0 && (j.batch.Size() >= mostJobBytes || m.Now().Sub(j.began) >= mostJobTime) {
+			if i > 0 && j.endsBetween(j.offered[i-1], e) {
 				return
 			}
 			if j.mustFollow(e); !j.take(e, yield) {
 				return
 			}
 			j.addEffects()
+			j.notice = noticeIn(e)
+			j.noticed += j.notice.Made
 			j.comparison = nonceIn(e, kindComparison)
 			if j.comparison != 0 {
 				return
@@ -172,6 +177,12 @@ func (j *applyJob) run() {
 		}
 	})
 	j.took = m.Now().Sub(j.began)
+}
+
+// endsBetween keeps a notice with its entry, and at the start of a job, which has then reserved memory for it.
+func (j *applyJob) endsBetween(last, next *raftpb.Entry) bool {
+	spent := j.batch.Size() >= mostJobBytes || j.group.host.m.Now().Sub(j.began) >= mostJobTime
+	return noticeIn(next) != Need{} || spent && noticeIn(last) == Need{}
 }
 
 // mustFollow asserts that an entry is the next, so that none is skipped or applied twice. Damage cannot make it fail: a log is aligned
@@ -221,7 +232,7 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 func (j *applyJob) finish() {
 	g := j.group
 	defer g.release()
-	g.applier.lastJobTook = j.took
+	g.applier.lastJobTook, g.applier.notice = j.took, j.notice
 	if g.host.reservedBytes -= j.reservedBytes; j.reservedBytes > 0 {
 		g.host.turnSoon()
 	}
@@ -241,6 +252,7 @@ func (j *applyJob) finish() {
 	g.applier.reportApplied()
 	if g.lead != nil {
 		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
+		g.lead.noticed = max(0, g.lead.noticed-j.noticed)
 		g.lead.stopwatch.apply(g.host.m, j)
 	}
 	began := g.host.m.Now()

@@ -96,12 +96,10 @@ func TestALeaderIsRightAgainstFollowersThatAgreedWithIt(t *testing.T) {
 
 func TestALeaderThatDivergedBeforeItLedIsRebuilt(t *testing.T) {
 	c := compared(t)
-	a := c.summed("a")
-	a.misapplied = 7
-	term := a.group.term() + 1
-	a.group.replicator.yieldToTerm(term)
-	c.await("a's next term", time.Second, func() bool { return a.status.Leading && a.status.RaftTerm > term })
-	c.wantRebuilt("a")
+	c.summed("b").misapplied = 7 // The next entry is the first of its term.
+	c.place(0, "b", "a", "c")
+	c.await("b's lead", 5*time.Second, func() bool { return c.summed("b").status.Leading })
+	c.wantRebuilt("b")
 }
 
 func TestTwoThatDifferWaitForTheThird(t *testing.T) {

@@ -168,7 +168,7 @@ func (g *Group) screen(from *peer, e envelope) bool {
 		if len(m.Entries) > 0 && (g.host.syncer.full() || g.holder.backlogged() || g.lacksMemoryFor(m.Entries) || g.lacksRoomFor(m)) {
 			return false
 		}
-		g.host.steppedBytes += int64(dataBytes(m.Entries))
+		g.host.steppedBytes += int64(storedBytes(m.Entries...))
 	case raftpb.MsgHeartbeat:
 		g.pipeline.acked = position{} // the leader may have missed it
 		if m.GetCommit() > g.log.last().index {

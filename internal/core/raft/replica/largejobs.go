@@ -5,7 +5,8 @@ import "go.etcd.io/raft/v3/raftpb"
 // A job ends once it has written mostJobBytes, but only between two entries, and one entry may be as large as its state
 // machine is: a takeover hands over every tenant of its shard. All shards apply theirs at the same moment, and nothing
 // in an entry says that it is one. So a state machine declares the most memory that an entry may need, and each of its
-// jobs reserves that much of Config.JobBytes. A job whose entries are large themselves reserves for those.
+// jobs reserves that much of Config.JobBytes. A job whose entries are large themselves, or give notice that they
+// need much (needs.go), reserves for those.
 //
 // Half of that memory is shared out evenly, and a group that stays within its share never waits. So the rule
 // costs an ordinary cluster nothing. The larger groups take turns in the other half.
@@ -21,6 +22,7 @@ func (g *Group) SetJobBytes(bytes int) { g.applier.jobBytes = bytes }
 func (ap *applier) reservation() int {
 	h, bytes := ap.host, ap.jobBytes
 	if len(ap.committed) > 0 && ap.id != DirectoryGroup {
+		bytes = max(bytes, ap.notice.Memory, noticeIn(ap.committed[0].Entries[0]).Memory)
 		if next := dataBytes(ap.committed[0].Entries); next > applyBytes {
 			bytes = max(bytes, jobCopies*next)
 		}

@@ -76,3 +76,33 @@ func TestAFollowerDeclinesLargeEntriesWhileTooManyAwaitMemory(t *testing.T) {
 		})
 	}
 }
+
+func TestAFollowerThatCatchesUpReservesWhatItsEntriesGiveNoticeOf(t *testing.T) {
+	const groups = 8
+	c := newCluster(t, 1, 3, groups)
+	c.memory, c.jobBytes = 1<<20, 4<<20
+	c.start(c.nodes...)
+	c.settle()
+	late := c.node("c")
+	c.isolate(late)
+	c.Run(5 * time.Second)
+	c.ballast = make([]byte, 1<<20)
+	for id := range GroupID(groups) {
+		for i := range 10 {
+			if err := c.leader(id).group.ProposeNeeding(Need{Memory: 1 << 20}, fmt.Append(nil, i)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	c.Run(5 * time.Second)
+	c.heal()
+	most := 0
+	c.RunUntil(10*time.Second, func() bool {
+		most = max(most, late.host.store.Unsaved())
+		return false
+	})
+	if most > 2*mostJobBytes {
+		t.Errorf("it held %d MiB at once", most>>20)
+	}
+	c.settle()
+}

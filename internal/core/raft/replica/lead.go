@@ -25,6 +25,8 @@ type leadership struct {
 	forks map[string]heardFork
 
 	proposals []byte          // this round's, as one entry's data
+	need      Need            // of those
+	noticed   int             // the documents, in bytes, that earlier ones may yet make
 	hurriedAt machine.Instant // when an ordinary proposal last joined a round
 	unapplied int             // bytes
 	stopwatch stopwatch

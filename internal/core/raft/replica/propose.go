@@ -32,12 +32,16 @@ const (
 	kindMarker    = 9 // a nonce; see reassemble.go
 
 	kindComparison = 10 // a nonce; see divergence.go
+	kindNotice     = 11 // a Need, of the next entry
 )
 
 // Propose appends a copy of some data, given in parts, to the group's log. An error means that it did not. The state
 // machine recognises its own proposals when it applies them.
-func (g *Group) Propose(parts ...[]byte) error {
-	err := g.gather(parts...)
+func (g *Group) Propose(parts ...[]byte) error { return g.ProposeNeeding(Need{}, parts...) }
+
+// ProposeNeeding is Propose for what may take more to apply than its size shows.
+func (g *Group) ProposeNeeding(need Need, parts ...[]byte) error {
+	err := g.gather(need, parts...)
 	if err == nil {
 		g.pipeline.joinRound()
 		g.lead.hurriedAt = g.pipeline.joinedAt
@@ -47,7 +51,7 @@ func (g *Group) Propose(parts ...[]byte) error {
 
 // ProposeUnhurried is Propose for what may wait a few milliseconds, if that saves work.
 func (g *Group) ProposeUnhurried(data []byte) error {
-	err := g.gather(data)
+	err := g.gather(Need{}, data)
 	if err == nil {
 		g.pipeline.linger()
 	}
@@ -55,7 +59,7 @@ func (g *Group) ProposeUnhurried(data []byte) error {
 }
 
 // gather adds a proposal to the group's next entry.
-func (g *Group) gather(parts ...[]byte) error {
+func (g *Group) gather(need Need, parts ...[]byte) error {
 	l, size := g.lead, 0
 	for _, part := range parts {
 		size += len(part)
@@ -69,7 +73,7 @@ func (g *Group) gather(parts ...[]byte) error {
 		return ErrBusy
 	}
 	// One round's proposals share an entry, and with it all that Raft spends on an entry.
-	if len(l.proposals)+size > applyBytes {
+	if len(l.proposals)+size > applyBytes || l.need.Memory+need.Memory > mostJobBytes {
 		g.pipeline.submitProposals()
 	}
 	before := len(l.proposals)
@@ -81,6 +85,7 @@ func (g *Group) gather(parts ...[]byte) error {
 		l.proposals = append(l.proposals, part...)
 	}
 	l.unapplied += len(l.proposals) - before
+	l.need = l.need.plus(need)
 	g.wake()
 	g.host.proposedBytes.Add(int64(size))
 	return nil
@@ -92,7 +97,12 @@ func (pl *pipeline) submitProposals() {
 		return
 	}
 	// Raft copies the data. It refuses only if it has just lost the lead, which Status will show.
+	if l.need.Memory >= leastNoticed {
+		_ = pl.node.Propose(l.need.notice())
+		l.noticed += l.need.Made
+	}
 	_ = pl.node.Propose(l.proposals)
+	l.need = Need{}
 	pl.touch()
 	l.proposals = l.proposals[:0]
 	if cap(l.proposals) > applyBytes {

@@ -61,7 +61,7 @@ func (h *Host) unappliedBytes() (bytes int64) {
 	for _, g := range h.sorted {
 		for _, e := range g.log.recent {
 			if e.GetIndex() > g.applied.Index {
-				bytes += int64(len(e.GetData()))
+				bytes += int64(storedBytes(e))
 			}
 		}
 	}
@@ -191,6 +191,8 @@ func (g *Group) Space() Space {
 	h := g.host
 	pressure := h.pressure.Load()
 	space := Space{Node: h.name, Full: pressure.DiskFull, Measured: pressure.MeasuredRoom(), Room: h.Room()}
+	toBeMade := DiskCopies * h.toBeMade()
+	space.Room.Writes -= toBeMade
 	space.Kept = int64(leastFreeBytes(pressure.DiskTotal))
 	space.Exhausted = pressure.exhausted()
 	var roomiest *peer
@@ -209,6 +211,7 @@ func (g *Group) Space() Space {
 		return space
 	}
 	left := roomiest.roomLeft()
+	left.Writes -= toBeMade
 	if full && !space.Full || full == space.Full && left.Deletes < space.Room.Deletes {
 		space.Node = roomiest.name
 	}
@@ -235,7 +238,7 @@ func (g *Group) lacksRoomFor(m *raftpb.Message) bool {
 		return false
 	}
 	const fewBytes = 4 << 10
-	floor, bytes := floorBytes(total), dataBytes(m.Entries)
+	floor, bytes := floorBytes(total), storedBytes(m.Entries...)
 	needs := int64(DiskCopies * bytes)
 	left := h.Room().Inbox + floor/2 - needs - DiskCopies*h.steppedBytes - h.logs.Growth()
 	// A write that replaces a record also saves the old document, for its undo. And these records may be as tiny as the
