@@ -2,6 +2,24 @@ package mutants
 
 // memoryMutants are in what keeps a node's tenants and index within its memory.
 var memoryMutants = []mutant{
+	oneEdit("needs: weigh a write by applied documents alone",
+		"shard/needs.go", "max(int(t.Largest), u.largestPut)", "int(t.Largest)",
+		catcher{"internal/core/shard", "TestAnAddIsWeighedByAPutThatIsNotYetApplied"}),
+	oneEdit("needs: put any number of costly writes in one entry",
+		"raft/replica/propose.go", " || l.need.Memory+need.Memory > mostJobBytes", "",
+		catcher{"internal/core/raft/replica", "TestAFollowerThatCatchesUpReservesWhatItsEntriesGiveNoticeOf"}),
+	oneEdit("needs: give no notice",
+		"raft/replica/propose.go", "l.need.Memory >= leastNoticed", "false",
+		catcher{"internal/core/raft/replica", "TestAFollowerThatCatchesUpReservesWhatItsEntriesGiveNoticeOf"}),
+	oneEdit("needs: count a request on the link, and not its entry",
+		"frontdoor/router/admit.go", "c.pass.ForEntry(result.LoggedBytes)", "c.pass",
+		catcher{"test/stories/budgets", "TestAddsToALargeRecordDoNotOutrunTheLink"}),
+	oneEdit("needs: count a request on the disk, and not its documents",
+		"shard/needs.go", "need.Made+largest", "0",
+		catcher{"test/stories/budgets", "TestAddsTakeRoomByTheDocumentsThatTheyMake"}),
+	oneEdit("needs: let deletes of missing records fill a full disk",
+		"shard/undelivered.go", "u.wasted > mostWasted", "false",
+		catcher{"test/stories/budgets", "TestCommitsThatFreeNothingDoNotUseUpTheRoomForDeletes"}),
 	{
 		"tenants: take a tenant that was evicted for one that does not exist",
 		[]edit{{"shard/tenantcache.go", "case x.partial.Load():", "case false:"}},

@@ -2,6 +2,24 @@ package mutants
 
 // repairMutants each break the rule that repair never destroys.
 var repairMutants = []mutant{
+	oneEdit("divergence: answer with another checksum than the leader's",
+		"raft/replica/current.go", " || pv.checker.disputed()", "",
+		catcher{"internal/core/raft/replica", "TestAFollowerThatMisappliesAnEntryIsRebuilt"}),
+	oneEdit("divergence: outvote the leader whose outcomes were acknowledged",
+		"raft/replica/comparison.go", "Agreed: ck.agreedIn == ck.applied.Term", "Agreed: false",
+		catcher{"internal/core/raft/replica", "TestALeaderIsRightAgainstFollowersThatAgreedWithIt"}),
+	oneEdit("divergence: hand over to a replica that differs",
+		"raft/replica/turn.go", " && !pl.checker.disputed()", "",
+		catcher{"internal/core/raft/replica", "TestTwoThatDifferWaitForTheThird"}),
+	oneEdit("divergence: trust the keys of an earlier release",
+		"raft/replica/divergence.go", "ck.log.head.Uncompared = true", "",
+		catcher{"internal/core/raft/replica", "TestKeysOfAnEarlierReleaseAreComparedUnasked"}),
+	oneEdit("divergence: keep no files",
+		"raft/replica/unfiled.go", "false, l.head.Diverged", "false, false",
+		catcher{"test/stories/damage", "TestAReplicaThatDiffersFallsSilentKeepsItsFilesAndIsRebuilt"}),
+	oneEdit("repair: list all damage at once",
+		"storage/segments/damage.go", "return all >= mostAwaitingRepair", "return all < 0",
+		catcher{"internal/core/storage/segments", "TestWideDamageIsListedOnlyAsFastAsItIsDealtWith"}),
 	{
 		"repair: name a reassembly's entries by an outdated state",
 		[]edit{{"shard/reassembled.go", "return misnames &&", "return false && misnames &&"}},

@@ -119,7 +119,7 @@ func (r *run) config(p *process) core.Config {
 		ReplaceAfter: r.replaceAfter, VouchAfter: r.vouchAfter, ManualFailover: r.manualFailover, Lease: pick(r.leasePlan, r.leases...),
 		LogRetention: r.logRetention, LogBudgetBytes: r.logBudgetBytes, UndoStepEntries: r.undoStepEntries, SnapshotPieceBytes: r.pieceBytes,
 		StepTenants: r.stepTenants,
-		Watermark:   p.watermark[:], TenantCacheBytes: r.tenantCacheBytes, NameIsNew: p.boots == 1,
+		Watermark:   p.watermark[:], TenantCacheBytes: r.tenantCacheOf(p), NameIsNew: p.boots == 1,
 		Traffic: func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },
 	}
 	if r.damaging {

@@ -1,0 +1,58 @@
+package damage
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/storage/durable"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+// withAnOddFollower has one put the record "wrong" where the others put "right", as a bug in applying might.
+func withAnOddFollower(c *Cluster) *Node {
+	_, followers := c.LeaderOf(East, "acme")
+	odd := followers[0]
+	c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		if to == odd.Peer && topic == machine.TopicRaft {
+			copy(body, bytes.ReplaceAll(body, []byte("right"), []byte("wrong")))
+		}
+	}
+	c.Must(East, Put("acme", "right", "1", ""))
+	c.Run(20 * time.Millisecond)
+	c.Must(East, Put("acme", "later", "1", ""))
+	return odd
+}
+
+func TestAReplicaThatDiffersFallsSilentKeepsItsFilesAndIsRebuilt(t *testing.T) {
+	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.Create("acme", East)
+	odd := withAnOddFollower(c)
+	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicSnapshot })
+	for range 2 {
+		c.Run(3 * time.Second)
+		c.ReadsEverywhere(East, "right", "1")
+		Equal(c, "that an alarm names it", c.HasAlarm(East, "replica_differs: the replica of shard 0 on "+odd.Name), true)
+		c.RestartNode(East, odd)
+	}
+	c.Heal()
+	c.Converge()
+	c.ReadsEverywhere(East, "right", "1")
+	Equal(c, "that it still differs", c.HasAlarm(East, "replica_differs"), false)
+	Equal(c, "that an alarm names its files", c.HasAlarm(East, "files_kept: "+odd.Name), true)
+	kept, _ := odd.Disk.List("data/copies/unfiled")
+	Equal(c, "that they have its own record", filesHave(odd, "data/copies/unfiled/"+kept[0], "wrong"), true)
+	Equal(c, "the items of the ledger", len(c.Ledger(East)), 0)
+}
+
+func filesHave(n *Node, folder, text string) bool {
+	names, _ := n.Disk.List(folder)
+	return slices.ContainsFunc(names, func(name string) bool {
+		data, _ := durable.ReadFile(n.Disk, folder+"/"+name)
+		return bytes.Contains(data, []byte(text))
+	})
+}
