@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +17,8 @@ func verifyCommand() *cobra.Command {
 		Short: "Compare the regions tenant by tenant, and name what differs",
 		Long: `Has both regions scan their records, ownership and ledger. A tenant that is being written is compared
 at one and the same write, so traffic need not stop. The command fails if anything differs, as it
-will while the link is cut or a backlog drains.`,
+will while the link is cut or a backlog drains. Each shard's replicas within a region are compared too,
+and one that differs is rebuilt.`,
 		Example: "  homeport verify\n  homeport verify --json",
 		Args:    cobra.NoArgs,
 	}
@@ -30,6 +32,10 @@ will while the link is cut or a backlog drains.`,
 		})
 		if err != nil {
 			return err
+		}
+		if len(report.Unread) > 0 {
+			defer s.say("Replicas on %s were not compared, since they are down, behind or damaged.",
+				strings.Join(report.Unread, ", "))
 		}
 		if len(report.Differences) == 0 {
 			s.result(report, "The regions are identical: %s, %s.", count(report.Tenants, "tenant"),

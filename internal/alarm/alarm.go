@@ -42,6 +42,7 @@ const (
 	ShardHalted           Code = "shard_halted"
 	DamageUnrepaired      Code = "damage_unrepaired"
 	ReplicaAwaited        Code = "replica_awaited"
+	ReplicaDiffers        Code = "replica_differs"
 	OnlyCopy              Code = "only_copy"
 	FilesKept             Code = "files_kept"
 	DiskFull              Code = "disk_full"

@@ -3158,7 +3158,9 @@ func (x *NodeTraffic) GetMemoryBytes() uint64 {
 type DigestRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only this shard, and with a digest for each of its tenants.
-	Shard         *uint32 `protobuf:"varint,1,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Shard *uint32 `protobuf:"varint,1,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	// Compare that shard's replicas in this region with its leader, and give no digest.
+	Replicas      bool `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3200,6 +3202,13 @@ func (x *DigestRequest) GetShard() uint32 {
 	return 0
 }
 
+func (x *DigestRequest) GetReplicas() bool {
+	if x != nil {
+		return x.Replicas
+	}
+	return false
+}
+
 type DigestResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Digest   string                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -3208,6 +3217,9 @@ type DigestResponse struct {
 	ByTenant []*TenantDigest        `protobuf:"bytes,4,rep,name=by_tenant,json=byTenant,proto3" json:"by_tenant,omitempty"`
 	// The parts of the digest: one for each table that the regions share. Their names may change between releases.
 	Tables []*TableDigest `protobuf:"bytes,600,rep,name=tables,proto3" json:"tables,omitempty"`
+	// If replicas were compared: the nodes on which they differ, and those that were down, behind or damaged.
+	DifferingReplicas []string `protobuf:"bytes,602,rep,name=differing_replicas,json=differingReplicas,proto3" json:"differing_replicas,omitempty"`
+	UnreadReplicas    []string `protobuf:"bytes,603,rep,name=unread_replicas,json=unreadReplicas,proto3" json:"unread_replicas,omitempty"`
 	// The region that answered may have been taken over, so this may be of any age.
 	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3275,6 +3287,20 @@ func (x *DigestResponse) GetByTenant() []*TenantDigest {
 func (x *DigestResponse) GetTables() []*TableDigest {
 	if x != nil {
 		return x.Tables
+	}
+	return nil
+}
+
+func (x *DigestResponse) GetDifferingReplicas() []string {
+	if x != nil {
+		return x.DifferingReplicas
+	}
+	return nil
+}
+
+func (x *DigestResponse) GetUnreadReplicas() []string {
+	if x != nil {
+		return x.UnreadReplicas
 	}
 	return nil
 }
@@ -5262,16 +5288,19 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\vread_p99_ms\x18\x06 \x01(\x01R\treadP99Ms\x12\x1f\n" +
 	"\vcpu_seconds\x18\a \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
-	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\"4\n" +
+	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\"P\n" +
 	"\rDigestRequest\x12\x19\n" +
-	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
-	"\x06_shard\"\xe9\x01\n" +
+	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
+	"\breplicas\x18\x02 \x01(\bR\breplicasB\b\n" +
+	"\x06_shard\"\xc3\x02\n" +
 	"\x0eDigestResponse\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\x04R\arecords\x126\n" +
 	"\tby_tenant\x18\x04 \x03(\v2\x19.homeport.v1.TenantDigestR\bbyTenant\x121\n" +
-	"\x06tables\x18\xd8\x04 \x03(\v2\x18.homeport.v1.TableDigestR\x06tables\x12 \n" +
+	"\x06tables\x18\xd8\x04 \x03(\v2\x18.homeport.v1.TableDigestR\x06tables\x12.\n" +
+	"\x12differing_replicas\x18\xda\x04 \x03(\tR\x11differingReplicas\x12(\n" +
+	"\x0funread_replicas\x18\xdb\x04 \x03(\tR\x0eunreadReplicas\x12 \n" +
 	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\";\n" +
 	"\vTableDigest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +

@@ -15,7 +15,7 @@ var repairMutants = []mutant{
 		"raft/replica/divergence.go", "ck.log.head.Uncompared = true", "",
 		catcher{"internal/core/raft/replica", "TestKeysOfAnEarlierReleaseAreComparedUnasked"}),
 	oneEdit("divergence: keep no files",
-		"raft/replica/unfiled.go", "false, l.head.Diverged", "false, false",
+		"raft/replica/unfiled.go", "false, diverged", "false, false",
 		catcher{"test/stories/damage", "TestAReplicaThatDiffersFallsSilentKeepsItsFilesAndIsRebuilt"}),
 	oneEdit("repair: list all damage at once",
 		"storage/segments/damage.go", "return all >= mostAwaitingRepair", "return all < 0",

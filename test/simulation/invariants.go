@@ -83,7 +83,7 @@ type leaseExpiry struct {
 func (r *run) watch() {
 	r.world.After(watchEvery, r.watch)
 	r.checkRevocations()
-	r.checkReplicas()
+	r.checkDivergence()
 	if len(r.leaders(pb.East)) > 1 || len(r.leaders(pb.West)) > 1 {
 		r.mixed += watchEvery
 	}

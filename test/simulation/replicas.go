@@ -8,9 +8,9 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// checkReplicas checks that no replica has diverged. One that had would soon be rebuilt, and the end of the run would
+// checkDivergence checks that no replica has diverged. One that had would soon be rebuilt, and the end of the run would
 // show nothing. The nodes' own checksums cover all that entries write, the logs included, and this adds the state.
-func (r *run) checkReplicas() {
+func (r *run) checkDivergence() {
 	type place struct {
 		region                      pb.Region
 		shard                       uint32

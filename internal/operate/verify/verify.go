@@ -1,4 +1,4 @@
-// Package verify compares the two regions.
+// Package verify compares the two regions, and the replicas within each.
 //
 // Each shard's digests say which tenants differ. Under traffic most of those differ only by the
 // writes in flight, so they are looked at again, with both regions' records brought to the same
@@ -36,9 +36,11 @@ type Report struct {
 	// Apart says why the regions cannot be expected to agree, if they cannot.
 	Apart       string       `json:"apart,omitempty"`
 	Differences []Difference `json:"differences"`
+	// Unread names the nodes with a replica that was down, behind or damaged, and so was not compared.
+	Unread []string `json:"unread,omitempty"`
 }
 
-// Difference is a tenant that the regions disagree on or, with no tenant, a shard's tables.
+// Difference is a tenant that the regions disagree on or, with no tenant, a shard's tables or replicas.
 type Difference struct {
 	Tenant string `json:"tenant"`
 	What   string `json:"what"`
@@ -80,6 +82,7 @@ func Regions(ctx context.Context, cluster *client.Client, progress func(done, sh
 	if err := working.Wait(); err != nil {
 		return nil, err
 	}
+	c.report.Unread = slices.Compact(slices.Sorted(slices.Values(c.report.Unread)))
 	slices.SortFunc(c.report.Differences, func(a, b Difference) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	return &c.report, nil
 }
@@ -129,6 +132,29 @@ func (c *comparison) apart() bool {
 type pair struct{ east, west *pb.TenantDigest }
 
 func (c *comparison) compareShard(ctx context.Context, shard uint32) error {
+	working, ctx := errgroup.WithContext(ctx)
+	working.Go(func() error { return c.compareReplicas(ctx, c.east, shard) })
+	working.Go(func() error { return c.compareReplicas(ctx, c.west, shard) })
+	working.Go(func() error { return c.compareLeaders(ctx, shard) })
+	return working.Wait()
+}
+
+func (c *comparison) compareReplicas(ctx context.Context, r region, shard uint32) error {
+	found, err := r.client.Digest(ctx, &pb.DigestRequest{Shard: &shard, Replicas: true})
+	if err != nil {
+		return fmt.Errorf("%s, the replicas of shard %d: %w", r.name, shard, err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, node := range found.DifferingReplicas {
+		what := fmt.Sprintf("the replica of shard %d on %s differs from its leader's", shard, node)
+		c.report.Differences = append(c.report.Differences, Difference{What: what})
+	}
+	c.report.Unread = append(c.report.Unread, found.UnreadReplicas...)
+	return nil
+}
+
+func (c *comparison) compareLeaders(ctx context.Context, shard uint32) error {
 	pairs, tables, err := c.digests(ctx, shard)
 	for look := 1; look < looks && err == nil && len(tables) > 0 && !c.apart(); look++ {
 		time.Sleep(lookEvery)

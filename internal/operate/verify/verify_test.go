@@ -27,7 +27,8 @@ type scripted struct {
 	maxBytes   *uint64
 	answeredBy pb.Region
 	// settings is the digest of that table.
-	settings string
+	settings          string
+	differingReplicas []string
 	// It says that the link is down the first so many times that it is asked.
 	linkDownFor int64
 	asked       atomic.Int64
@@ -55,6 +56,9 @@ func (s *scripted) Submit(_ string, requests []*pb.Request, reply func(*pb.Respo
 		case *pb.Request_Digest:
 			response.Body = &pb.Response_Digest{Digest: &pb.DigestResponse{ByTenant: []*pb.TenantDigest{{Tenant: tenant}}}}
 			response.GetDigest().Tables = []*pb.TableDigest{{Table: "settings", Digest: s.settings}}
+			if request.GetDigest().Replicas {
+				response.GetDigest().DifferingReplicas = s.differingReplicas
+			}
 		case *pb.Request_GetTenant:
 			response.Body = &pb.Response_Tenant{Tenant: tenant}
 		case *pb.Request_Snapshot:
@@ -92,6 +96,7 @@ func TestASecondLookClearsOnlyATenantThatIsAlike(t *testing.T) {
 		"the link stays down":       {&scripted{seq: 1, linkDownFor: 1000}, "west"},
 		"east answers west's reads": {&scripted{seq: 1, answeredBy: pb.East}, "west passes its reads on"},
 		"only a table differs":      {&scripted{seq: 2, settings: "other"}, "tables of shard 0 differ: settings"},
+		"only a follower differs":   {&scripted{seq: 2, differingReplicas: []string{"west-1"}}, "on west-1 differs"},
 		"the quotas differ":         {&scripted{seq: 2, maxBytes: new(uint64(0))}, "east has no quota; west has a quota of 0 bytes"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,7 @@ package damage
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,4 +56,21 @@ func filesHave(n *Node, folder, text string) bool {
 		data, _ := durable.ReadFile(n.Disk, folder+"/"+name)
 		return bytes.Contains(data, []byte(text))
 	})
+}
+
+func TestAComparisonOfReplicasNamesTheOddOne(t *testing.T) {
+	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.Create("acme", East)
+	compare := func() *pb.DigestResponse {
+		request := &pb.DigestRequest{Shard: new(uint32(0)), Replicas: true}
+		return c.Must(East, &pb.Request{Body: &pb.Request_Digest{Digest: request}}).GetDigest()
+	}
+	for range c.Nodes[East] {
+		Equal(c, "what a comparison finds", compare().String(), "")
+	}
+	odd := withAnOddFollower(c)
+	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicSnapshot })
+	for range c.Nodes[East] {
+		Equal(c, "who differs", strings.Join(compare().DifferingReplicas, " "), odd.Name)
+	}
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
@@ -39,11 +40,26 @@ func (r *reader) read(j *job) {
 		j.Floor = r.relay.floors[j.Group]
 		j.Latest = j.Latest || j.Floor == 0
 		r.relay.pass(j, nil, errNotHere(j))
+	case j.GetRequest().GetDigest().GetReplicas():
+		r.compareReplicas(j, s)
 	case j.GetRequest().Latest() || j.source != client && (j.Latest || s.AppliedIndex() < j.Floor):
 		r.readLatest(j, s)
 	default:
 		r.readHere(j, s)
 	}
+}
+
+func (r *reader) compareReplicas(j *job, s *shard.Shard) {
+	s.CompareReplicas(func(found replica.Compared, err error) {
+		switch {
+		case j.answered():
+		case err != nil:
+			r.relay.pass(j, s, errNotHere(j))
+		default:
+			digest := &pb.DigestResponse{DifferingReplicas: found.Differing, UnreadReplicas: found.Unread}
+			r.jobs.respond(j, &pb.Response{Body: &pb.Response_Digest{Digest: digest}})
+		}
+	})
 }
 
 // readLatest makes a quorum read.

@@ -177,6 +177,9 @@ func (v *surveys) report() *routerpb.Answer {
 	return a
 }
 
+// wideDamage is so many values, which one round of repair cannot mend.
+const wideDamage = 512
+
 // mostNamedLosses bounds a replica's alarms, since one bad file may have held thousands of records.
 const mostNamedLosses = 10
 
@@ -188,6 +191,14 @@ func (v *surveys) damageAlarms(c replica.ReplicaReport) (alarms []string) {
 	}
 	if c.Held {
 		alarms = append(alarms, alarm.DamageUnrepaired.Sayf("damage on %s keeps its replica of %s from applying writes", v.m.Self().Name, group))
+	}
+	if c.Differs {
+		alarms = append(alarms, alarm.ReplicaDiffers.Sayf("the replica of %s on %s differs from another, and answers nothing. "+
+			"It is rebuilt once all the shard's nodes are up; see docs/runbooks/damaged-data.md", group, v.m.Self().Name))
+	}
+	if c.Damaged-len(c.Lost) >= wideDamage {
+		alarms = append(alarms, alarm.DamageUnrepaired.Sayf("%s is repairing wide damage to its replica of %s. "+
+			"If the other replicas are sound, replace its disk", v.m.Self().Name, group))
 	}
 	for _, node := range c.Awaited {
 		alarms = append(alarms, alarm.ReplicaAwaited.Sayf("%s waits for %s, which may have what its other replicas have lost; start that node, on an empty disk if need be", group, node))
@@ -314,6 +325,9 @@ func merge(best, report *pb.ShardStatus) *pb.ShardStatus {
 
 func (v *surveys) keptFileAlarm(f replica.KeptFile) string {
 	what, remedy := "the files of a replica with a damaged index", "Move that folder to a safe place"
+	if f.Diverged {
+		what = "the files of a replica that differed from the others"
+	}
 	if f.IsLog {
 		what, remedy = "the commands of a damaged shard", "Copy that file to a safe place, and then truncate it"
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // Damage can leave acknowledged writes in files that no node can read them from (unindexed.go, reassemble.go,
@@ -18,6 +19,8 @@ type KeptFile struct {
 	Path  string
 	// IsLog says that it is a copy of a Raft log, which the node would make again if it were missing.
 	IsLog bool
+	// Diverged says that it has a replica which differed from the others.
+	Diverged bool
 }
 
 // KeptFiles returns those that this node has.
@@ -34,6 +37,7 @@ func (h *Host) Keeping() (ids []GroupID) {
 
 func (h *Host) noteKeptFile(path string) {
 	f := KeptFile{Path: path, IsLog: filepath.Dir(path) == h.folder.path(preservedFolder)}
+	f.Diverged = strings.Contains(filepath.Base(path), divergedInfix)
 	_, err := fmt.Sscanf(filepath.Base(path), "%d-", &f.Group)
 	if err == nil && !slices.Contains(h.keptFiles, f) {
 		h.keptFiles = append(h.keptFiles, f)

@@ -117,7 +117,8 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 		}
 		reader := h.logs.Reader()
 		file := h.newUnfiled(er.id)
-		whole, keep := false, l.head.Diverged
+		diverged := l.head.Diverged
+		whole, keep := false, diverged
 		unindexed, reassembled := "", l.state.GetReassembled()
 		old := OldKeys{Summary: l.state.GetSummary(), Unindexed: er.indexDamaged, SearchLabels: er.searchLabels}
 		er.keys.Rewind()
@@ -148,7 +149,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 				file.addChecked(withSource(write, sources[order>>placeBits]))
 			})
 			if err == nil && (keep || !whole && er.repairer.savedKeys().Damaged(nil)) {
-				unindexed, err = er.copyFiles()
+				unindexed, err = er.copyFiles(diverged)
 			}
 			return file.finish(err)
 		}, func(err error) {

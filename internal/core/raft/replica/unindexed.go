@@ -9,6 +9,9 @@ import "fmt"
 // unindexedInfix is in the name of each such copy, after its group. They are folders in unfiledFolder.
 const unindexedInfix = "-unindexed-"
 
+// divergedInfix follows that, if the keys were copied because they differed from the group's (divergence.go).
+const divergedInfix = "diverged-"
+
 // indexInDoubt also holds while a scrub is yet to tell.
 func (er *eraser) indexInDoubt() bool {
 	keys := er.repairer.savedKeys()
@@ -23,7 +26,10 @@ func (er *eraser) searchLabels(yield func(key, value []byte)) error {
 }
 
 // copyFiles returns the copy's folder, or nothing if there are no files. It blocks.
-func (er *eraser) copyFiles() (string, error) {
-	return er.repairer.savedKeys().CopyFiles(er.host.folder.path(fmt.Sprintf("%s/%d%s", unfiledFolder, er.id,
-		unindexedInfix)))
+func (er *eraser) copyFiles(diverged bool) (string, error) {
+	prefix := er.host.folder.path(fmt.Sprintf("%s/%d%s", unfiledFolder, er.id, unindexedInfix))
+	if diverged {
+		prefix += divergedInfix
+	}
+	return er.repairer.savedKeys().CopyFiles(prefix)
 }

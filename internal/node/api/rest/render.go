@@ -30,7 +30,7 @@ var (
 		"StrandedWrite.outcome_unknown", "StrandedWrite.incomplete", "StrandedWrite.may_be_in_force", "StrandedOp.if_match", "StrandedOp.if_absent",
 		"GetResponse.unconfirmed", "GetManyResponse.unconfirmed", "ListResponse.unconfirmed", "Tenant.unconfirmed",
 		"ReadLogResponse.unconfirmed", "ChangesResponse.unconfirmed", "Error.unconfirmed", "DigestResponse.unconfirmed",
-		"Operation.purged", "LogEntry.erased",
+		"Operation.purged", "LogEntry.erased", "DigestResponse.differing_replicas", "DigestResponse.unread_replicas",
 		"Change.epoch", "Change.seq", "Change.token", "Change.ops",
 		"Record.value", "Record.etag", "Record.absent",
 		"StrandedWrite.resolves", "StrandedSummary.unjudged", "StrandedSummary.superseded",
