@@ -1,6 +1,7 @@
 package homeportv1
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
 	"strings"
@@ -51,6 +52,23 @@ func (o *LogOffsets) Raise(origin Region, offset uint64) {
 // UndonePlace returns the place of a consumer that has passed entries which are no longer in force.
 func UndonePlace() *FeedPlace {
 	return &FeedPlace{At: &LogOffsets{}, Stale: true, Undone: true}
+}
+
+// Retreat returns the place to try next, if this one is no longer in force.
+func (p *FeedPlace) Retreat() *FeedPlace {
+	if p.Shown == nil {
+		return UndonePlace()
+	}
+	passed := &LogOffsets{East: min(p.At.Of(East), p.Shown.East), West: min(p.At.Of(West), p.Shown.West)}
+	return &FeedPlace{
+		At: cmp.Or(p.Walk.GetSince(), passed), ReliesOn: p.Shown, Check: p.ShownCheck,
+		Stale: true, Undone: p.Undone,
+	}
+}
+
+// Covers reports whether neither offset is below another's.
+func (o *LogOffsets) Covers(other *LogOffsets) bool {
+	return o.Of(East) >= other.Of(East) && o.Of(West) >= other.Of(West)
 }
 
 // AwaitsWalk reports whether nothing can be given from a place until a walk has begun.

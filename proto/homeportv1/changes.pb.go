@@ -372,7 +372,9 @@ type ShardChangesRequest struct {
 	// The consumer will not wait, so only the leader should say that there is nothing.
 	Impatient bool `protobuf:"varint,10,opt,name=impatient,proto3" json:"impatient,omitempty"`
 	// The region that was taken over and is not yet reinstated, if any.
-	Deposed       Region `protobuf:"varint,11,opt,name=deposed,proto3,enum=homeport.v1.Region" json:"deposed,omitempty"`
+	Deposed Region `protobuf:"varint,11,opt,name=deposed,proto3,enum=homeport.v1.Region" json:"deposed,omitempty"`
+	// The cursor has room to name one more damaged tenant.
+	MaySkip       bool `protobuf:"varint,12,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +486,13 @@ func (x *ShardChangesRequest) GetDeposed() Region {
 	return Region_REGION_UNSPECIFIED
 }
 
+func (x *ShardChangesRequest) GetMaySkip() bool {
+	if x != nil {
+		return x.MaySkip
+	}
+	return false
+}
+
 type ShardChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Change              `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -577,7 +586,13 @@ type FeedPlace struct {
 	Undone bool      `protobuf:"varint,5,opt,name=undone,proto3" json:"undone,omitempty"`
 	Walk   *FeedWalk `protobuf:"bytes,6,opt,name=walk,proto3" json:"walk,omitempty"`
 	// The logs had more than fitted when they were last read.
-	Backlog       bool `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Backlog bool `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// Set while a walk has left the place at an entry that a failover could strand: the entries that all which the
+	// consumer was given rests on, and their check.
+	Shown      *LogOffsets `protobuf:"bytes,8,opt,name=shown,proto3" json:"shown,omitempty"`
+	ShownCheck uint32      `protobuf:"fixed32,9,opt,name=shown_check,json=shownCheck,proto3" json:"shown_check,omitempty"`
+	// The tenants whose writes are left out until they can be given a reset.
+	Skipped       []*SkippedTenant `protobuf:"bytes,10,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +676,80 @@ func (x *FeedPlace) GetBacklog() bool {
 	return false
 }
 
+func (x *FeedPlace) GetShown() *LogOffsets {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
+}
+
+func (x *FeedPlace) GetShownCheck() uint32 {
+	if x != nil {
+		return x.ShownCheck
+	}
+	return 0
+}
+
+func (x *FeedPlace) GetSkipped() []*SkippedTenant {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+// SkippedTenant has a record that cannot be read: the first from this key on.
+type SkippedTenant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkippedTenant) Reset() {
+	*x = SkippedTenant{}
+	mi := &file_proto_homeportv1_changes_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedTenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedTenant) ProtoMessage() {}
+
+func (x *SkippedTenant) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_changes_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedTenant.ProtoReflect.Descriptor instead.
+func (*SkippedTenant) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SkippedTenant) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *SkippedTenant) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type LogOffsets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	East          uint64                 `protobuf:"varint,1,opt,name=east,proto3" json:"east,omitempty"`
@@ -671,7 +760,7 @@ type LogOffsets struct {
 
 func (x *LogOffsets) Reset() {
 	*x = LogOffsets{}
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[6]
+	mi := &file_proto_homeportv1_changes_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +772,7 @@ func (x *LogOffsets) String() string {
 func (*LogOffsets) ProtoMessage() {}
 
 func (x *LogOffsets) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[6]
+	mi := &file_proto_homeportv1_changes_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +785,7 @@ func (x *LogOffsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOffsets.ProtoReflect.Descriptor instead.
 func (*LogOffsets) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{6}
+	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogOffsets) GetEast() uint64 {
@@ -726,16 +815,18 @@ type FeedWalk struct {
 	GaveDeleted bool `protobuf:"varint,4,opt,name=gave_deleted,json=gaveDeleted,proto3" json:"gave_deleted,omitempty"`
 	GaveReset   bool `protobuf:"varint,5,opt,name=gave_reset,json=gaveReset,proto3" json:"gave_reset,omitempty"`
 	// Its snapshot, if one is under way: the moment, the write that this is after, and the next record.
-	Moment        string `protobuf:"bytes,6,opt,name=moment,proto3" json:"moment,omitempty"`
-	Seq           uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
-	Key           string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
+	Moment string `protobuf:"bytes,6,opt,name=moment,proto3" json:"moment,omitempty"`
+	Seq    uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
+	Key    string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
+	// It ends with that tenant, which had been skipped.
+	Alone         bool `protobuf:"varint,9,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedWalk) Reset() {
 	*x = FeedWalk{}
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[7]
+	mi := &file_proto_homeportv1_changes_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +838,7 @@ func (x *FeedWalk) String() string {
 func (*FeedWalk) ProtoMessage() {}
 
 func (x *FeedWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[7]
+	mi := &file_proto_homeportv1_changes_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +851,7 @@ func (x *FeedWalk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedWalk.ProtoReflect.Descriptor instead.
 func (*FeedWalk) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{7}
+	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedWalk) GetSince() *LogOffsets {
@@ -819,6 +910,13 @@ func (x *FeedWalk) GetKey() string {
 	return ""
 }
 
+func (x *FeedWalk) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
 var File_proto_homeportv1_changes_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_changes_proto_rawDesc = "" +
@@ -846,7 +944,7 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12!\n" +
-	"\x03ops\x18\x06 \x03(\v2\x0f.homeport.v1.OpR\x03ops\"\xd9\x02\n" +
+	"\x03ops\x18\x06 \x03(\v2\x0f.homeport.v1.OpR\x03ops\"\xf4\x02\n" +
 	"\x13ShardChangesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x05place\x18\x02 \x01(\v2\x16.homeport.v1.FeedPlaceR\x05place\x12\x16\n" +
@@ -861,13 +959,14 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"\bmay_walk\x18\t \x01(\bR\amayWalk\x12\x1c\n" +
 	"\timpatient\x18\n" +
 	" \x01(\bR\timpatient\x12-\n" +
-	"\adeposed\x18\v \x01(\x0e2\x13.homeport.v1.RegionR\adeposed\"\xc0\x01\n" +
+	"\adeposed\x18\v \x01(\x0e2\x13.homeport.v1.RegionR\adeposed\x12\x19\n" +
+	"\bmay_skip\x18\f \x01(\bR\amaySkip\"\xc0\x01\n" +
 	"\fShardChanges\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.ChangeR\x05items\x12,\n" +
 	"\x05place\x18\x02 \x01(\v2\x16.homeport.v1.FeedPlaceR\x05place\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12)\n" +
 	"\x04stop\x18\x04 \x01(\x0e2\x15.homeport.v1.FeedStopR\x04stop\x12\x16\n" +
-	"\x06undone\x18\x05 \x01(\bR\x06undone\"\xf3\x01\n" +
+	"\x06undone\x18\x05 \x01(\bR\x06undone\"\xf9\x02\n" +
 	"\tFeedPlace\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.homeport.v1.LogOffsetsR\x02at\x124\n" +
 	"\trelies_on\x18\x02 \x01(\v2\x17.homeport.v1.LogOffsetsR\breliesOn\x12\x14\n" +
@@ -875,11 +974,19 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"\x05stale\x18\x04 \x01(\bR\x05stale\x12\x16\n" +
 	"\x06undone\x18\x05 \x01(\bR\x06undone\x12)\n" +
 	"\x04walk\x18\x06 \x01(\v2\x15.homeport.v1.FeedWalkR\x04walk\x12\x18\n" +
-	"\abacklog\x18\a \x01(\bR\abacklog\"4\n" +
+	"\abacklog\x18\a \x01(\bR\abacklog\x12-\n" +
+	"\x05shown\x18\b \x01(\v2\x17.homeport.v1.LogOffsetsR\x05shown\x12\x1f\n" +
+	"\vshown_check\x18\t \x01(\aR\n" +
+	"shownCheck\x124\n" +
+	"\askipped\x18\n" +
+	" \x03(\v2\x1a.homeport.v1.SkippedTenantR\askipped\"9\n" +
+	"\rSkippedTenant\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"4\n" +
 	"\n" +
 	"LogOffsets\x12\x12\n" +
 	"\x04east\x18\x01 \x01(\x04R\x04east\x12\x12\n" +
-	"\x04west\x18\x02 \x01(\x04R\x04west\"\xec\x01\n" +
+	"\x04west\x18\x02 \x01(\x04R\x04west\"\x82\x02\n" +
 	"\bFeedWalk\x12-\n" +
 	"\x05since\x18\x01 \x01(\v2\x17.homeport.v1.LogOffsetsR\x05since\x12\x1b\n" +
 	"\tof_ledger\x18\x02 \x01(\bR\bofLedger\x12\x16\n" +
@@ -889,7 +996,8 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"gave_reset\x18\x05 \x01(\bR\tgaveReset\x12\x16\n" +
 	"\x06moment\x18\x06 \x01(\tR\x06moment\x12\x10\n" +
 	"\x03seq\x18\a \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03key\x18\b \x01(\tR\x03key*y\n" +
+	"\x03key\x18\b \x01(\tR\x03key\x12\x14\n" +
+	"\x05alone\x18\t \x01(\bR\x05alone*y\n" +
 	"\bFeedStop\x12\x17\n" +
 	"\x13FEED_STOP_CAUGHT_UP\x10\x00\x12\x16\n" +
 	"\x12FEED_STOP_CROSSING\x10\x01\x12\x14\n" +
@@ -910,7 +1018,7 @@ func file_proto_homeportv1_changes_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_changes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_homeportv1_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_proto_homeportv1_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_proto_homeportv1_changes_proto_goTypes = []any{
 	(FeedStop)(0),               // 0: homeport.v1.FeedStop
 	(*ChangesRequest)(nil),      // 1: homeport.v1.ChangesRequest
@@ -919,28 +1027,31 @@ var file_proto_homeportv1_changes_proto_goTypes = []any{
 	(*ShardChangesRequest)(nil), // 4: homeport.v1.ShardChangesRequest
 	(*ShardChanges)(nil),        // 5: homeport.v1.ShardChanges
 	(*FeedPlace)(nil),           // 6: homeport.v1.FeedPlace
-	(*LogOffsets)(nil),          // 7: homeport.v1.LogOffsets
-	(*FeedWalk)(nil),            // 8: homeport.v1.FeedWalk
-	(*Op)(nil),                  // 9: homeport.v1.Op
-	(Region)(0),                 // 10: homeport.v1.Region
+	(*SkippedTenant)(nil),       // 7: homeport.v1.SkippedTenant
+	(*LogOffsets)(nil),          // 8: homeport.v1.LogOffsets
+	(*FeedWalk)(nil),            // 9: homeport.v1.FeedWalk
+	(*Op)(nil),                  // 10: homeport.v1.Op
+	(Region)(0),                 // 11: homeport.v1.Region
 }
 var file_proto_homeportv1_changes_proto_depIdxs = []int32{
 	3,  // 0: homeport.v1.ChangesResponse.items:type_name -> homeport.v1.Change
-	9,  // 1: homeport.v1.Change.ops:type_name -> homeport.v1.Op
+	10, // 1: homeport.v1.Change.ops:type_name -> homeport.v1.Op
 	6,  // 2: homeport.v1.ShardChangesRequest.place:type_name -> homeport.v1.FeedPlace
-	10, // 3: homeport.v1.ShardChangesRequest.deposed:type_name -> homeport.v1.Region
+	11, // 3: homeport.v1.ShardChangesRequest.deposed:type_name -> homeport.v1.Region
 	3,  // 4: homeport.v1.ShardChanges.items:type_name -> homeport.v1.Change
 	6,  // 5: homeport.v1.ShardChanges.place:type_name -> homeport.v1.FeedPlace
 	0,  // 6: homeport.v1.ShardChanges.stop:type_name -> homeport.v1.FeedStop
-	7,  // 7: homeport.v1.FeedPlace.at:type_name -> homeport.v1.LogOffsets
-	7,  // 8: homeport.v1.FeedPlace.relies_on:type_name -> homeport.v1.LogOffsets
-	8,  // 9: homeport.v1.FeedPlace.walk:type_name -> homeport.v1.FeedWalk
-	7,  // 10: homeport.v1.FeedWalk.since:type_name -> homeport.v1.LogOffsets
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 7: homeport.v1.FeedPlace.at:type_name -> homeport.v1.LogOffsets
+	8,  // 8: homeport.v1.FeedPlace.relies_on:type_name -> homeport.v1.LogOffsets
+	9,  // 9: homeport.v1.FeedPlace.walk:type_name -> homeport.v1.FeedWalk
+	8,  // 10: homeport.v1.FeedPlace.shown:type_name -> homeport.v1.LogOffsets
+	7,  // 11: homeport.v1.FeedPlace.skipped:type_name -> homeport.v1.SkippedTenant
+	8,  // 12: homeport.v1.FeedWalk.since:type_name -> homeport.v1.LogOffsets
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_changes_proto_init() }
@@ -955,7 +1066,7 @@ func file_proto_homeportv1_changes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_changes_proto_rawDesc), len(file_proto_homeportv1_changes_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,7 +44,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: go on from an offset that was used again",
-		[]edit{{"shard/feed.go", "f.place.Check != f.checkOfPlace()", "false"}},
+		[]edit{{"shard/feed.go", "f.place.Check != f.checkOf(f.reach)", "false"}},
 		feedThroughALoss,
 	},
 	{
@@ -116,6 +116,26 @@ var feedMutants = []mutant{
 		"feed: wait for a deposed region that has died again",
 		[]edit{{"region/failover/takeover.go", "if standing.Elected && l.leftAgain", "if false && l.leftAgain"}},
 		feedStory("TestTheFeedGoesOnIfTheDeposedRegionDiesAgainAfterItsRejoin"),
+	},
+	{
+		"feed: take one deletion of a name for all",
+		[]edit{{"shard/feed_walk.go", "d != nil && !f.reached(", "d != nil && !w.GaveDeleted && !f.reached("}},
+		feedStory("TestATenantGetsItsResetIfItsNamesSecondDeletionIsStranded"),
+	},
+	{
+		"feed: call a place undone though nothing that it showed is",
+		[]edit{{"shard/feed_walk.go", "p.Shown = p.Walk.Since.CloneVT()", ""}},
+		feedStory("TestAConsumerThatBeganInACutIsNotToldUndoneAfterATakeover"),
+	},
+	{
+		"feed: give the writes of a tenant that was skipped",
+		[]edit{{"shard/feed_logs.go", " && f.isSkipped(item.Tenant):", " && false:"}},
+		feedStory("TestALostRecordHoldsUpOnlyItsTenantAndOnlyUntilItIsReplaced"),
+	},
+	{
+		"feed: have every page wait for a silent shard",
+		[]edit{{"frontdoor/router/feed.go", "f.silent[q.Shard] = &silentShard{}", ""}},
+		feedStory("TestASilentShardCostsTheOthersNothing"),
 	},
 }
 

@@ -16,6 +16,8 @@ import (
 //  3. Where the logs do not lead on, a walk gives every tenant a reset, as of the place (feed_walk.go).
 //  4. A place counts only while its entries are in force. Two logs that share an entry share all before it, and a
 //     takeover strands all that follows its fork offset. So those two entries stand for all that the consumer has had.
+//
+// A tenant whose records cannot be read is left out until they can (feed_damage.go).
 
 var bothLogs = [...]pb.Region{pb.East, pb.West}
 
@@ -49,8 +51,8 @@ func (r *reading) readChanges(q *pb.ShardChangesRequest, scope *pb.TenantScope) 
 	case fate != ownership.Served && q.IsProbe():
 		return pb.Errorf(pb.Code_CODE_LOST, "that place in the feed is no longer in force").Response()
 	case fate != ownership.Served:
-		f.place = pb.UndonePlace()
-		f.advance()
+		f.place = f.place.Retreat()
+		f.stop(pb.FeedStop_FEED_STOP_MORE)
 	case !q.IsProbe():
 		f.advance()
 	}
@@ -70,10 +72,27 @@ func (f *feeding) advance() {
 	}
 	f.beginWalkIfDue()
 	f.walk()
-	if p := f.place; p.At != nil && p.ReliesOn.Of(pb.East) <= p.At.East && p.ReliesOn.Of(pb.West) <= p.At.West {
+	if p := f.place; p.At.Covers(p.ReliesOn) {
 		p.ReliesOn = nil
 	}
-	f.place.Check = f.checkOfPlace()
+	f.noteShown()
+	f.place.Check = f.checkOf(f.reach)
+}
+
+// noteShown keeps Shown, until the place itself is safe.
+func (f *feeding) noteShown() {
+	p := f.place
+	if p.Shown == nil {
+		return
+	}
+	for _, origin := range bothLogs {
+		safe := lastInForce(f.view.Log(origin), min(p.At.Of(origin), f.safeThrough(origin)))
+		p.Shown.Raise(origin, max(safe, p.ReliesOn.Of(origin)))
+	}
+	p.ShownCheck = f.checkOf(p.Shown.Of)
+	if p.Shown.Covers(p.At) {
+		p.Shown, p.ShownCheck = nil, 0
+	}
 }
 
 // reach returns the last entry of a log that the place rests on.
@@ -89,12 +108,12 @@ func (f *feeding) relyOn(origin pb.Region, offset uint64) {
 	f.place.ReliesOn.Raise(origin, offset)
 }
 
-// checkOfPlace folds two incarnations, which are random. It is zero at the start of the logs.
-func (f *feeding) checkOfPlace() uint32 {
+// checkOf folds two incarnations, which are random. It is zero at the start of the logs.
+func (f *feeding) checkOf(offsetIn func(pb.Region) uint64) uint32 {
 	const mixer = 0x9e3779b97f4a7c15
 	var sum uint64
 	for _, origin := range bothLogs {
-		sum = (sum + f.position(origin, f.reach(origin)).Incarnation) * mixer
+		sum = (sum + f.position(origin, offsetIn(origin)).Incarnation) * mixer
 	}
 	return uint32(sum >> 32)
 }
@@ -114,7 +133,7 @@ func (f *feeding) fateOfPlace() ownership.Fate {
 			fate = ownership.NotYet
 		}
 	}
-	if fate == ownership.Served && f.place.Check != f.checkOfPlace() {
+	if fate == ownership.Served && f.place.Check != f.checkOf(f.reach) {
 		return ownership.Lost
 	}
 	return fate

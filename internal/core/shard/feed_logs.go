@@ -96,7 +96,8 @@ func (f *feeding) followLog(origin pb.Region) (waits bool) {
 			return f.stop(pb.FeedStop_FEED_STOP_MORE)
 		}
 		entries := f.entries(origin, first, last, max(f.itemsLeft(), feedReadEntries), feedReadBytes)
-		if len(entries) == 0 { // They were trimmed, or a re-seed went without them.
+		f.forgiveLostValue()
+		if len(entries) == 0 { // They were trimmed or lost, or a re-seed went without them.
 			f.fallBehind()
 			return false
 		}
@@ -135,6 +136,8 @@ func (f *feeding) pass(origin pb.Region, offset uint64, e *shardpb.Entry) bool {
 		return true
 	case f.awaitsReset(item.Tenant):
 		return f.passBeforeReset(item)
+	case item.Kind != pb.ChangeDeleted && f.isSkipped(item.Tenant):
+		return true
 	case item.Kind != pb.ChangeWrite:
 		return f.give(item)
 	case f.wasDeleted(e):
@@ -147,9 +150,15 @@ func (f *feeding) pass(origin pb.Region, offset uint64, e *shardpb.Entry) bool {
 	if !f.hasRoom(1, bytes) {
 		return f.stop(pb.FeedStop_FEED_STOP_FULL)
 	}
+	if f.Err != nil {
+		return false
+	}
 	for _, op := range e.Ops {
 		if len(op.Value) > 0 {
 			op.Value = f.document(e.Tenant, op.Value)
+		}
+		if f.Err != nil {
+			return f.skip(e.Tenant, op.Key)
 		}
 	}
 	item.Token = f.tokenOf(f.view.Position(origin, offset), e.Tenant)

@@ -26,12 +26,11 @@ const pastEveryKey = "\xff"
 // fallBehind makes a place stale. One whose walk is unfinished goes back to where that began.
 func (f *feeding) fallBehind() {
 	p := f.place
-	if since := p.Walk.GetSince(); since != nil {
-		f.relyOn(pb.East, p.At.East)
-		f.relyOn(pb.West, p.At.West)
-		p.At = since
+	f.noteShown()
+	if p.Shown == nil {
+		p.Shown = &pb.LogOffsets{East: f.reach(pb.East), West: f.reach(pb.West)}
 	}
-	p.Stale, p.Walk = true, nil
+	f.place = p.Retreat()
 }
 
 func (f *feeding) beginWalkIfDue() {
@@ -40,21 +39,30 @@ func (f *feeding) beginWalkIfDue() {
 	ledgerIsDue := p.Undone && p.Walk == nil && f.view.LedgerComplete() && !f.view.CatchingUp()
 	switch {
 	case !p.AwaitsWalk() && !ledgerIsDue:
+		f.returnToSkipped()
 	case !f.q.MayWalk && !p.AwaitsWalk():
 		f.stop(pb.FeedStop_FEED_STOP_CROSSING)
 	case !f.q.MayWalk:
 		f.stop(pb.FeedStop_FEED_STOP_MORE)
 	case p.AwaitsWalk():
-		ends := &pb.LogOffsets{}
-		for _, origin := range bothLogs {
-			log := f.view.Log(origin)
-			ends.Raise(origin, lastInForce(log, log.End))
-		}
-		p.Walk = &pb.FeedWalk{Since: cmp.Or(p.At, ends.CloneVT())}
-		p.At, p.Stale = ends, false
+		f.beginWalk()
 	default:
 		p.Walk = &pb.FeedWalk{OfLedger: true}
 	}
+}
+
+// beginWalk goes to the logs' ends, since no earlier pair of entries is known to keep every tenant's order. A failover
+// may strand one of those. That undoes nothing that was shown, so the place notes where to go back to.
+func (f *feeding) beginWalk() {
+	p, ends, safe := f.place, &pb.LogOffsets{}, &pb.LogOffsets{}
+	for _, origin := range bothLogs {
+		log := f.view.Log(origin)
+		ends.Raise(origin, lastInForce(log, log.End))
+		safe.Raise(origin, lastInForce(log, f.safeThrough(origin)))
+	}
+	p.Walk = &pb.FeedWalk{Since: cmp.Or(p.At, safe)}
+	p.Shown = p.Walk.Since.CloneVT()
+	p.At, p.Stale = ends, false
 }
 
 // turnTo has the walk begin a name.
@@ -71,7 +79,7 @@ func forgetSnapshot(w *pb.FeedWalk) {
 
 func (f *feeding) awaitsReset(tenant string) bool {
 	w := f.place.Walk
-	return w != nil && !w.OfLedger && tenant >= w.Tenant
+	return w != nil && !w.OfLedger && (tenant == w.Tenant || tenant > w.Tenant && !w.Alone)
 }
 
 // passBeforeReset reports whether the logs may be followed past an item of a tenant that the walk has yet to finish.
@@ -92,7 +100,7 @@ func (f *feeding) walk() {
 	for goesOn := f.q.MayWalk; goesOn && f.place.Walk != nil && f.Err == nil; {
 		goesOn = f.walkOn()
 	}
-	if f.place.Walk != nil {
+	if f.place.Walk != nil || len(f.place.Skipped) > 0 {
 		f.stop(pb.FeedStop_FEED_STOP_CROSSING)
 	}
 }
@@ -117,6 +125,9 @@ func (f *feeding) walkOn() bool {
 		return false
 	}
 	f.turnTo(name + "\x01")
+	if w.Alone {
+		p.Walk = nil
+	}
 	if f.heldUp {
 		f.stop(pb.FeedStop_FEED_STOP_MORE)
 	}
@@ -128,6 +139,9 @@ func (f *feeding) nextName() (name string, found bool) {
 	w := f.place.Walk
 	if f.q.Tenant != "" {
 		return f.q.Tenant, w.Tenant <= f.q.Tenant
+	}
+	if w.Alone {
+		return w.Tenant, true
 	}
 	// A tenant that leaves the first table meanwhile is in the second for good.
 	tables := []schema.Table{schema.Tenants, schema.Deletions}
@@ -162,14 +176,19 @@ func (f *feeding) visit(name string) bool {
 		f.relyOn(d.Origin, d.Offset)
 		return true
 	}
+	// Whatever was given or held for the name, the logs must first pass its last deletion. That begins the name again.
+	if d != nil && !f.reached(d.Origin, d.Offset) {
+		forgetSnapshot(w)
+		return f.stop(pb.FeedStop_FEED_STOP_CROSSING)
+	}
 	if d != nil && d.Offset > w.Since.Of(d.Origin) && !w.GaveDeleted {
 		f.turnTo(name)
-		w.GaveDeleted = f.reached(d.Origin, d.Offset) && f.give(deleted)
+		w.GaveDeleted = f.give(deleted)
 		if !w.GaveDeleted {
-			return f.stop(pb.FeedStop_FEED_STOP_CROSSING)
+			return false
 		}
 	}
-	return !t.Live() || f.reset(t)
+	return !t.Live() || f.Err == nil && f.reset(t)
 }
 
 // reached reports whether the place has passed an entry, and that may be shown.
@@ -200,6 +219,9 @@ func (f *feeding) reset(t *keyspace.Row) bool {
 		start = pastEveryKey
 	}
 	shown := f.snapshot(start)
+	if f.Err != nil {
+		return f.skipUnreadable(w.Tenant, start)
+	}
 	if shown == nil {
 		return false
 	}

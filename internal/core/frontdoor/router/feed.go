@@ -33,6 +33,7 @@ type feed struct {
 
 	rounds    feedRounds
 	nextNudge map[uint32]machine.Instant // by shard
+	silent    map[uint32]*silentShard
 	// spareBytes is what is left of the memory for pages that are being filled. Without any, they leave as they are.
 	spareBytes int
 }
@@ -79,13 +80,45 @@ func (f *feed) ask(actor string, request *pb.Request, reply func(*pb.Response)) 
 }
 
 func (f *feed) askHere(actor string, request *pb.Request, reply func(*pb.Response)) {
-	q := request.GetShardChanges()
+	q, began := request.GetShardChanges(), f.m.Now()
+	if s := f.silent[q.Shard]; s != nil {
+		f.listen(actor, q.Shard, s)
+		reply(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d does not answer just now; try again", q.Shard).Response())
+		return
+	}
 	f.jobs.askShard(actor, q.Shard, request, func(response *pb.Response) {
 		part := response.GetShardChanges()
+		if f.wasSilent(response, began) {
+			f.silent[q.Shard] = &silentShard{}
+		}
 		if part.GetStop() == pb.FeedStop_FEED_STOP_CROSSING && part.Place.At.Of(f.region) == q.Place.At.Of(f.region) {
 			f.nudge(actor, request)
 		}
 		reply(response)
+	})
+}
+
+// silentShard is one that kept a page waiting in vain. Pages do without it until it is heard again, or each would be
+// held up as long.
+type silentShard struct{ listening bool }
+
+func (f *feed) wasSilent(response *pb.Response, askedAt machine.Instant) bool {
+	e := response.GetError()
+	return e != nil && e.Code != pb.Code_CODE_OVERLOADED && f.m.Now().Sub(askedAt) >= readWait
+}
+
+// listen asks a silent shard for nothing, once at a time.
+func (f *feed) listen(actor string, id uint32, s *silentShard) {
+	if s.listening {
+		return
+	}
+	s.listening = true
+	q, began := &pb.ShardChangesRequest{Shard: id, Place: &pb.FeedPlace{}, Items: 1}, f.m.Now()
+	f.jobs.askShard(actor, id, &pb.Request{Body: &pb.Request_ShardChanges{ShardChanges: q}}, func(response *pb.Response) {
+		s.listening = false
+		if !f.wasSilent(response, began) {
+			delete(f.silent, id)
+		}
 	})
 }
 
@@ -106,7 +139,7 @@ func (f *feed) inquire(actor string, request *pb.Request, behind *pb.Response, r
 	conclude := func(verdict *pb.Response) {
 		if verdict.GetError().GetCode() == pb.Code_CODE_LOST && !verdict.Unconfirmed {
 			part := behind.GetShardChanges()
-			part.Place, part.Stop = pb.UndonePlace(), pb.FeedStop_FEED_STOP_MORE
+			part.Place, part.Stop = part.Place.Retreat(), pb.FeedStop_FEED_STOP_MORE
 		}
 		reply(behind)
 	}

@@ -74,6 +74,23 @@ func openCursor(q *pb.ChangesRequest, shards int) (*feedCursor, *pb.Error) {
 	return c, nil
 }
 
+// The most that is spelled for a place with no walk, and for a skipped tenant.
+const (
+	placeBytes   = 21
+	skippedBytes = 2*limits.NameLength + 8
+)
+
+// roomToSkip returns how many more skipped tenants are sure to fit, in the room of the shards that the cursor lacks.
+func (c *feedCursor) roomToSkip() int {
+	room := (limits.FeedShards - len(c.places)) * placeBytes
+	for _, p := range c.places {
+		for _, s := range p.Skipped {
+			room -= skippedBytes - 2*limits.NameLength + len(s.Tenant) + len(s.Key)
+		}
+	}
+	return room / skippedBytes
+}
+
 func (c *feedCursor) spell(q *pb.ChangesRequest) string {
 	b := []byte{cursorVersion}
 	b = protowire.AppendVarint(b, uint64(c.shards))
@@ -84,7 +101,7 @@ func (c *feedCursor) spell(q *pb.ChangesRequest) string {
 	return cursorSpelling.EncodeToString(binary.BigEndian.AppendUint32(b, cursorChecksum(q, b)))
 }
 
-// The bits of a place's first byte.
+// The bits of a place's first number.
 const (
 	placeBegun = 1 << iota
 	placeStale
@@ -92,6 +109,8 @@ const (
 	placeRelies
 	placeWalks
 	placeBacklog
+	placeShown
+	placeSkips
 )
 
 func appendPlace(b []byte, p *pb.FeedPlace) []byte {
@@ -101,6 +120,7 @@ func appendPlace(b []byte, p *pb.FeedPlace) []byte {
 	is := protowire.EncodeBool
 	flags := placeBegun | placeStale*is(p.Stale) | placeUndone*is(p.Undone)
 	flags |= placeRelies*is(p.ReliesOn != nil) | placeWalks*is(p.Walk != nil) | placeBacklog*is(p.Backlog)
+	flags |= placeShown*is(p.Shown != nil) | placeSkips*is(len(p.Skipped) > 0)
 	b = protowire.AppendVarint(b, flags)
 	b = protowire.AppendVarint(b, p.At.East)
 	b = protowire.AppendVarint(b, p.At.West)
@@ -111,6 +131,18 @@ func appendPlace(b []byte, p *pb.FeedPlace) []byte {
 	}
 	if p.Walk != nil {
 		b = protowire.AppendBytes(b, codec.Encode(p.Walk))
+	}
+	if p.Shown != nil {
+		b = protowire.AppendVarint(b, p.Shown.East)
+		b = protowire.AppendVarint(b, p.Shown.West)
+		b = protowire.AppendFixed32(b, p.ShownCheck)
+	}
+	if len(p.Skipped) > 0 {
+		b = protowire.AppendVarint(b, uint64(len(p.Skipped)))
+	}
+	for _, s := range p.Skipped {
+		b = protowire.AppendString(b, s.Tenant)
+		b = protowire.AppendString(b, s.Key)
 	}
 	return b
 }
@@ -153,6 +185,8 @@ func consume[T any](in *cursorReader, next func([]byte) (T, int)) T {
 
 func (in *cursorReader) number() uint64 { return consume(in, protowire.ConsumeVarint) }
 
+func (in *cursorReader) text() string { return consume(in, protowire.ConsumeString) }
+
 func (in *cursorReader) place() *pb.FeedPlace {
 	flags := in.number()
 	if flags&placeBegun == 0 {
@@ -168,6 +202,15 @@ func (in *cursorReader) place() *pb.FeedPlace {
 		p.Walk = &pb.FeedWalk{}
 		err := p.Walk.UnmarshalVT(consume(in, protowire.ConsumeBytes))
 		in.damaged = in.damaged || err != nil
+	}
+	if flags&placeShown != 0 {
+		p.Shown = &pb.LogOffsets{East: in.number(), West: in.number()}
+		p.ShownCheck = consume(in, protowire.ConsumeFixed32)
+	}
+	if flags&placeSkips != 0 {
+		for left := in.number(); left > 0 && !in.damaged; left-- {
+			p.Skipped = append(p.Skipped, &pb.SkippedTenant{Tenant: in.text(), Key: in.text()})
+		}
 	}
 	return p
 }

@@ -12,9 +12,9 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-func TestTheLongestCursorFitsInAURLAndComesBackWhole(t *testing.T) {
+func longCursor(shards int) (*feedCursor, *pb.ChangesRequest) {
 	q := &pb.ChangesRequest{}
-	c, _ := openCursor(q, limits.FeedShards)
+	c, _ := openCursor(q, shards)
 	far, name := &pb.LogOffsets{East: 1<<40 - 1, West: 1<<40 - 1}, strings.Repeat("n", limits.NameLength)
 	for i, p := range c.places {
 		p.At, p.Check = far, math.MaxUint32-uint32(i)
@@ -22,10 +22,26 @@ func TestTheLongestCursorFitsInAURLAndComesBackWhole(t *testing.T) {
 		p.ReliesOn = &pb.LogOffsets{East: far.East + 100_000, West: far.West + 1}
 		if i < feedWalks {
 			p.Walk = &pb.FeedWalk{Since: far, Tenant: name, Key: name, Moment: name[:140], Seq: far.East, GaveReset: true}
+			p.Shown, p.ShownCheck = far, p.Check
 		}
 	}
+	return c, q
+}
+
+func TestTheLongestCursorFitsInAURLAndComesBackWhole(t *testing.T) {
+	for _, shards := range []int{1, 48, 300, limits.FeedShards} {
+		c, q := longCursor(shards)
+		for i := 0; c.roomToSkip() > 0; i++ {
+			p, name := c.places[i%shards], strings.Repeat("n", limits.NameLength)
+			p.Skipped = append(p.Skipped, &pb.SkippedTenant{Tenant: name, Key: name + "\x00"})
+		}
+		wantBackWhole(t, c, q)
+	}
+}
+
+func wantBackWhole(t *testing.T, c *feedCursor, q *pb.ChangesRequest) {
 	q.Cursor = c.spell(q)
-	back, refusal := openCursor(q, limits.FeedShards)
+	back, refusal := openCursor(q, c.shards)
 	if len(q.Cursor) > limits.FeedCursorBytes || refusal != nil {
 		t.Fatalf("a cursor of %d bytes: %v", len(q.Cursor), refusal)
 	}

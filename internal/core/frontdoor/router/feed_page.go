@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type feedPage struct {
 	bytes       int      // of the items
 	unconfirmed bool
 	undone      bool
+	// moved says that some place has changed, which a refusal would forget.
+	moved bool
 
 	feedRound
 }
@@ -88,11 +91,14 @@ func (p *feedPage) elapsed() time.Duration { return p.m.Now().Sub(p.began) }
 
 func (p *feedPage) wait() time.Duration { return time.Duration(p.q.WaitMs) * time.Millisecond }
 
+func (p *feedPage) refusedForGood() bool {
+	return p.refusal != nil && !p.refusal.GetError().Code.Passing()
+}
+
 // mustEnd reports whether no further shard is to be asked.
 func (p *feedPage) mustEnd() bool {
-	refused := p.refusal != nil && !p.refusal.GetError().Code.Passing()
 	due := len(p.items) > 0 && (p.spareBytes < 0 || p.m.Now().Sub(p.roundBegan) >= feedPatience)
-	return p.full || refused || due || p.elapsed() >= p.wait()+feedPatience
+	return p.full || p.refusedForGood() || due || p.elapsed() >= p.wait()+feedPatience
 }
 
 // proceed asks as many shards as it may, or ends the round.
@@ -120,7 +126,12 @@ func (p *feedPage) needsAllRoom(turn feedTurn) bool {
 	return turn.alone || p.mayWalk(p.cursor.places[turn.place])
 }
 
-func resets(place *pb.FeedPlace) bool { return place.Walk != nil || place.AwaitsWalk() }
+func resets(place *pb.FeedPlace) bool {
+	return place.Walk != nil || place.AwaitsWalk() || len(place.Skipped) > 0
+}
+
+// walking reports whether a place takes the room of a walk in the cursor.
+func walking(place *pb.FeedPlace) bool { return place.Walk != nil || place.Shown != nil }
 
 // hasBacklog is false for a place that awaits a walk, since only that walk could end its backlog.
 func hasBacklog(place *pb.FeedPlace) bool { return place.Backlog && !place.AwaitsWalk() }
@@ -132,11 +143,11 @@ func (p *feedPage) mayWalk(place *pb.FeedPlace) bool {
 	}
 	walks := 0
 	for _, other := range p.cursor.places {
-		if other.Walk != nil {
+		if walking(other) {
 			walks++
 		}
 	}
-	return place.Walk != nil || walks < feedWalks
+	return walking(place) || walks < feedWalks
 }
 
 func (p *feedPage) askNext() {
@@ -156,6 +167,7 @@ func (p *feedPage) askNext() {
 		First: p.alone && len(p.items) == 0, MayWalk: p.mayWalk(p.cursor.places[turn.place]),
 		Impatient: p.wait() < feedGap && len(p.items) == 0,
 		Deposed:   p.lease.Standing().Deposed,
+		MaySkip:   p.cursor.roomToSkip() >= p.asking,
 	}
 	// A refusal may come at once, and must not end the round under its caller.
 	answered := func(response *pb.Response) { p.m.Post(func() { p.take(q, response) }) }
@@ -184,6 +196,7 @@ func (p *feedPage) take(q *pb.ShardChangesRequest, response *pb.Response) {
 	p.bytes += int(part.Bytes)
 	p.spareBytes -= int(part.Bytes)
 	p.cursor.places[place] = part.Place
+	p.moved = p.moved || !bytes.Equal(appendPlace(nil, q.Place), appendPlace(nil, part.Place))
 	p.undone = p.undone || part.Undone
 	p.unconfirmed = p.unconfirmed || response.Unconfirmed
 	switch {
@@ -210,7 +223,7 @@ func (p *feedPage) endRound() {
 		p.respond()
 	case left > 0 && !p.mustEnd():
 		p.m.After(min(max(p.elapsed()/4, feedGap), longestFeedPause, left), p.awaitRound)
-	case p.refusal != nil:
+	case p.refusedForGood(), p.refusal != nil && !p.moved && len(p.queue) == 0: // Only a page can pass the turn on.
 		p.reply(p.refusal)
 	default:
 		p.respond()

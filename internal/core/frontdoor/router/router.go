@@ -171,6 +171,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		m: m, region: r.region, lease: r.Lease,
 		local: &r.local, jobs: &r.jobs, remoteView: &r.remoteView,
 		rounds:    feedRounds{m: m, lines: map[quota.Account]*roundLine{}},
+		silent:    map[uint32]*silentShard{},
 		nextNudge: map[uint32]machine.Instant{}, spareBytes: passedBytes,
 	}
 	r.surveys = surveys{
