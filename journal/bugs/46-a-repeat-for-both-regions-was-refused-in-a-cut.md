@@ -6,7 +6,7 @@
 
 **The fix.** Before that refusal the leader looks for the key (`router/fence.go`). A repeat is proposed like any other, and gets its first answer if the other region is known to have the write. If not, its outcome is `unknown`.
 
-**The test** is `TestTheRepeatOfAWriteForBothRegionsGetsItsFirstAnswerInACut` in `test/stories`.
+**The test** is `TestInACutARepeatGetsItsFirstAnswerUnlessItAsksForBothRegions` in `test/stories`. Since [bug 716](716-a-both-repeat-was-acknowledged-with-one-copy.md), such a repeat is refused with an unknown outcome.
 
 **What it cost.** In a cut, the repeat of a write that has not crossed the link waits 3 s for it, and is not refused at once.
 

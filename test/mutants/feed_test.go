@@ -137,6 +137,11 @@ var feedMutants = []mutant{
 		[]edit{{"frontdoor/router/feed.go", "f.silent[q.Shard] = &silentShard{}", ""}},
 		feedStory("TestASilentShardCostsTheOthersNothing"),
 	},
+	{
+		"both: answer a repeat by what the other region once had",
+		[]edit{{"frontdoor/router/delivery.go", "entry, d.Afresh,", "entry, false,"}},
+		catcher{"test/stories/retries", "TestARepeatForBothRegionsWaitsUntilAnEmptiedRegionHasTheWriteAgain"},
+	},
 }
 
 func init() { mutants = append(mutants, feedMutants...) }

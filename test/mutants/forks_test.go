@@ -82,7 +82,7 @@ var forkMutants = []mutant{
 	},
 	{
 		"forks: acknowledge a quota before its delivery is durable",
-		[]edit{{"frontdoor/router/write.go", "if delivered {", "if delivered && j.GetRequest().GetCommit() != nil {"}},
+		[]edit{{"frontdoor/router/delivery.go", "if delivered && ", "if delivered && d.Afresh && "}},
 		catcher{"test/stories/olddisks", "TestAQuotaIsAcknowledgedOnlyOnceItsDeliveryIsDurable"},
 	},
 	{

@@ -305,7 +305,7 @@ var mutants = []mutant{
 	},
 	{
 		"acknowledge both early",
-		[]edit{{"shard/mirror/delivery.go", "case offset <= s.delivered:", "case true:"}},
+		[]edit{{"shard/mirror/delivery.go", "return w.entry.Offset <= s.delivered", "return true"}},
 		simulator,
 	},
 	{
@@ -589,7 +589,7 @@ var mutants = []mutant{
 	},
 	{
 		"acknowledge a write for both regions before its delivery is recorded",
-		[]edit{{"frontdoor/router/write.go", "s.RecordDelivery(result.Term, result.Offset, answer)", "answer(true)"}},
+		[]edit{{"frontdoor/router/delivery.go", "s.RecordDelivery(ownership.Term(d.Term), d.Offset, answer)", "answer(true)"}},
 		catcher{"test/stories/olddisks", "TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad"},
 	},
 	{

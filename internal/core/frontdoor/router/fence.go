@@ -40,7 +40,7 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 	standing := w.lease.Standing()
 	request := j.GetRequest()
 	commit := request.GetCommit()
-	needsLink := commit.GetBoth() && !j.repeats
+	needsLink := commit.GetBoth()
 	if create := request.GetCreateTenant(); create != nil && create.Home != w.region && standing.Deposed != create.Home && !s.ShardState().ForkOpen() {
 		_, epoch, _ := s.Owner(create.Tenant)
 		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
@@ -49,7 +49,7 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 	case !w.fence.admits(s, standing):
 		w.hesitate(j, w.fence.errFenced(), standing.Deposed != w.region)
 	case (noRoom != nil || needsLink && !w.mirror.Linked(s.ID)) && !j.lookedForRepeat && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
-		// A repeat writes nothing, and both regions may have the first already.
+		// A repeat writes nothing, and its refusal must not say that the write was never applied.
 		w.reads.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func(repeats bool) {
 			j.lookedForRepeat, j.repeats = true, repeats
 			w.jobs.advance(j)
@@ -61,7 +61,10 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 			w.jobs.refuse(j, noRoom)
 		}
 	case needsLink && !w.mirror.Linked(s.ID):
-		w.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", w.region.Other().Name()), standing.LinkUp)
+		e := pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE,
+			"this write must reach %s, which cannot be reached; try again later", w.region.Other().Name())
+		e.OutcomeUnknown = j.repeats
+		w.hesitate(j, e, standing.LinkUp)
 	case w.m.Now() >= j.deadline:
 		w.jobs.expire(j) // a remote write, above all, is never proposed late
 	default:

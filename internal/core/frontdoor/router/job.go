@@ -100,7 +100,7 @@ func (j *job) isLargeWrite() bool {
 
 // changes reports whether the job may change anything, and so must not start late.
 func (j *job) changes() bool {
-	return j.GetMove() != nil || j.GetRequest().Writes() || j.isOrder()
+	return j.GetMove() != nil || j.GetDelivery() != nil || j.GetRequest().Writes() || j.isOrder()
 }
 
 // repeatable reports whether a second attempt is harmless if the first took effect.

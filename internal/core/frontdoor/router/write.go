@@ -57,6 +57,10 @@ func (w *writer) write(j *job) {
 		w.relay.pass(j, s, errNotHere(j))
 		return
 	}
+	if j.GetDelivery() != nil {
+		w.confirmDelivery(j, s)
+		return
+	}
 	if e := shard.Unwritable(s.ShardState()); e != nil {
 		w.hesitate(j, e, w.fence.soonConfirmed(s))
 		return
@@ -292,36 +296,7 @@ func (w *writer) applied(j *job, s *shard.Shard, result shard.Result) {
 		// It was not applied here, or not yet: the shard has another leader.
 		j.out, j.uncertain = false, j.uncertain || e.OutcomeUnknown
 		w.jobs.later(j, e)
-	case result.Offset != 0 && w.awaitsDelivery(j.GetRequest(), s):
-		by := w.m.Now().Add(limits.WriteWait + limits.TimeForSize(j.size))
-		answer := func(confirmed bool) {
-			if confirmed {
-				w.acknowledge(j, s, result)
-			} else {
-				w.jobs.refuse(j, pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "it is saved in %s, but %s has not confirmed it; repeat it, with the same idempotency key",
-					w.region.Name(), w.region.Other().Name()))
-			}
-		}
-		w.mirror.AwaitDelivery(s.ID, result.Term, result.Offset, by, func(delivered bool) {
-			if delivered {
-				s.RecordDelivery(result.Term, result.Offset, answer)
-			} else {
-				answer(false)
-			}
-		})
 	default:
-		w.acknowledge(j, s, result)
-	}
-}
-
-// awaitsDelivery reports whether a request that has been applied is answered only once the other region has it.
-func (w *writer) awaitsDelivery(request *pb.Request, s *shard.Shard) bool {
-	switch body := request.GetBody().(type) {
-	case *pb.Request_Commit:
-		return body.Commit.Both
-	case *pb.Request_SetQuota, *pb.Request_DeletionStep:
-		return !s.ShardState().Alone(w.lease.Standing().Deposed)
-	default:
-		return true
+		w.acknowledgeOnceDelivered(j, s, result)
 	}
 }

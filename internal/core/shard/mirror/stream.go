@@ -33,6 +33,8 @@ type stream struct {
 	peerShardEnd         uint64
 	peerShardInboxKey    uint64
 	peerShardDamaged     bool
+	// peerKeeps is how much of this inbox its outbox had at its last word.
+	peerKeeps uint64
 	// introduced says that a hello has gone by the lane that data takes. A peer shard ignores a stranger's data.
 	introduced bool
 	// agreed says that the peer shard's last word was that it is open, in this term, with an inbox that this outbox can continue.
@@ -193,6 +195,7 @@ func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 	s.heard, s.peerStarved, s.peerQueued = s.m.Now(), b.Starved, b.Queued
 	s.hearInboxKey(b.InboxKey)
 	s.hearAppetite(b)
+	s.hearOutbox(b)
 	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
 	if a := s.shard.ShardState(); b.Term == a.Term && b.Open && a.Readable() && !s.judgement.Forked {
 		// A beat that waited behind a backlog knows nothing of the entries that are queued behind it.

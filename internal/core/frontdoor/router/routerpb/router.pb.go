@@ -54,6 +54,7 @@ type Question struct {
 	//	*Question_Hurry
 	//	*Question_Word
 	//	*Question_Deletion
+	//	*Question_Delivery
 	Body          isQuestion_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -229,6 +230,15 @@ func (x *Question) GetDeletion() *homeportv1.DeletionQuery {
 	return nil
 }
 
+func (x *Question) GetDelivery() *Delivery {
+	if x != nil {
+		if x, ok := x.Body.(*Question_Delivery); ok {
+			return x.Delivery
+		}
+	}
+	return nil
+}
+
 type isQuestion_Body interface {
 	isQuestion_Body()
 }
@@ -265,6 +275,10 @@ type Question_Deletion struct {
 	Deletion *homeportv1.DeletionQuery `protobuf:"bytes,700,opt,name=deletion,proto3,oneof"`
 }
 
+type Question_Delivery struct {
+	Delivery *Delivery `protobuf:"bytes,780,opt,name=delivery,proto3,oneof"`
+}
+
 func (*Question_Request) isQuestion_Body() {}
 
 func (*Question_Move) isQuestion_Body() {}
@@ -278,6 +292,8 @@ func (*Question_Hurry) isQuestion_Body() {}
 func (*Question_Word) isQuestion_Body() {}
 
 func (*Question_Deletion) isQuestion_Body() {}
+
+func (*Question_Delivery) isQuestion_Body() {}
 
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -561,11 +577,90 @@ func (x *Answer) GetUnfinished() bool {
 	return false
 }
 
+// Delivery asks a shard's leader to answer once both regions have an entry.
+type Delivery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's, as it applied the command that rests on the entry.
+	Term        uint64            `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Origin      homeportv1.Region `protobuf:"varint,2,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
+	Offset      uint64            `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Incarnation uint64            `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// It is not enough that the other region once had the entry, since it may have lost its disks.
+	Afresh        bool `protobuf:"varint,5,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivery) Reset() {
+	*x = Delivery{}
+	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivery) ProtoMessage() {}
+
+func (x *Delivery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
+func (*Delivery) Descriptor() ([]byte, []int) {
+	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Delivery) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Delivery) GetOrigin() homeportv1.Region {
+	if x != nil {
+		return x.Origin
+	}
+	return homeportv1.Region(0)
+}
+
+func (x *Delivery) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Delivery) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Delivery) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
+}
+
 var File_internal_core_frontdoor_router_routerpb_router_proto protoreflect.FileDescriptor
 
 const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xd7\x04\n" +
+	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x91\x05\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -585,7 +680,8 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\breplaced\x18\x14 \x01(\tH\x00R\breplaced\x12\x16\n" +
 	"\x05hurry\x18( \x01(\bH\x00R\x05hurry\x120\n" +
 	"\x04word\x18\xc4\x04 \x01(\v2\x19.homeport.v1.VouchRequestH\x00R\x04word\x129\n" +
-	"\bdeletion\x18\xbc\x05 \x01(\v2\x1a.homeport.v1.DeletionQueryH\x00R\bdeletionB\x06\n" +
+	"\bdeletion\x18\xbc\x05 \x01(\v2\x1a.homeport.v1.DeletionQueryH\x00R\bdeletion\x128\n" +
+	"\bdelivery\x18\x8c\x06 \x01(\v2\x19.homeport.router.DeliveryH\x00R\bdeliveryB\x06\n" +
 	"\x04body\"E\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
@@ -618,7 +714,13 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x05clock\x18\x0e \x01(\x03R\x05clock\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18( \x01(\bR\n" +
-	"unfinishedB?Z=tidewell.dev/homeport/internal/core/frontdoor/router/routerpbb\x06proto3"
+	"unfinished\"\x9d\x01\n" +
+	"\bDelivery\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12+\n" +
+	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x16\n" +
+	"\x06afresh\x18\x05 \x01(\bR\x06afreshB?Z=tidewell.dev/homeport/internal/core/frontdoor/router/routerpbb\x06proto3"
 
 var (
 	file_internal_core_frontdoor_router_routerpb_router_proto_rawDescOnce sync.Once
@@ -632,35 +734,39 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP() []b
 	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescData
 }
 
-var file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_core_frontdoor_router_routerpb_router_proto_goTypes = []any{
 	(*Question)(nil),                 // 0: homeport.router.Question
 	(*Survey)(nil),                   // 1: homeport.router.Survey
 	(*Answer)(nil),                   // 2: homeport.router.Answer
-	(*homeportv1.Request)(nil),       // 3: homeport.v1.Request
-	(*shardpb.Move)(nil),             // 4: homeport.shard.Move
-	(*homeportv1.VouchRequest)(nil),  // 5: homeport.v1.VouchRequest
-	(*homeportv1.DeletionQuery)(nil), // 6: homeport.v1.DeletionQuery
-	(*homeportv1.Response)(nil),      // 7: homeport.v1.Response
-	(*homeportv1.ShardStatus)(nil),   // 8: homeport.v1.ShardStatus
-	(*homeportv1.NodeTraffic)(nil),   // 9: homeport.v1.NodeTraffic
-	(*homeportv1.Wait)(nil),          // 10: homeport.v1.Wait
+	(*Delivery)(nil),                 // 3: homeport.router.Delivery
+	(*homeportv1.Request)(nil),       // 4: homeport.v1.Request
+	(*shardpb.Move)(nil),             // 5: homeport.shard.Move
+	(*homeportv1.VouchRequest)(nil),  // 6: homeport.v1.VouchRequest
+	(*homeportv1.DeletionQuery)(nil), // 7: homeport.v1.DeletionQuery
+	(*homeportv1.Response)(nil),      // 8: homeport.v1.Response
+	(*homeportv1.ShardStatus)(nil),   // 9: homeport.v1.ShardStatus
+	(*homeportv1.NodeTraffic)(nil),   // 10: homeport.v1.NodeTraffic
+	(*homeportv1.Wait)(nil),          // 11: homeport.v1.Wait
+	(homeportv1.Region)(0),           // 12: homeport.v1.Region
 }
 var file_internal_core_frontdoor_router_routerpb_router_proto_depIdxs = []int32{
-	3,  // 0: homeport.router.Question.request:type_name -> homeport.v1.Request
-	4,  // 1: homeport.router.Question.move:type_name -> homeport.shard.Move
+	4,  // 0: homeport.router.Question.request:type_name -> homeport.v1.Request
+	5,  // 1: homeport.router.Question.move:type_name -> homeport.shard.Move
 	1,  // 2: homeport.router.Question.survey:type_name -> homeport.router.Survey
-	5,  // 3: homeport.router.Question.word:type_name -> homeport.v1.VouchRequest
-	6,  // 4: homeport.router.Question.deletion:type_name -> homeport.v1.DeletionQuery
-	7,  // 5: homeport.router.Answer.response:type_name -> homeport.v1.Response
-	8,  // 6: homeport.router.Answer.shards:type_name -> homeport.v1.ShardStatus
-	9,  // 7: homeport.router.Answer.traffic:type_name -> homeport.v1.NodeTraffic
-	10, // 8: homeport.router.Answer.waits:type_name -> homeport.v1.Wait
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 3: homeport.router.Question.word:type_name -> homeport.v1.VouchRequest
+	7,  // 4: homeport.router.Question.deletion:type_name -> homeport.v1.DeletionQuery
+	3,  // 5: homeport.router.Question.delivery:type_name -> homeport.router.Delivery
+	8,  // 6: homeport.router.Answer.response:type_name -> homeport.v1.Response
+	9,  // 7: homeport.router.Answer.shards:type_name -> homeport.v1.ShardStatus
+	10, // 8: homeport.router.Answer.traffic:type_name -> homeport.v1.NodeTraffic
+	11, // 9: homeport.router.Answer.waits:type_name -> homeport.v1.Wait
+	12, // 10: homeport.router.Delivery.origin:type_name -> homeport.v1.Region
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_frontdoor_router_routerpb_router_proto_init() }
@@ -676,6 +782,7 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_init() {
 		(*Question_Hurry)(nil),
 		(*Question_Word)(nil),
 		(*Question_Deletion)(nil),
+		(*Question_Delivery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -683,7 +790,7 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc), len(file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
