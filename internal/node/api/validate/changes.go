@@ -16,3 +16,7 @@ func validChanges(r *pb.ChangesRequest) *pb.Error {
 		validWait("", &r.WaitMs),
 	)
 }
+
+func onlyForNodes() *pb.Error {
+	return Invalid("only nodes ask one shard for its changes; send changes")
+}

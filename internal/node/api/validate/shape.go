@@ -25,6 +25,7 @@ var listBounds = map[protoreflect.FullName]*listBound{
 	"homeport.v1.MoveRequest.tenants":    {limits.MoveTenants, TooManyTenants},
 	"homeport.v1.ClearLossesRequest.ids": {limits.PageItems, TooManyLosses},
 	"homeport.v1.VouchRequest.histories": {mostHistories, tooManyHistories},
+	"homeport.v1.FeedPlace.skipped":      {0, onlyForNodes},
 }
 
 // conditions are the fields that guard a request, and do not if they are empty. One that is sent empty was meant to have a value.

@@ -73,7 +73,7 @@ func Request(request *pb.Request) *pb.Error {
 	case *pb.Request_Changes:
 		return validChanges(body.Changes)
 	case *pb.Request_ShardChanges:
-		return Invalid("only nodes ask one shard for its changes; send changes")
+		return onlyForNodes()
 	case *pb.Request_ReplayStep:
 		return Invalid("only nodes send the steps of a replay; begin one with replay_stranded")
 	case *pb.Request_DeletionStep, *pb.Request_DeletionQuery:
