@@ -315,7 +315,8 @@ func (x *Error) GetUnconfirmed() bool {
 type FailedOp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its index in the commit.
-	Op  uint32 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
+	Op uint32 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
+	// In the status of a unary call, which has little room, the last of many have neither key nor etag.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The record's, or empty if there is no record.
 	Etag          string `protobuf:"bytes,3,opt,name=etag,proto3" json:"etag,omitempty"`

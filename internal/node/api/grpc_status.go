@@ -2,6 +2,9 @@ package api
 
 import (
 	"cmp"
+	"encoding/base64"
+	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -34,10 +37,50 @@ var statuses = map[pb.Code]codes.Code{
 
 // statusOf returns a refusal as a gRPC status, which has the refusal itself among its details.
 func statusOf(refusal *pb.Error) error {
+	refusal = abridged(refusal)
 	plain := status.New(cmp.Or(statuses[refusal.Code], codes.Internal), refusal.Error())
 	detailed, err := plain.WithDetails(refusal)
 	if err != nil {
 		return plain.Err()
 	}
 	return detailed.Err()
+}
+
+// A status travels in the trailers, of which stock clients take only 8 KiB. They would report a larger one as another
+// error, which callers retry.
+const (
+	// trailerBytes leaves room for the trailers' names, and for the other headers.
+	trailerBytes = 7600
+	// statusOverhead is the code and the name of the detail's type.
+	statusOverhead = 64
+	// shortDetail leaves room for the numbers of 1,000 operations.
+	shortDetail = 128
+)
+
+// abridged returns a refusal that fits. It gives up the end of the detail, and then the keys and ETags of the last
+// operations that failed. It still has the number of each.
+func abridged(refusal *pb.Error) *pb.Error {
+	if excess(refusal) <= 0 {
+		return refusal
+	}
+	refusal = refusal.CloneVT()
+	if len(refusal.Detail) > shortDetail {
+		refusal.Detail = strings.ToValidUTF8(refusal.Detail[:shortDetail], "") + "..."
+	}
+	over := excess(refusal)
+	for _, failed := range slices.Backward(refusal.Failed) {
+		if over <= 0 {
+			break
+		}
+		whole := failed.SizeVT()
+		failed.Key, failed.Etag = "", ""
+		over -= whole - failed.SizeVT()
+	}
+	return refusal
+}
+
+// excess returns by how many bytes a refusal is too long. Its words go twice: in the status, and percent-encoded.
+func excess(refusal *pb.Error) int {
+	words := len(refusal.Error())
+	return statusOverhead + words + refusal.SizeVT() - base64.RawStdEncoding.DecodedLen(trailerBytes-3*words)
 }
