@@ -48,7 +48,7 @@ func testChanges(t trial) {
 		`{"kind":"records","tenant":"changes","ops":[{"put":"a","value":{"n":  3}}]}]`)
 	idle := t.do("west-2", "GET /v1/changes?tenant=changes&wait=50ms&cursor="+cursor, "").is(200).has("items", "[]")
 	equal(t, "an empty page has a cursor", idle.text("next") != "", true)
-	t.do("east-0", "GET /v1/changes?cursor=&tenant=&partition=&wait=&limit=", "").is(200)
+	t.do("east-0", "GET /v1/changes?cursor=", "").is(200)
 
 	for _, bad := range []string{
 		"cursor=x", "cursor=" + cursor, query + "&cursor=" + cursor[:len(cursor)-4], query + "&partition=0/2&cursor=" + cursor,

@@ -46,11 +46,11 @@ func testOperator(t trial) {
 		}).has("region", `"`+region+`"`, "state", `"serving"`, "stranded_open", "0")
 		equal(t, "term and lag are given", status.raw("term") != "" && status.raw("link", "lag_seconds") != "", true)
 	}
-	before.has("tenants", fmt.Sprint(len(t.all("east-0", "GET /v1/tenants?owner=", "tenant"))))
+	before.has("tenants", fmt.Sprint(len(t.all("east-0", "GET /v1/tenants", "tenant"))))
 	equal(t, "shards", t.do("east-0", "GET /v1/status?shards=true", "").count("shards"), shards)
 	equal(t, "routes", t.do("east-0", "GET /v1/routes", "").count("shards"), shards)
 	equal(t, "nodes", t.all("west-0", "GET /v1/nodes?limit=2", "name"), west)
-	for _, empty := range []string{"GET /v1/stranded?tenant=&state=", "GET /v1/stranded?tenant=records&state=open", "GET /v1/takeovers"} {
+	for _, empty := range []string{"GET /v1/stranded", "GET /v1/stranded?tenant=records&state=open", "GET /v1/takeovers"} {
 		t.do("west-0", empty, "").is(200).has("items", "[]", "next", "null")
 	}
 	t.do("west-0", "POST /v1/stranded/unheard-of/replay", "").refused(404, "not_found")

@@ -12,7 +12,7 @@ func testRanges(t trial) {
 		"start=b1&end=c":                "[b1 b2 b3]",
 		"start=b1&end=c&reverse=true":   "[b3 b2 b1]",
 		"reverse=true":                  "[c b3 b2 b1 a]",
-		"reverse=false&start=&end=":     "[a b1 b2 b3 c]",
+		"reverse=false":                 "[a b1 b2 b3 c]",
 		"prefix=b&end=b3&reverse=true":  "[b2 b1]",
 		"start=c&end=a":                 "[]",
 		"prefix=b&start=c&reverse=true": "[]",

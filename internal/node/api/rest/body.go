@@ -156,6 +156,10 @@ func decodeValue(decoder *json.Decoder, into reflect.Value) error {
 		} else if err != nil {
 			return err
 		}
+		isNull := into.Field(i).Kind() == reflect.Pointer && into.Field(i).IsNil()
+		if isNull && into.Type().Field(i).Tag.Get("nullable") != "true" {
+			return validate.Invalid("%q cannot be null; give it a value or leave it out", name)
+		}
 	}
 	_, err := decoder.Token()
 	return err

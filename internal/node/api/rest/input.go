@@ -45,6 +45,10 @@ func newInput(r *http.Request, parameters []*parameter) *input {
 
 func (in *input) refuse(refusal *pb.Error) { in.refusal = cmp.Or(in.refusal, refusal) }
 
+// mayBeEmpty are the parameters whose empty value means something: the first page, and the start of every key. To take
+// any other for absent would quietly drop a guard, a bound or a filter that the caller meant to have.
+var mayBeEmpty = []string{"cursor", "mark", "prefix"}
+
 // lookup returns a parameter, and whether it was given. One from the URL is copied, or a request that waits would
 // keep the whole of a long URL after its connection had closed, and be charged only for a short name.
 func (in *input) lookup(p *parameter) (string, bool) {
@@ -62,6 +66,9 @@ func (in *input) lookup(p *parameter) (string, bool) {
 	}
 	if len(values) > 1 {
 		in.refuse(validate.Invalid("give %s only once", p.Name))
+	}
+	if values[0] == "" && !slices.Contains(mayBeEmpty, p.Name) {
+		in.refuse(validate.Invalid("%s is empty; give it a value or leave it out", p.Name))
 	}
 	if p.In == "query" {
 		return strings.Clone(values[0]), true
@@ -85,25 +92,6 @@ func (in *input) parseQuery() {
 func (in *input) text(p *parameter) string {
 	value, _ := in.lookup(p)
 	return value
-}
-
-// condition is text that may be absent but not empty. To take an empty If-Match, Idempotency-Key
-// or Homeport-After for none would quietly drop a guard that the caller meant to have.
-func (in *input) condition(p *parameter) string {
-	value, given := in.lookup(p)
-	if given && value == "" {
-		in.refuse(validate.Invalid("%s is empty; give it a value or leave it out", p.Name))
-	}
-	return value
-}
-
-// dropIfEmpty has parameters of the query that were given no value count as absent.
-func (in *input) dropIfEmpty(parameters ...*parameter) {
-	for _, p := range parameters {
-		if in.text(p) == "" {
-			delete(in.query, p.Name)
-		}
-	}
 }
 
 // is reports whether a parameter that has only one value was given.

@@ -15,9 +15,9 @@ var (
 	feedCursorParameter = inQuery("cursor",
 		"The `next` of the page before, from either region. Without one, every tenant starts with a `reset`.",
 		textSchema(limits.FeedCursorBytes))
-	feedTenantParameter = inQuery("tenant", "Only this tenant's changes.", prefixParameter.Schema)
+	feedTenantParameter = inQuery("tenant", "Only this tenant's changes.", nameSchema("acme"))
 	partitionParameter  = inQuery("partition", "`I/N`: only one of N parts of the tenants. I is from 0 to N-1.",
-		&huma.Schema{Type: "string", Pattern: `^([0-9]+/[0-9]+)?$`, Examples: []any{"0/4"}})
+		&huma.Schema{Type: "string", Pattern: `^[0-9]+/[0-9]+$`, Examples: []any{"0/4"}})
 	feedWaitParameter = inQuery("wait", "How long to wait for an item, such as `5s`. More than 30 s counts as 30 s.",
 		waitParameter.Schema)
 	feedLimitParameter = inQuery("limit", "The most items in the page. Any page may be short.", limitParameter.Schema)
@@ -37,7 +37,6 @@ func changesRoute() *route {
 }
 
 func readChanges(in *input) *pb.Request {
-	in.dropIfEmpty(feedWaitParameter, feedLimitParameter)
 	q := &pb.ChangesRequest{
 		Cursor: in.text(feedCursorParameter), Tenant: in.text(feedTenantParameter),
 		WaitMs: in.waitMs(), Limit: in.limit(),

@@ -18,7 +18,7 @@ import (
 
 var (
 	keyParameter    = inPath("key", "The record's key.", nameSchema("order-1"))
-	ownerParameter  = inQuery("owner", "Only the tenants that this region owns.", enumSchema("east", "west", ""))
+	ownerParameter  = inQuery("owner", "Only the tenants that this region owns.", enumSchema("east", "west"))
 	prefixParameter = inQuery("prefix", "Only keys that start with this.",
 		&huma.Schema{Type: "string", Pattern: "^[A-Za-z0-9._:-]*$", MaxLength: new(limits.NameLength)})
 
@@ -113,7 +113,7 @@ func createTenant(in *input) *pb.Request {
 	in.decode(smallBody, &body)
 	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{
 		Tenant: in.text(tenantParameter), Home: in.region("home", body.Home),
-		IdempotencyKey: in.condition(creationKeyParameter)}}}
+		IdempotencyKey: in.text(creationKeyParameter)}}}
 }
 
 func answerCreation(w http.ResponseWriter, _ *input, response *pb.Response) {
@@ -135,7 +135,7 @@ func setQuota(in *input) *pb.Request {
 	// Only an explicit null lifts a quota. If the member is missing, this value stays and is refused.
 	body := newQuota{MaxBytes: new(int64(-1))}
 	in.decode(smallBody, &body)
-	request := &pb.SetQuotaRequest{Tenant: in.text(tenantParameter), IdempotencyKey: in.condition(quotaKeyParameter)}
+	request := &pb.SetQuotaRequest{Tenant: in.text(tenantParameter), IdempotencyKey: in.text(quotaKeyParameter)}
 	if body.MaxBytes != nil {
 		request.MaxBytes = new(uint64(*body.MaxBytes))
 	}
@@ -144,7 +144,7 @@ func setQuota(in *input) *pb.Request {
 
 func getTenant(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{
-		Tenant: in.text(tenantParameter), After: in.condition(afterParameter), WaitMs: in.waitMs()}}}
+		Tenant: in.text(tenantParameter), After: in.text(afterParameter), WaitMs: in.waitMs()}}}
 }
 
 func listTenants(in *input) *pb.Request {
@@ -174,7 +174,7 @@ func mergeRecord(in *input) *pb.Request {
 func deleteRecord(in *input) *pb.Request { return writeRecord(in, nil) }
 
 func writeRecord(in *input, document []byte) *pb.Request {
-	etag := in.condition(ifMatchParameter)
+	etag := in.text(ifMatchParameter)
 	in.refuse(validate.That(!strings.Contains(etag, ","), "If-Match on a write takes one ETag"))
 	return commitOf(in, &pb.Op{
 		Key: in.text(keyParameter), Value: document, IfMatch: unquoteETag(etag), IfAbsent: in.is(ifAbsentParameter, "*"),
@@ -183,7 +183,7 @@ func writeRecord(in *input, document []byte) *pb.Request {
 
 type commit struct {
 	Ops      ops     `json:"ops" nullable:"false" minItems:"1" maxItems:"1000"`
-	Resolves itemIDs `json:"resolves,omitempty" nullable:"false" maxItems:"1000" doc:"Stranded writes that it closes."`
+	Resolves itemIDs `json:"resolves,omitempty" nullable:"false" minItems:"1" maxItems:"1000" doc:"Items it closes."`
 }
 
 // ParseCommit reads the body of a commit, for the command line.
@@ -210,7 +210,7 @@ func postCommit(in *input) *pb.Request {
 func commitOf(in *input, ops ...*pb.Op) *pb.Request {
 	in.ops = len(ops)
 	request := &pb.CommitRequest{Tenant: in.text(tenantParameter), Ops: ops,
-		IdempotencyKey: in.condition(idempotencyParameter), Both: in.is(durabilityParameter, "both")}
+		IdempotencyKey: in.text(idempotencyParameter), Both: in.is(durabilityParameter, "both")}
 	if epoch := in.number(epochParameter, 63); epoch != nil {
 		// Zero would mean any epoch. Here it is one that no tenant has, like the largest.
 		request.Epoch = cmp.Or(*epoch, math.MaxUint64)
@@ -238,7 +238,7 @@ func getRecord(in *input) *pb.Request {
 	in.etags(ifSameParameter)
 	in.etags(ifChangedParameter)
 	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
-		Tenant: in.text(tenantParameter), Key: in.text(keyParameter), After: in.condition(afterParameter),
+		Tenant: in.text(tenantParameter), Key: in.text(keyParameter), After: in.text(afterParameter),
 		WaitMs: in.waitMs()}}}
 }
 
@@ -268,7 +268,7 @@ func listRecords(in *input) *pb.Request {
 		Tenant: in.text(tenantParameter), Prefix: in.text(prefixParameter), Cursor: in.text(cursorParameter),
 		Limit: in.limit(),
 		Start: in.text(startParameter), End: in.text(endParameter), Reverse: in.boolean(reverseParameter),
-		After: in.condition(afterParameter), WaitMs: in.waitMs()}}}
+		After: in.text(afterParameter), WaitMs: in.waitMs()}}}
 }
 
 func answerRecords(w http.ResponseWriter, _ *input, response *pb.Response) {

@@ -13,11 +13,11 @@ import (
 
 var (
 	idParameter           = inPath("id", "The id, as an earlier answer gave it.", idSchema())
-	tenantFilterParameter = inQuery("tenant", "Only this tenant's writes.", prefixParameter.Schema)
+	tenantFilterParameter = inQuery("tenant", "Only this tenant's writes.", nameSchema("acme"))
 	stateParameter        = inQuery("state", "Only writes in this state.",
-		enumSchema("open", "replayed", "discarded", "superseded", ""))
+		enumSchema("open", "replayed", "discarded", "superseded"))
 	kindParameter = inQuery("kind", "List writes, which is the default, or creations of tenants, or both.",
-		enumSchema(pb.KindWrite, pb.KindCreation, pb.KindAny, ""))
+		enumSchema(pb.KindWrite, pb.KindCreation, pb.KindAny))
 )
 
 func ownershipRoutes() []*route {

@@ -12,8 +12,11 @@ import (
 )
 
 var (
-	startParameter   = inQuery("start", "Only this key and greater ones, in either direction.", prefixParameter.Schema)
-	endParameter     = inQuery("end", "Only keys less than this, in either direction.", prefixParameter.Schema)
+	boundSchema = &huma.Schema{
+		Type: "string", Pattern: "^[A-Za-z0-9._:-]+$", MinLength: new(1), MaxLength: new(limits.NameLength),
+	}
+	startParameter   = inQuery("start", "Only this key and greater ones, in either direction.", boundSchema)
+	endParameter     = inQuery("end", "Only keys less than this, in either direction.", boundSchema)
 	reverseParameter = inQuery("reverse", "The greatest key comes first.", &huma.Schema{Type: "boolean"})
 
 	listParameters = []*parameter{
@@ -57,7 +60,7 @@ func postReads(in *input) *pb.Request {
 	var body reads
 	in.decode(readsBody, &body)
 	return &pb.Request{Body: &pb.Request_GetMany{GetMany: &pb.GetManyRequest{
-		Tenant: in.text(tenantParameter), Keys: body.Keys, After: in.condition(afterParameter), WaitMs: in.waitMs(),
+		Tenant: in.text(tenantParameter), Keys: body.Keys, After: in.text(afterParameter), WaitMs: in.waitMs(),
 	}}}
 }
 

@@ -69,5 +69,8 @@ func (itemIDs) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 
 func (i *itemIDs) decode(decoder *json.Decoder) (err error) {
 	*i, err = decodeArray[string](decoder, limits.CommitResolves, validate.TooManyResolves)
+	if err == nil && len(*i) == 0 {
+		return validate.Invalid(`"resolves" is empty; give it an id or leave it out`)
+	}
 	return err
 }

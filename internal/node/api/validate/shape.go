@@ -36,6 +36,10 @@ var conditions = []protoreflect.FullName{
 	"homeport.v1.CreateTenantRequest.idempotency_key", "homeport.v1.GetRequest.after", "homeport.v1.ListRequest.after", "homeport.v1.GetTenantRequest.after",
 	"homeport.v1.SnapshotRequest.after", "homeport.v1.SnapshotRequest.moment",
 	"homeport.v1.GetManyRequest.after", "homeport.v1.ReplayStrandedRequest.tenant",
+	"homeport.v1.SetQuotaRequest.idempotency_key", "homeport.v1.ChangesRequest.tenant",
+	"homeport.v1.ListStrandedRequest.tenant", "homeport.v1.SummarizeStrandedRequest.tenant",
+	"homeport.v1.ListRequest.start", "homeport.v1.ListRequest.end",
+	"homeport.v1.SnapshotRequest.start", "homeport.v1.SnapshotRequest.end",
 }
 
 var (
