@@ -113,7 +113,7 @@ func (c *Cluster) signal(names []string, signal unix.Signal, timeout time.Durati
 const (
 	// kernelTimeout is for signals that cannot be refused, but do wait for a busy disk.
 	kernelTimeout = time.Minute
-	stopTimeout   = 15 * time.Second
+	stopTimeout   = 50 * time.Second
 )
 
 func (c *Cluster) gone(name string) bool { return !c.Running(name) }

@@ -25,6 +25,7 @@ spec:
     metadata:
       labels: {{- $labels | nindent 8 }}
     spec:
+      terminationGracePeriodSeconds: 50
       {{- include "homeport.pod" (list . .Values.nodes) | nindent 6 }}
       affinity:
         # In every namespace, since nodes of one name would share their page in /dev/shm.
