@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/client"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -46,14 +48,15 @@ func TestOnlyTheRegionThatAnsweredAReadSaysThatAnEarlierWriteIsInForce(t *testin
 				}
 				return detour(r)
 			})
-			_, err := c.Get(t.Context(), "acme", "stranded")
 			if !reachesWest {
-				if client.Code(err) != pb.Code_CODE_UNAVAILABLE {
+				soon, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				if _, err := c.Get(soon, "acme", "stranded"); client.Code(err) != pb.Code_CODE_UNAVAILABLE {
 					t.Fatalf("with only East's word for its write, the read gave %v", err)
 				}
-				play(detour)
-				_, err = c.Get(t.Context(), "acme", "stranded")
+				time.AfterFunc(300*time.Millisecond, func() { play(detour) }) // The next read must last until then.
 			}
+			_, err := c.Get(t.Context(), "acme", "stranded")
 			if !errors.Is(err, client.ErrStranded) {
 				t.Fatalf("the read of a stranded write gave %v", err)
 			}

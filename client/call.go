@@ -43,6 +43,9 @@ type Call struct {
 	Borrows bool
 	// Done runs exactly once, perhaps before Send returns. It must not block.
 	Done func(Result)
+
+	// via is the region whose addresses are used, if that is not the one which is to answer.
+	via pb.Region
 }
 
 // Result is how a [Call] ended.
@@ -77,11 +80,13 @@ type call struct {
 	tenant    string
 	holder    string // of the moment that it reads at, if any
 	traits    traits
+	onlyIn    pb.Region // the region that a gateway must send it to, if any
 	once      bool
 	isGet     bool
 	borrows   bool
 	needsLink bool // it succeeds only while the regions can reach each other
 	both      bool // and no takeover can change that
+	checked   bool // its caller looks at which region has answered
 	hasToken  bool // it reads at or after one
 
 	started, deadline time.Time
@@ -116,33 +121,23 @@ var spareCalls = sync.Pool{New: func() any { return new(call) }}
 // can make several hundred thousand a second. It neither adds tokens to reads nor remembers them.
 func (c *Client) Send(spec Call) {
 	request := spec.Request
-	if commit := request.GetCommit(); commit != nil && commit.IdempotencyKey == "" && !spec.Once {
-		request = c.keyed(request)
-	}
-	if create := request.GetCreateTenant(); create != nil && create.IdempotencyKey == "" && !spec.Once {
+	if key := keyOf(request); key != nil && *key == "" && !spec.Once {
 		request = request.CloneVT()
-		request.GetCreateTenant().IdempotencyKey = c.newKey()
-	}
-	if quota := request.GetSetQuota(); quota != nil && quota.IdempotencyKey == "" && !spec.Once {
-		request = request.CloneVT()
-		request.GetSetQuota().IdempotencyKey = c.newKey()
-	}
-	if deletion := request.GetDeleteTenant(); deletion != nil && deletion.IdempotencyKey == "" && !spec.Once {
-		request = request.CloneVT()
-		request.GetDeleteTenant().IdempotencyKey = c.newKey()
+		*keyOf(request) = c.newKey()
 	}
 	now, timeout := time.Now(), cmp.Or(spec.Timeout, limits.SendTimeout)
 	if spec.Request.TimeoutMs != 0 {
 		timeout = min(timeout, time.Duration(spec.Request.TimeoutMs)*time.Millisecond)
 	}
-	name := cmp.Or(c.pin, spec.Prefer, c.config.Local)
+	name := cmp.Or(c.pin, spec.Prefer, knownOnlyIn(request), c.config.Local)
 	k := spareCalls.Get().(*call)
 	*k = call{
 		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
 		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone,
-		lapsed: spec.Lapsed,
-		isGet:  request.GetGet() != nil, borrows: spec.Borrows && !request.Writes(),
-		started: now, deadline: now.Add(timeout), region: c.region(name), holder: request.Moment().Holder,
+		lapsed: spec.Lapsed, checked: spec.via != 0,
+		isGet: request.GetGet() != nil, borrows: spec.Borrows && !request.Writes(),
+		started: now, deadline: now.Add(timeout), region: c.region(cmp.Or(spec.via, name)),
+		holder: request.Moment().Holder,
 	}
 	k.expiry = k.deadline
 	if !spec.Expiry.IsZero() && spec.Expiry.Before(k.deadline) {
@@ -155,8 +150,15 @@ func (c *Client) Send(spec Call) {
 		k.poll = request.CloneVT()
 	}
 	k.needsLink = k.both || request.GetCreateTenant() != nil
-	k.traits.roams = k.traits.roams && !spec.Pinned && c.pin == 0 && !(c.config.Gateway && request.GetStatus() != nil)
-	if k.region == nil && k.traits.roams {
+	if c.config.Gateway {
+		k.traits.roams = roamsAtGateway(request, k.traits)
+	}
+	pinned := spec.Pinned || c.pin != 0
+	k.traits.roams = k.traits.roams && !pinned
+	if !k.traits.roams {
+		k.onlyIn = name
+	}
+	if k.region == nil && (k.traits.roams || !pinned && knownOnlyIn(request) != 0) {
 		k.region = c.region(name.Other())
 	}
 	switch err := k.encode(request); {
@@ -166,6 +168,8 @@ func (c *Client) Send(spec Call) {
 		k.fail(pb.Errorf(pb.Code_CODE_TOO_LARGE, "a request may take %d bytes; split this one", limits.RequestBytes))
 	case spec.Request.Expiry != 0 && !c.config.Gateway:
 		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the client gives each attempt its own expiry; set the call's Expiry, or a deadline"))
+	case request.OnlyIn != 0:
+		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the client sets only_in itself; use In, or the call's Pinned"))
 	case k.region == nil:
 		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the client has no address in region %q; give it one", name.Name()))
 	case !now.Before(k.expiry):
@@ -199,13 +203,19 @@ func (k *call) shortenPoll() {
 
 func (c *cluster) newKey() string { return c.keyPrefix + strconv.FormatUint(c.keys.Add(1), 36) }
 
-// keyed returns a commit with an idempotency key that no other has.
-func (c *cluster) keyed(request *pb.Request) *pb.Request {
-	commit := request.GetCommit()
-	return &pb.Request{Far: request.Far, Bearer: request.Bearer, Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
-		Tenant: commit.Tenant, Ops: commit.Ops, Epoch: commit.Epoch, Both: commit.Both, Resolves: commit.Resolves,
-		IdempotencyKey: c.newKey(),
-	}}}
+// keyOf returns the place of a request's idempotency key, or nil if it takes none.
+func keyOf(r *pb.Request) *string {
+	switch {
+	case r.GetCommit() != nil:
+		return &r.GetCommit().IdempotencyKey
+	case r.GetCreateTenant() != nil:
+		return &r.GetCreateTenant().IdempotencyKey
+	case r.GetSetQuota() != nil:
+		return &r.GetSetQuota().IdempotencyKey
+	case r.GetDeleteTenant() != nil:
+		return &r.GetDeleteTenant().IdempotencyKey
+	}
+	return nil
 }
 
 // Do makes any request and waits for its answer. Like Send, it does nothing about tokens.
@@ -285,7 +295,7 @@ func (k *call) attemptAt(n *node) {
 
 // elsewhere returns the other region, if the call may go there.
 func (k *call) elsewhere() *region {
-	if !k.traits.roams {
+	if !k.traits.roams || k.traits.staysOnceSent && k.attempts > 0 {
 		return nil
 	}
 	return k.cluster.region(k.region.name.Other())

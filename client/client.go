@@ -38,6 +38,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -145,8 +146,11 @@ func New(config Config) (*Client, error) {
 }
 
 // In returns a view of the client whose calls go to that region and no other.
-// It shares the client's connections and tokens.
-func (c *Client) In(region pb.Region) *Client { return &Client{cluster: c.cluster, pin: region} }
+// It shares the client's connections and tokens. If the region is neither East nor West, they fail with [ErrInvalid].
+func (c *Client) In(region pb.Region) *Client {
+	const nowhere = -1 // Zero would be no pin at all.
+	return &Client{cluster: c.cluster, pin: cmp.Or(region, nowhere)}
+}
 
 // Close fails the calls under way and closes the connections, also those of views made by In.
 func (c *Client) Close() error {

@@ -59,6 +59,7 @@ func (r *region) followRoutes() {
 		}
 		if err == nil {
 			r.adopt(result.Response.GetRoutes())
+			r.direct.Store(!result.Response.GetRoutes().GetViaGateway())
 			r.state.Store(int32(conditionOf(result)))
 		}
 		if question.Token != "" && (Code(err) == pb.Code_CODE_UNAUTHENTICATED || Code(err) == pb.Code_CODE_OVERLOADED) {

@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
+	"net/http/httptrace"
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
@@ -16,8 +19,31 @@ import (
 // bufferBytes are read at a time, and a frame of that size is kept for the next.
 const bufferBytes = 128 << 10
 
+const (
+	helloTimeout = 5 * time.Second
+	// lookupTimeout comes before that. A resolver waits five seconds for each nameserver that is silent.
+	lookupTimeout = 30 * time.Second
+)
+
+var errSilent = errors.New("it did not answer")
+
+// watchedSocket tells of all bytes that arrive. On a narrow line, one frame takes longer than a node may be silent.
+type watchedSocket struct {
+	net.Conn
+	onRead func()
+}
+
+func (s *watchedSocket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	if n > 0 {
+		s.onRead()
+	}
+	return n, err
+}
+
 // connection carries batches to a node's gRPC port and back, in the frame protocol of package frames.
 type connection struct {
+	socket  *watchedSocket
 	cork    *frames.Cork
 	secured net.Conn
 	reader  *bufio.Reader
@@ -29,12 +55,28 @@ type connection struct {
 // dial returns a connection that lasts until ctx ends, once the node has answered a ping on it. Calls wait for
 // that answer, so that those refused by a frozen node or for a bad token are known not to have been applied.
 func (r *region) dial(ctx context.Context, address string) (_ *connection, answer *pb.ResponseBatch, _ error) {
+	ctx, hangUp := context.WithCancel(ctx)
+	impatience := time.AfterFunc(helloTimeout, hangUp)
+	began := time.Now()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { impatience.Reset(lookupTimeout) },
+		DNSDone:  func(httptrace.DNSDoneInfo) { impatience.Reset(helloTimeout) },
+	})
+	c, answer, err := r.greet(ctx, address)
+	if !impatience.Stop() {
+		return c, nil, fmt.Errorf("%w within %v", errSilent, time.Since(began).Round(time.Second))
+	}
+	return c, answer, err
+}
+
+func (r *region) greet(ctx context.Context, address string) (_ *connection, answer *pb.ResponseBatch, _ error) {
 	raw, err := r.cluster.config.Dial(ctx, r.name, address)
 	if err != nil {
 		return nil, nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	c := &connection{cork: &frames.Cork{Conn: raw}}
+	c := &connection{socket: &watchedSocket{Conn: raw, onRead: func() {}}}
+	c.cork = &frames.Cork{Conn: c.socket}
 	c.secured = c.cork
 	buffered := bufferBytes
 	if security := r.cluster.config.TLS; security != nil {

@@ -32,10 +32,7 @@ func (c *Client) Commit(
 	ctx context.Context, tenant string, ops []*pb.Op, options ...WriteOption,
 ) (*pb.CommitResponse, error) {
 	request := &pb.CommitRequest{Tenant: tenant, Ops: ops}
-	for _, option := range options {
-		option(request)
-	}
-	if err := checkWriteOptions(request); err != nil {
+	if err := applyWriteOptions(request, options); err != nil {
 		return nil, err
 	}
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Commit{Commit: request}})
@@ -99,7 +96,9 @@ func (c *Client) Records(ctx context.Context, tenant, prefix string) iter.Seq2[*
 				request.After = page.GetToken()
 				page, err = c.List(ctx, request)
 			} else {
-				page, err = c.listAfterOwnWrites(ctx, request, page)
+				page, err = untilOneRegionAnswers(ctx, func() (*pb.ListResponse, error) {
+					return c.listAfterOwnWrites(ctx, request, page)
+				})
 			}
 			shown = written
 			return page.GetItems(), page.GetNext(), c.orUnconfirmed(err, page.GetUnconfirmed())
@@ -132,11 +131,19 @@ func (c *Client) listAfterOwnWrites(
 	return result.Response.GetList(), nil
 }
 
-// CreateTenant returns once the tenant's owner can write it. It is safe to repeat.
-func (c *Client) CreateTenant(ctx context.Context, name string, home pb.Region) (*pb.CreateTenantResponse, error) {
-	response, err := c.Do(ctx, &pb.Request{
-		Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: name, Home: home}},
-	})
+// CreateTenant returns once the tenant's owner can write it. It is safe to repeat, and its one option is
+// [IdempotencyKey]. Give it a key that names the customer's sign-up. If a takeover undoes the creation, only that key
+// tells a repeat from another customer who has chosen the same name. Without it the two are kept apart, and the first
+// tenant's writes wait in the ledger until an operator forces its creation.
+func (c *Client) CreateTenant(
+	ctx context.Context, name string, home pb.Region, options ...WriteOption,
+) (*pb.CreateTenantResponse, error) {
+	key, err := onlyKey(options)
+	if err != nil {
+		return nil, err
+	}
+	request := &pb.CreateTenantRequest{Tenant: name, Home: home, IdempotencyKey: key}
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: request}})
 	if made := response.GetCreateTenant().GetMade(); made != nil {
 		c.tokens.remember(name, made)
 	}

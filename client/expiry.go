@@ -31,7 +31,7 @@ func (k *call) attemptTime(now time.Time) time.Duration {
 		return left
 	case k.detoured:
 		return min(left, limits.RemoteWriteWait+forSize)
-	case k.traits.roams || k.tenant != "":
+	case k.traits.roams && !k.traits.staysOnceSent || k.tenant != "":
 		return min(left, limits.WriteWait+forSize)
 	}
 	return min(left, limits.OrderStartWait+forSize)

@@ -66,7 +66,7 @@ func appendBearer(request []byte, token string) []byte {
 func herald(token string) []byte {
 	// It cannot fail.
 	request, _ := (&pb.Request{Bearer: token, Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}).MarshalVT()
-	return appendRequest(make([]byte, frames.HeaderBytes), request, 0, time.Second, 0)
+	return appendRequest(make([]byte, frames.HeaderBytes), request, 0, time.Second, 0, 0)
 }
 
 // staleCut is how long a region may go on saying link_cut after the other has died during a cut. If the gateway has

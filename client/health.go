@@ -25,7 +25,7 @@ type health int32
 
 const (
 	answering health = iota // or not yet tried
-	silent                  // it has owed an answer for ticksToAvoid
+	silent                  // it has owed an answer for ticksToAvoid, or is a gateway whose nodes all have
 	broken                  // there is no connection to it
 )
 
@@ -33,7 +33,7 @@ func (n *node) health() health {
 	switch {
 	case n.broke.Load() != nil:
 		return broken
-	case n.quiet.Load() >= ticksToAvoid:
+	case n.quiet.Load() >= ticksToAvoid || n.noNodes.Load():
 		return silent
 	}
 	return answering
@@ -61,7 +61,7 @@ func (n *node) serves(shard uint32) bool {
 func (n *node) sweep(now time.Time) {
 	n.reviewSpeed()
 	// A node that is behind may be sent no calls, so only a ping would show that it has caught up.
-	if n.owed.Load() == 0 && n.quiet.Load() == 0 && n.behind.Load() == nil {
+	if n.owed.Load() == 0 && n.quiet.Load() == 0 && n.behind.Load() == nil && !n.noNodes.Load() {
 		return
 	}
 	quiet := int(n.quiet.Add(1))
@@ -85,6 +85,9 @@ func (n *node) sweep(now time.Time) {
 		if now.After(k.deadline) || !sent && now.After(k.expiry) || k.abandoned() {
 			return true
 		}
+		if n.noNodes.Load() && (!sent || !k.once && k.traits.repeatable) && k.betterOffElsewhere(n) {
+			return true
+		}
 		if !sent {
 			return quiet >= k.timeout() && k.betterOffElsewhere(n)
 		}
@@ -92,7 +95,7 @@ func (n *node) sweep(now time.Time) {
 			return true
 		}
 		return !k.once && k.traits.repeatable && quiet >= k.timeout()<<min((k.attempts-1)/attemptsPerRegion, 4)
-	}, func() *pb.Error {
+	}, func(*call) *pb.Error {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s did not answer in time", n.address)
 	})
 }

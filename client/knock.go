@@ -15,7 +15,7 @@ import (
 const knockGrace = 500 * time.Millisecond
 
 // Knock dials every address once. It fails as soon as each has refused the connection or turned out not to be a node's
-// gRPC port, or if none has taken it when ctx ends. A call would wait those out, which suits a program but not a
+// gRPC port, or if none has taken it in time. A call would wait those out, which suits a program but not a
 // person. Unless the Config names the cluster, it also fails if the addresses turn out to be of two.
 func (c *Client) Knock(ctx context.Context) (err error) {
 	ctx, hangUp := context.WithCancel(ctx)
@@ -54,7 +54,9 @@ func (r *region) knock(ctx context.Context, address string) error {
 		return err
 	case errors.Is(err, errOtherCluster):
 		return fmt.Errorf("%s answers, but %w", address, err)
-	case err == nil || refused || ctx.Err() != nil: // One that took the connection and is silent may be a slow node.
+	case err == nil || refused:
+		return nil
+	case ctx.Err() != nil || errors.Is(err, errSilent): // It took the connection, and may be a slow node.
 		return nil
 	}
 	return fmt.Errorf("%s took the connection, but %s (%w)", address, likelyCause(err, r.cluster.config.TLS), err)

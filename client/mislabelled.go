@@ -10,14 +10,8 @@ import (
 // With the two lists swapped, a dead East would otherwise be shown as serving, and a vouch for East would go to West.
 // So such a node is sent only the calls that mean the same in either region.
 
-// noteRegion takes the node's word, and refuses the waiting calls that were meant for the other region.
-func (n *node) noteRegion(said pb.Region) {
-	n.saidRegion.Store(int32(said))
-	n.takeBack(func(k *call, _ bool) bool { return n.wrongFor(k) }, n.errMislabelled)
-}
-
 // trueRegion is the Config's label until the node has spoken.
-func (n *node) trueRegion() pb.Region { return cmp.Or(pb.Region(n.saidRegion.Load()), n.region.name) }
+func (n *node) trueRegion() pb.Region { return cmp.Or(n.hello.Load().GetRegion(), n.region.name) }
 
 func (n *node) mislabelled() bool { return n.trueRegion() != n.region.name }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -34,9 +35,10 @@ type node struct {
 	reads      timetable                // also for the other replicas of its shards, if it has the lowest address of them
 	quiet      atomic.Int32             // ticks since it was heard, while it owed something
 	broke      atomic.Pointer[pb.Error] // why there is no connection, until there is one again
+	noNodes    atomic.Bool              // it is a gateway, and last said that it reaches no node
 	greeted    atomic.Bool              // there has been a connection
 
-	saidRegion atomic.Int32 // a pb.Region, or zero until it has said
+	hello atomic.Pointer[pb.ResponseBatch] // what it last said of itself, or nil
 
 	mu        sync.Mutex
 	queue     []*call
@@ -61,11 +63,9 @@ func newNode(r *region, address string) *node {
 
 func (n *node) enqueue(k *call) {
 	n.mu.Lock()
-	refusal := n.broke.Load()
+	refusal := cmp.Or(n.broke.Load(), n.objection(k))
 	switch {
 	case refusal != nil:
-	case n.wrongFor(k):
-		refusal = n.errMislabelled()
 	case n.retired:
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s has left the region", n.address)
 	case n.owed.Load() >= mostCalls || n.bytes >= mostBytes:
@@ -104,6 +104,7 @@ func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 	n.askedGaps.reads.Store(int64(time.Duration(batch.ReadGapUs) * time.Microsecond))
 	n.askedGaps.writes.Store(int64(time.Duration(batch.WriteGapUs) * time.Microsecond))
 	n.noteBehind(batch.Behind)
+	n.noNodes.Store(batch.NoNodes)
 	if batch.BusyWriting {
 		n.busyUntil.Store(int64(clock() + busyMemory))
 	}
@@ -160,7 +161,7 @@ func (n *node) deliver(calls []*call, responses [][]byte) {
 }
 
 // takeBack fails the present attempt of the chosen calls. Those that were sent may have been applied.
-func (n *node) takeBack(chosen func(k *call, sent bool) bool, why func() *pb.Error) {
+func (n *node) takeBack(chosen func(k *call, sent bool) bool, why func(*call) *pb.Error) {
 	var unsent, sent []*call
 	n.mu.Lock()
 	n.queue = slices.DeleteFunc(n.queue, func(k *call) bool {
@@ -180,16 +181,12 @@ func (n *node) takeBack(chosen func(k *call, sent bool) bool, why func() *pb.Err
 		}
 	}
 	n.mu.Unlock()
-	if len(unsent)+len(sent) == 0 {
-		return
-	}
-	refusal := why()
 	for _, k := range unsent {
-		k.unsent(refusal)
+		k.unsent(why(k))
 	}
 	for _, k := range sent {
 		k.noteStray()
-		k.refused(refusal)
+		k.refused(why(k))
 	}
 }
 

@@ -3,7 +3,8 @@ package client
 import (
 	"cmp"
 	"math"
-	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -13,24 +14,33 @@ import (
 // valid request has it.
 const empty = "\xff"
 
-// contradicted marks, in the same way, an operation that was given two different ETags. To keep either would drop the
+// contradicted marks, in the same way, an option that was given two different values. To keep either would drop the
 // other's guard.
 const contradicted = "\xfe"
 
-// A WriteOption changes a Put, Delete, Add, Merge or Commit. One that is given an empty string makes the write
-// fail with [ErrInvalid]; it is never taken for no option.
+// In a request the epoch zero means any, so another that no tenant has is sent in its place.
+const (
+	noEpoch           = math.MaxUint64
+	contradictedEpoch = noEpoch - 1
+)
+
+// guard returns what a field holds once an option has given it a value.
+func guard(had, given string) string {
+	given = cmp.Or(given, empty)
+	if had != "" && had != given {
+		return contradicted
+	}
+	return given
+}
+
+// A WriteOption changes a Put, Delete, Add, Merge or Commit. One that is given nothing, or two different values, makes
+// the write fail with [ErrInvalid]; it is never taken for no option.
 type WriteOption func(*pb.CommitRequest)
 
 // IfMatch writes only if the record has this ETag. In a Commit it holds for every operation;
 // to give each its own condition, set it in the operation. If the two differ, the write fails with [ErrInvalid].
 func IfMatch(etag string) WriteOption {
-	return eachOp(func(op *pb.Op) {
-		if op.IfMatch != "" && op.IfMatch != etag {
-			op.IfMatch = contradicted
-			return
-		}
-		op.IfMatch = cmp.Or(etag, empty)
-	})
+	return eachOp(func(op *pb.Op) { op.IfMatch = guard(op.IfMatch, etag) })
 }
 
 // IfAbsent writes only if the record does not exist. In a Commit it holds for every operation.
@@ -40,23 +50,14 @@ func IfAbsent() WriteOption { return eachOp(func(op *pb.Op) { op.IfAbsent = true
 // "open"}. In a Commit it holds for every operation. If one has other conditions already, the write fails with
 // [ErrInvalid].
 func If(conditions string) WriteOption {
-	return eachOp(func(op *pb.Op) {
-		if len(op.If) > 0 && string(op.If) != conditions {
-			op.If = []byte(contradicted)
-			return
-		}
-		op.If = []byte(cmp.Or(conditions, empty))
-	})
+	return eachOp(func(op *pb.Op) { op.If = []byte(guard(string(op.If), conditions)) })
 }
 
 func eachOp(change func(*pb.Op)) WriteOption {
 	return func(r *pb.CommitRequest) {
 		ops := make([]*pb.Op, len(r.Ops))
 		for i, op := range r.Ops {
-			ops[i] = &pb.Op{
-				Key: op.Key, Value: op.Value, Check: op.Check, Merge: op.Merge, Add: op.Add,
-				IfMatch: op.IfMatch, IfAbsent: op.IfAbsent, If: op.If,
-			}
+			ops[i] = op.CloneVT()
 			change(ops[i])
 		}
 		r.Ops = ops
@@ -66,14 +67,20 @@ func eachOp(change func(*pb.Op)) WriteOption {
 // IdempotencyKey names the write, so that it is applied once even if another call or another
 // program repeats it. Without it the client picks a key for its own retries.
 func IdempotencyKey(key string) WriteOption {
-	return func(r *pb.CommitRequest) { r.IdempotencyKey = cmp.Or(key, empty) }
+	return func(r *pb.CommitRequest) { r.IdempotencyKey = guard(r.IdempotencyKey, key) }
 }
 
 // Epoch writes only while the tenant has this epoch, and otherwise fails with [ErrStaleEpoch].
 // No tenant has the epoch zero.
 func Epoch(epoch uint64) WriteOption {
-	// In a request zero would mean any epoch, so another that no tenant has is sent in its place.
-	return func(r *pb.CommitRequest) { r.Epoch = cmp.Or(epoch, math.MaxUint64) }
+	epoch = cmp.Or(epoch, noEpoch)
+	return func(r *pb.CommitRequest) {
+		if r.Epoch != 0 && r.Epoch != epoch {
+			r.Epoch = contradictedEpoch
+			return
+		}
+		r.Epoch = epoch
+	}
 }
 
 // Both answers only once both regions have the write, so that no failover can strand it. It is off by default, since
@@ -85,42 +92,52 @@ func Both() WriteOption { return func(r *pb.CommitRequest) { r.Both = true } }
 // A ReadOption changes a Get or a GetMany.
 type ReadOption func(*pb.GetRequest)
 
-// After reads at or after a token, in place of the one that the client carries. An empty token
-// makes the read fail with [ErrInvalid].
+// After reads at or after a token, in place of the one that the client carries. An empty token, or two different
+// ones, make the read fail with [ErrInvalid].
 func After(token string) ReadOption {
-	return func(r *pb.GetRequest) { r.After = cmp.Or(token, empty) }
+	return func(r *pb.GetRequest) { r.After = guard(r.After, token) }
 }
 
 func applyReadOptions(r *pb.GetRequest, options []ReadOption) error {
 	for _, option := range options {
 		option(r)
 	}
-	if r.After == empty {
-		return errEmpty("After")
-	}
-	return nil
+	return checkGuard("After", r.After)
 }
 
-func checkWriteOptions(r *pb.CommitRequest) error {
-	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return op.GetIfMatch() == empty }) {
-		return errEmpty("IfMatch")
+func applyWriteOptions(r *pb.CommitRequest, options []WriteOption) error {
+	for _, option := range options {
+		option(r)
 	}
-	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return op.GetIfMatch() == contradicted }) {
-		return pb.Errorf(pb.Code_CODE_INVALID,
-			"the option IfMatch differs from an ETag that an operation already has; give only one")
+	if r.Epoch == contradictedEpoch {
+		return checkGuard("Epoch", contradicted)
 	}
-	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return string(op.GetIf()) == empty }) {
-		return errEmpty("If")
+	err := checkGuard("IdempotencyKey", r.IdempotencyKey)
+	for _, op := range r.Ops {
+		err = cmp.Or(err, checkGuard("IfMatch", op.GetIfMatch()), checkGuard("If", string(op.GetIf())))
 	}
-	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return string(op.GetIf()) == contradicted }) {
-		return pb.Errorf(pb.Code_CODE_INVALID, "the option If differs from one that an operation already has; join them")
+	for _, id := range r.Resolves {
+		err = cmp.Or(err, checkGuard("Resolves", id))
 	}
-	if r.IdempotencyKey == empty {
-		return errEmpty("IdempotencyKey")
-	}
-	return nil
+	return err
 }
 
-func errEmpty(option string) error {
-	return pb.Errorf(pb.Code_CODE_INVALID, "the option %s is empty; give it a value or leave it out", option)
+// onlyKey returns the idempotency key among the options, and refuses any other.
+func onlyKey(options []WriteOption) (string, error) {
+	chosen := &pb.CommitRequest{Ops: []*pb.Op{{}}}
+	err := applyWriteOptions(chosen, options)
+	if !proto.Equal(chosen, &pb.CommitRequest{Ops: []*pb.Op{{}}, IdempotencyKey: chosen.IdempotencyKey}) {
+		err = pb.Errorf(pb.Code_CODE_INVALID, "this call takes no option but IdempotencyKey")
+	}
+	return chosen.IdempotencyKey, err
+}
+
+func checkGuard(option, value string) error {
+	switch value {
+	case empty:
+		return pb.Errorf(pb.Code_CODE_INVALID, "the option %s is empty; give it a value or leave it out", option)
+	case contradicted:
+		return pb.Errorf(pb.Code_CODE_INVALID, "the option %s differs from one already given; give only one", option)
+	}
+	return nil
 }

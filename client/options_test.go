@@ -45,3 +45,47 @@ func TestAnOptionDoesNotReplaceAnOperationsOwnGuard(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestNoOptionIsDroppedForAnother(t *testing.T) {
+	east := stage(t, echo)
+	c, ctx := connect(t, east, nil), t.Context()
+	put := func(options ...client.WriteOption) error {
+		_, err := c.Put(ctx, "acme", "k", []byte("1"), options...)
+		return err
+	}
+	_, reading := c.Get(ctx, "acme", "k", client.After(""), client.After("token"))
+	_, creating := c.CreateTenant(ctx, "acme", pb.East, client.IfAbsent())
+	_, pinning := c.In(0).Get(ctx, "acme", "k")
+	for what, err := range map[string]error{
+		"two keys":              put(client.IdempotencyKey("a"), client.IdempotencyKey("b")),
+		"two epochs":            put(client.Epoch(2), client.Epoch(1), client.Epoch(1)),
+		"nothing to resolve":    put(client.Resolves()),
+		"two tokens":            reading,
+		"a guard on a creation": creating,
+		"no region":             pinning,
+	} {
+		if !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("%s: got %v", what, err)
+		}
+	}
+	if err := put(client.Epoch(1), client.Epoch(1)); err != nil || len(seen(east...)) != 1 {
+		t.Errorf("only the write with the same option twice should have been sent: %v", err)
+	}
+}
+
+func TestOnlyItsKeyMakesACreationARepeat(t *testing.T) {
+	east := stage(t, echo)
+	c := connect(t, east, nil)
+	keyOf := func(options ...client.WriteOption) string {
+		if _, err := c.CreateTenant(t.Context(), "acme", pb.East, options...); err != nil {
+			t.Fatal(err)
+		}
+		return seen(east...)[0].GetCreateTenant().IdempotencyKey
+	}
+	if key := keyOf(client.IdempotencyKey("sign-up")); key != "sign-up" {
+		t.Errorf("the creation had the key %q", key)
+	}
+	if alice, bob := keyOf(), keyOf(); alice == bob {
+		t.Error("two creations with no key would be one tenant")
+	}
+}

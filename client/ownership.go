@@ -55,35 +55,12 @@ func (c *Client) order(ctx context.Context, to pb.Region, request *pb.Request) (
 	return result.Response, err
 }
 
-// Operation returns the progress of a move, failover, failback or replay. The region that accepted it knows
-// it, so unless the client is pinned it asks both.
+// Operation returns the progress of a move, failover, failback, replay or deletion. Unless the client is pinned, it
+// asks the region that accepted it, which alone knows it.
 func (c *Client) Operation(ctx context.Context, id string) (*pb.Operation, error) {
-	request := &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: id}}}
-	if c.pin != 0 || c.region(c.config.Local.Other()) == nil {
-		response, err := c.Do(ctx, request)
-		return response.GetOperation(), err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		operation *pb.Operation
-		err       error
-	}
-	answers := make(chan answer, 2)
-	for _, region := range []pb.Region{pb.East, pb.West} {
-		go func() {
-			operation, err := c.In(region).Operation(ctx, id)
-			answers <- answer{operation, err}
-		}()
-	}
-	first := <-answers
-	if first.err == nil {
-		return first.operation, nil
-	}
-	if second := <-answers; Code(second.err) != pb.Code_CODE_NOT_FOUND {
-		return second.operation, second.err
-	}
-	return nil, first.err
+	request := &pb.GetOperationRequest{Id: id}
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_GetOperation{GetOperation: request}})
+	return response.GetOperation(), err
 }
 
 // Operations returns the region's recent operations.

@@ -26,7 +26,10 @@ func (c *Client) ReplayClean(ctx context.Context, tenant string) (*pb.Operation,
 }
 
 // Resolves has a write take the place of some of its tenant's stranded writes, and close them as superseded.
-// Unless all are open, it fails with [ErrPreconditionFailed].
+// Unless all are open, it fails with [ErrPreconditionFailed]. With no id it fails with [ErrInvalid].
 func Resolves(ids ...string) WriteOption {
+	if len(ids) == 0 {
+		ids = []string{empty}
+	}
 	return func(r *pb.CommitRequest) { r.Resolves = append(r.Resolves, ids...) }
 }

@@ -24,6 +24,7 @@ type region struct {
 	invalidated chan struct{}
 	state       atomic.Int32 // a condition
 	heard       atomic.Int64 // when a node last answered or hung up
+	direct      atomic.Bool  // its addresses have turned out to be those of nodes, and not of gateways
 	trouble     trouble
 }
 

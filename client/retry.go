@@ -17,6 +17,8 @@ type traits struct {
 	appliedOnce bool
 	// roams: it means the same in either region.
 	roams bool
+	// staysOnceSent: it goes only around a region that it cannot be sent to.
+	staysOnceSent bool
 	// patient: it waits out a fence or a cut. An operator's order is refused at once instead.
 	patient bool
 	// prompt: a replica answers it at once, so its wait is a measure of the node.
@@ -35,14 +37,30 @@ func traitsOf(r *pb.Request) traits {
 		t.roams, t.patient = true, true
 	case *pb.Request_Resolve, *pb.Request_ReadLog, *pb.Request_ListTenants, *pb.Request_ListStranded,
 		*pb.Request_SummarizeStranded, *pb.Request_ReplayStranded, *pb.Request_Changes,
-		*pb.Request_ListTakeovers, *pb.Request_Status, *pb.Request_WhoAmI:
+		*pb.Request_ListTakeovers, *pb.Request_ListLosses, *pb.Request_Status, *pb.Request_WhoAmI:
 		t.roams = true
+	case *pb.Request_DeleteTenant, *pb.Request_ClearLosses:
+		t.roams, t.staysOnceSent = true, true
 	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch, *pb.Request_ChangeNode:
 		t.repeatable = false
 	}
 	// The other region's other region is this one, and its latest is not this one's.
-	t.roams = t.roams && !r.Far && !r.Latest()
+	t.roams = t.roams && !r.Far && !r.GetGetTenant().GetLatest() && !r.GetListTenants().GetLatest()
 	return t
+}
+
+// roamsAtGateway differs from a request's own trait, since most callers of a gateway cannot choose the region. The list
+// of logs is made from the routes.
+func roamsAtGateway(r *pb.Request, t traits) bool {
+	return t.roams && r.GetStatus() == nil || r.GetRoutes() != nil || r.GetListOperations() != nil
+}
+
+// knownOnlyIn returns the region that accepted the operation which a request asks for, or zero.
+func knownOnlyIn(r *pb.Request) pb.Region {
+	if r.GetGetOperation() == nil {
+		return 0
+	}
+	return (&pb.Operation{Id: r.GetGetOperation().Id}).Region()
 }
 
 // keyProtects is how long a write that may have been applied is retried, whatever its deadline. An idempotency key may

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -21,7 +20,6 @@ const (
 	batchBytes    = 1 << 20
 	batchRequests = 1024
 
-	helloTimeout   = 5 * time.Second
 	shortestRedial = 50 * time.Millisecond
 	longestRedial  = time.Second
 )
@@ -41,7 +39,7 @@ func (n *node) start() (stop func()) {
 			// Set before the calls are taken back, so that none can join them unseen.
 			refusal := n.refusalOf(err)
 			n.broke.Store(refusal)
-			n.takeBack(func(*call, bool) bool { return true }, func() *pb.Error { return refusal })
+			n.takeBack(func(*call, bool) bool { return true }, func(*call) *pb.Error { return refusal })
 			if !sleep(ctx, jitter(pause)) {
 				return
 			}
@@ -62,7 +60,7 @@ func (n *node) stayConnected(ctx context.Context) error {
 		if _, told := errors.AsType[*pb.Error](err); !told || !n.region.cluster.config.Gateway || clock()-began < limits.HeaderTime {
 			return err
 		}
-		n.takeBack(func(_ *call, sent bool) bool { return sent }, func() *pb.Error { return n.refusalOf(err) })
+		n.takeBack(func(_ *call, sent bool) bool { return sent }, func(*call) *pb.Error { return n.refusalOf(err) })
 	}
 }
 
@@ -81,20 +79,17 @@ func (n *node) refusalOf(err error) *pb.Error {
 func (n *node) connect(ctx context.Context) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	n.mu.Lock()
-	n.hangUp, n.clock = hangUp, nodeClock{} // Another process may answer.
-	n.mu.Unlock()
 	group, ctx := errgroup.WithContext(ctx)
-
-	impatience := time.AfterFunc(helloTimeout, hangUp)
 	c, answer, err := n.region.dial(ctx, n.address)
-	if !impatience.Stop() {
-		return fmt.Errorf("it did not answer within %v", helloTimeout)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
+	n.mu.Lock()
+	n.hangUp, n.clock = hangUp, nodeClock{} // Another process may have answered.
+	n.mu.Unlock()
+	c.socket.onRead = func() { n.quiet.Store(0) }
 	n.heard(answer)
-	n.noteRegion(answer.Region)
+	n.noteHello(answer)
 	n.broke.Store(nil)
 	n.greeted.Store(true)
 	group.Go(func() error { return n.receive(c) })
@@ -189,7 +184,11 @@ func (n *node) nextBatch(spare []byte) (frame []byte, wait time.Duration) {
 			}
 			k.attemptExpiry, expiry = wall.Add(allowed), n.clock.at(now+allowed)
 		}
-		frame = appendRequest(frame, k.encoded, n.lastID, k.deadline.Sub(wall), expiry)
+		var onlyIn pb.Region
+		if n.hello.Load().GetGateway() {
+			onlyIn = k.onlyIn
+		}
+		frame = appendRequest(frame, k.encoded, n.lastID, k.deadline.Sub(wall), expiry, onlyIn)
 	}
 	n.queue = slices.Delete(n.queue, 0, count)
 	n.boarding.Store(len(n.queue) > 0)
@@ -201,16 +200,20 @@ const (
 	idField         = 1 // of a Request, and of a Response
 	timeoutField    = 13
 	expiryField     = 11
-	requestOverhead = 33
+	onlyInField     = 10
+	requestOverhead = 35
 )
 
 // appendRequest adds a request to a batch. Of a field that occurs twice the last counts, so a
 // request is encoded once and each attempt appends its own id, the time that it has left, and its expiry.
-func appendRequest(frame, encoded []byte, id uint64, left time.Duration, expiry int64) []byte {
+func appendRequest(frame, encoded []byte, id uint64, left time.Duration, expiry int64, onlyIn pb.Region) []byte {
 	extra := make([]byte, 0, requestOverhead)
 	extra = protowire.AppendVarint(protowire.AppendTag(extra, idField, protowire.VarintType), id)
 	extra = protowire.AppendVarint(protowire.AppendTag(extra, timeoutField, protowire.VarintType), uint64(pb.TimeoutMs(left)))
 	extra = protowire.AppendFixed64(protowire.AppendTag(extra, expiryField, protowire.Fixed64Type), uint64(expiry))
+	if onlyIn != 0 {
+		extra = protowire.AppendVarint(protowire.AppendTag(extra, onlyInField, protowire.VarintType), uint64(onlyIn))
+	}
 	frame = protowire.AppendTag(frame, requestsField, protowire.BytesType)
 	frame = protowire.AppendVarint(frame, uint64(len(encoded)+len(extra)))
 	return append(append(frame, encoded...), extra...)

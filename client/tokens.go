@@ -3,9 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"time"
 
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -69,6 +72,12 @@ func (t *tokens) forget(tenant string, w write, refusal *pb.Error) {
 func (c *Client) read(
 	ctx context.Context, tenant, after string, request func(after string) *pb.Request,
 ) (*pb.Response, error) {
+	return untilOneRegionAnswers(ctx, func() (*pb.Response, error) { return c.readOnce(ctx, tenant, after, request) })
+}
+
+func (c *Client) readOnce(
+	ctx context.Context, tenant, after string, request func(after string) *pb.Request,
+) (*pb.Response, error) {
 	writes := c.tokens.of(tenant)
 	if after != "" || len(writes) == 0 {
 		return c.Do(ctx, request(after))
@@ -77,7 +86,7 @@ func (c *Client) read(
 	result, err := c.do(ctx, Call{Request: request(latest.token)})
 	if ofDeletedTenant(err) {
 		c.tokens.forget(tenant, latest, nil)
-		return c.read(ctx, tenant, after, request)
+		return c.readOnce(ctx, tenant, after, request)
 	}
 	if cutOff(err) {
 		c.tokens.forget(tenant, latest, result.Err)
@@ -105,18 +114,41 @@ func (c *Client) read(
 // is in force in that answer: a deposed region still serves a write that the survivor has stranded. A gateway or a node
 // may pass either read on, so it is not enough to send both to the same place.
 func (c *Client) askAgain(ctx context.Context, first Result, request *pb.Request) error {
-	regions := []pb.Region{first.Region}
-	if by := first.answerer(); by != first.Region && c.pin == 0 && c.region(by) != nil {
-		regions = append(regions, by)
+	by, ways := first.answerer(), []pb.Region{first.Region}
+	if by != first.Region && c.pin == 0 && c.region(by) != nil {
+		ways = append(ways, by)
 	}
-	for _, region := range regions {
-		result, err := c.do(ctx, Call{Request: request, Prefer: region, Pinned: true})
-		if !served(err) || result.answerer() == first.answerer() {
+	for _, via := range ways {
+		result, err := c.do(ctx, Call{Request: request, Prefer: by, Pinned: true, via: via})
+		if !served(err) || result.answerer() == by {
 			return err
 		}
 	}
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE,
-		"%s answered the read, but could not be asked about this client's earlier writes; try again", first.answerer().Name())
+	return splitReadError{pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+		"%s answered the read, but could not be asked about this client's earlier writes; try again", by.Name())}
+}
+
+// splitReadError says that the parts of one read were answered by different regions.
+type splitReadError struct{ error }
+
+func (e splitReadError) Unwrap() error { return e.error }
+
+// splitReadPause is left before such a read is made again. It succeeds once its region has caught up.
+const splitReadPause = 250 * time.Millisecond
+
+// untilOneRegionAnswers repeats a read that was split, for as long as any call is retried.
+func untilOneRegionAnswers[T any](ctx context.Context, read func() (T, error)) (T, error) {
+	deadline, has := ctx.Deadline()
+	if !has {
+		deadline = time.Now().Add(limits.CallTimeout)
+	}
+	for {
+		answer, err := read()
+		if _, split := errors.AsType[splitReadError](err); !split || time.Until(deadline) < 2*splitReadPause {
+			return answer, err
+		}
+		sleep(ctx, jitter(splitReadPause))
+	}
 }
 
 func (r Result) answerer() pb.Region { return cmp.Or(r.AnsweredBy, r.Region) }

@@ -32,8 +32,11 @@ reads standard input. With --json it also prints each operation's result.`,
 		if refusal != nil {
 			return refusal
 		}
-		write, err := s.client.Commit(s.ctx, args[0], commit.Ops,
-			append(options(), client.Resolves(commit.Resolves...))...)
+		chosen := options()
+		if len(commit.Resolves) > 0 {
+			chosen = append(chosen, client.Resolves(commit.Resolves...))
+		}
+		write, err := s.client.Commit(s.ctx, args[0], commit.Ops, chosen...)
 		refusal, _ = errors.AsType[*pb.Error](err)
 		for _, failed := range refusal.GetFailed() {
 			s.note("Operation %d fails on %s.", failed.Op, failed.Key)

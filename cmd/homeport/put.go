@@ -66,7 +66,10 @@ func writeFlags(command *cobra.Command) func() []client.WriteOption {
 	both := flags.Bool("both", false, "answer only once both regions have it, so that no failover can strand it")
 	resolves := flags.StringArray("resolves", nil, "take the place of the stranded write with this `id`, and close it")
 	return func() []client.WriteOption {
-		options := []client.WriteOption{client.Resolves(*resolves...)}
+		var options []client.WriteOption
+		if flags.Changed("resolves") {
+			options = append(options, client.Resolves(*resolves...))
+		}
 		if flags.Changed("if-match") {
 			etag := cmp.Or(strings.Trim(*ifMatch, `"`), *ifMatch) // it may have quotes, as JSON and HTTP give it
 			options = append(options, client.IfMatch(etag))

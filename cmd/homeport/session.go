@@ -92,15 +92,13 @@ func connect(command *cobra.Command) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	knocking, cancel := context.WithTimeout(s.ctx, regionTimeout)
-	defer cancel()
-	if err := s.client.Knock(knocking); err != nil {
+	if err := s.client.Knock(s.ctx); err != nil {
 		s.client.Close()
 		return nil, fmt.Errorf("cannot reach any node of %s: %w\n"+
 			`Check that they run, and that %s has their addresses and, for TLS, their "ca"`,
 			cmp.Or(flag("region"), "either region"), err, flag("cluster"))
 	}
-	if len(s.regions) == 1 {
+	if flag("region") != "" {
 		s.client = s.client.In(s.regions[0])
 	}
 	return s, nil

@@ -30,9 +30,15 @@ func tenantCreateCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	home := requiredRegionFlag(command, "home", "the region that is to take their writes")
+	key := command.Flags().String("idempotency-key", "",
+		"a `name` for the creation; if a takeover undoes it, a repeat under that name makes the same tenant")
 	return remote(command, func(s *session, names []string) error {
+		var options []client.WriteOption
+		if *key != "" {
+			options = append(options, client.IdempotencyKey(*key))
+		}
 		for _, name := range names {
-			made, err := s.client.CreateTenant(s.ctx, name, *home)
+			made, err := s.client.CreateTenant(s.ctx, name, *home, options...)
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}

@@ -134,7 +134,7 @@ func Run(ctx context.Context, c Config) error {
 	case <-ctx.Done():
 	}
 	log.Info("stopping")
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), server.Drain(drainTime))
 	defer cancel()
 	server.Shutdown(drain)
 	return err

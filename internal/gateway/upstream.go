@@ -65,15 +65,21 @@ func (u *upstream) Forward(
 		if isBulk {
 			nodes = u.bulkNodes
 		}
-		nodes.Send(client.Call{Request: request, Token: from.token, Timeout: timeoutOf(request), Expiry: expiryOf(request), Gone: gone, Lapsed: frozen, Done: func(result client.Result) {
-			response := u.responseOf(result)
-			response.Id = id
-			u.bulk.end(flow, response)
-			if result.Err.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
-				u.forget(from)
-			}
-			reply(response)
-		}})
+		onlyIn := request.OnlyIn
+		request.OnlyIn = 0
+		nodes.Send(client.Call{
+			Request: request, Token: from.token, Prefer: onlyIn, Pinned: onlyIn != 0,
+			Timeout: timeoutOf(request), Expiry: expiryOf(request), Gone: gone, Lapsed: frozen,
+			Done: func(result client.Result) {
+				response := u.responseOf(result)
+				response.Id = id
+				u.bulk.end(flow, response)
+				if result.Err.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
+					u.forget(from)
+				}
+				reply(response)
+			},
+		})
 	}
 }
 

@@ -32,7 +32,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// drainWait is the longest that a node which stops waits for the requests that it has taken. No write takes longer.
+// drainWait is how long a node which stops waits for the requests that it has taken. No small write takes longer.
 const drainWait = limits.WriteWait + limits.OutcomeWait
 
 type node struct {
@@ -152,7 +152,8 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 	}
 
 	n.log.Info("stopping")
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainWait)
+	wait := server.Drain(drainWait)
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), wait)
 	defer cancel()
 	drained := make(chan struct{})
 	running.Soon(func() { running.Drain(func() { close(drained) }) })
@@ -160,7 +161,7 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 	select {
 	case <-drained:
 	case <-drain.Done():
-		n.log.Warn("stopping with requests unanswered or groups not handed over", "waited", drainWait)
+		n.log.Warn("stopping with requests unanswered or groups not handed over", "waited", wait)
 	}
 	return err
 }

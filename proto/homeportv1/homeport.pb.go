@@ -85,7 +85,13 @@ type ResponseBatch struct {
 	// The region of the node or gateway that answers. Only a batch with no responses, which answers a ping, has it.
 	Region Region `protobuf:"varint,5,opt,name=region,proto3,enum=homeport.v1.Region" json:"region,omitempty"`
 	// The name of its cluster, beside the region. Routes may have addresses at which another cluster's nodes answer.
-	Cluster       string `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,8,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Its release's feature level, beside the region. Releases before 0.3.0 give none, and ignore a read's unknown fields.
+	Level uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
+	// It is a gateway. This too stands beside the region.
+	Gateway bool `protobuf:"varint,10,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// It is a gateway that reaches no node just now. Any batch may say so.
+	NoNodes       bool `protobuf:"varint,11,opt,name=no_nodes,json=noNodes,proto3" json:"no_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,12 +182,35 @@ func (x *ResponseBatch) GetCluster() string {
 	return ""
 }
 
+func (x *ResponseBatch) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetGateway() bool {
+	if x != nil {
+		return x.Gateway
+	}
+	return false
+}
+
+func (x *ResponseBatch) GetNoNodes() bool {
+	if x != nil {
+		return x.NoNodes
+	}
+	return false
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and returned in the response.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Ask the other region, over the link. Only for status, list_nodes, and get_tenant without a token.
 	Far bool `protobuf:"varint,14,opt,name=far,proto3" json:"far,omitempty"`
+	// A gateway sends the request to this region's nodes and to no others. A node of the other region refuses it.
+	OnlyIn Region `protobuf:"varint,10,opt,name=only_in,json=onlyIn,proto3,enum=homeport.v1.Region" json:"only_in,omitempty"`
 	// How long the caller will wait. A request that is still queued then is refused, and not applied. Zero means no limit.
 	TimeoutMs uint32 `protobuf:"varint,13,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// A request that changes anything does not start once the receiver's clock reads this. Zero means no limit.
@@ -282,6 +311,13 @@ func (x *Request) GetFar() bool {
 		return x.Far
 	}
 	return false
+}
+
+func (x *Request) GetOnlyIn() Region {
+	if x != nil {
+		return x.OnlyIn
+	}
+	return Region_REGION_UNSPECIFIED
 }
 
 func (x *Request) GetTimeoutMs() uint32 {
@@ -1578,7 +1614,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"\x1fproto/homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x1cproto/homeportv1/admin.proto\x1a\x1eproto/homeportv1/changes.proto\x1a\x1bproto/homeportv1/data.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\x9e\x02\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\xe9\x02\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12 \n" +
@@ -1588,10 +1624,16 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x10R\x05clock\x12+\n" +
 	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x18\n" +
-	"\acluster\x18\b \x01(\tR\acluster\"\x8c\x16\n" +
+	"\acluster\x18\b \x01(\tR\acluster\x12\x14\n" +
+	"\x05level\x18\t \x01(\rR\x05level\x12\x18\n" +
+	"\agateway\x18\n" +
+	" \x01(\bR\agateway\x12\x19\n" +
+	"\bno_nodes\x18\v \x01(\bR\anoNodes\"\xba\x16\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
-	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
+	"\x03far\x18\x0e \x01(\bR\x03far\x12,\n" +
+	"\aonly_in\x18\n" +
+	" \x01(\x0e2\x13.homeport.v1.RegionR\x06onlyIn\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\r \x01(\rR\ttimeoutMs\x12\x16\n" +
 	"\x06expiry\x18\v \x01(\x10R\x06expiry\x12\x16\n" +
@@ -1801,112 +1843,113 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
 	3,  // 1: homeport.v1.ResponseBatch.responses:type_name -> homeport.v1.Response
 	5,  // 2: homeport.v1.ResponseBatch.region:type_name -> homeport.v1.Region
-	4,  // 3: homeport.v1.Request.scope:type_name -> homeport.v1.TenantScope
-	6,  // 4: homeport.v1.Request.commit:type_name -> homeport.v1.CommitRequest
-	7,  // 5: homeport.v1.Request.get:type_name -> homeport.v1.GetRequest
-	8,  // 6: homeport.v1.Request.list:type_name -> homeport.v1.ListRequest
-	9,  // 7: homeport.v1.Request.create_tenant:type_name -> homeport.v1.CreateTenantRequest
-	10, // 8: homeport.v1.Request.get_tenant:type_name -> homeport.v1.GetTenantRequest
-	11, // 9: homeport.v1.Request.resolve:type_name -> homeport.v1.ResolveRequest
-	12, // 10: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
-	13, // 11: homeport.v1.Request.get_many:type_name -> homeport.v1.GetManyRequest
-	14, // 12: homeport.v1.Request.snapshot:type_name -> homeport.v1.SnapshotRequest
-	15, // 13: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
-	16, // 14: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
-	17, // 15: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
-	18, // 16: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
-	19, // 17: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
-	20, // 18: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
-	21, // 19: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
-	22, // 20: homeport.v1.Request.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedRequest
-	23, // 21: homeport.v1.Request.replay_step:type_name -> homeport.v1.ReplayStep
-	24, // 22: homeport.v1.Request.changes:type_name -> homeport.v1.ChangesRequest
-	25, // 23: homeport.v1.Request.shard_changes:type_name -> homeport.v1.ShardChangesRequest
-	26, // 24: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
-	27, // 25: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
-	28, // 26: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
-	29, // 27: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
-	30, // 28: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
-	31, // 29: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
-	32, // 30: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
-	33, // 31: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	34, // 32: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
-	35, // 33: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
-	36, // 34: homeport.v1.Request.delete_tenant:type_name -> homeport.v1.DeleteTenantRequest
-	37, // 35: homeport.v1.Request.deletion_step:type_name -> homeport.v1.DeletionStep
-	38, // 36: homeport.v1.Request.deletion_query:type_name -> homeport.v1.DeletionQuery
-	39, // 37: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	40, // 38: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	41, // 39: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	42, // 40: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	43, // 41: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	44, // 42: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	45, // 43: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	46, // 44: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	5,  // 45: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	47, // 46: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	48, // 47: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	49, // 48: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	50, // 49: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	51, // 50: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	52, // 51: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	53, // 52: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	54, // 53: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
-	55, // 54: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
-	56, // 55: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	57, // 56: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	58, // 57: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	59, // 58: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	60, // 59: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	61, // 60: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	62, // 61: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	63, // 62: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
-	64, // 63: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
-	65, // 64: homeport.v1.Response.changes:type_name -> homeport.v1.ChangesResponse
-	66, // 65: homeport.v1.Response.shard_changes:type_name -> homeport.v1.ShardChanges
-	67, // 66: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	68, // 67: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	69, // 68: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	70, // 69: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	71, // 70: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	72, // 71: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
-	73, // 72: homeport.v1.Response.deletion_progress:type_name -> homeport.v1.DeletionProgress
-	74, // 73: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	75, // 74: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	76, // 75: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	77, // 76: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	5,  // 77: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
-	9,  // 78: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	10, // 79: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	36, // 80: homeport.v1.Homeport.DeleteTenant:input_type -> homeport.v1.DeleteTenantRequest
-	32, // 81: homeport.v1.Homeport.GetOperation:input_type -> homeport.v1.GetOperationRequest
-	6,  // 82: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	7,  // 83: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	13, // 84: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
-	8,  // 85: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	16, // 86: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	24, // 87: homeport.v1.Homeport.Changes:input_type -> homeport.v1.ChangesRequest
-	24, // 88: homeport.v1.Homeport.ReadChanges:input_type -> homeport.v1.ChangesRequest
-	15, // 89: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 90: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	51, // 91: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	52, // 92: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	68, // 93: homeport.v1.Homeport.DeleteTenant:output_type -> homeport.v1.Operation
-	68, // 94: homeport.v1.Homeport.GetOperation:output_type -> homeport.v1.Operation
-	48, // 95: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	49, // 96: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	54, // 97: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
-	50, // 98: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	57, // 99: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	65, // 100: homeport.v1.Homeport.Changes:output_type -> homeport.v1.ChangesResponse
-	65, // 101: homeport.v1.Homeport.ReadChanges:output_type -> homeport.v1.ChangesResponse
-	56, // 102: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 103: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	91, // [91:104] is the sub-list for method output_type
-	78, // [78:91] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	5,  // 3: homeport.v1.Request.only_in:type_name -> homeport.v1.Region
+	4,  // 4: homeport.v1.Request.scope:type_name -> homeport.v1.TenantScope
+	6,  // 5: homeport.v1.Request.commit:type_name -> homeport.v1.CommitRequest
+	7,  // 6: homeport.v1.Request.get:type_name -> homeport.v1.GetRequest
+	8,  // 7: homeport.v1.Request.list:type_name -> homeport.v1.ListRequest
+	9,  // 8: homeport.v1.Request.create_tenant:type_name -> homeport.v1.CreateTenantRequest
+	10, // 9: homeport.v1.Request.get_tenant:type_name -> homeport.v1.GetTenantRequest
+	11, // 10: homeport.v1.Request.resolve:type_name -> homeport.v1.ResolveRequest
+	12, // 11: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
+	13, // 12: homeport.v1.Request.get_many:type_name -> homeport.v1.GetManyRequest
+	14, // 13: homeport.v1.Request.snapshot:type_name -> homeport.v1.SnapshotRequest
+	15, // 14: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
+	16, // 15: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
+	17, // 16: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
+	18, // 17: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
+	19, // 18: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
+	20, // 19: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
+	21, // 20: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
+	22, // 21: homeport.v1.Request.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedRequest
+	23, // 22: homeport.v1.Request.replay_step:type_name -> homeport.v1.ReplayStep
+	24, // 23: homeport.v1.Request.changes:type_name -> homeport.v1.ChangesRequest
+	25, // 24: homeport.v1.Request.shard_changes:type_name -> homeport.v1.ShardChangesRequest
+	26, // 25: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
+	27, // 26: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
+	28, // 27: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
+	29, // 28: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
+	30, // 29: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
+	31, // 30: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
+	32, // 31: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
+	33, // 32: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
+	34, // 33: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
+	35, // 34: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
+	36, // 35: homeport.v1.Request.delete_tenant:type_name -> homeport.v1.DeleteTenantRequest
+	37, // 36: homeport.v1.Request.deletion_step:type_name -> homeport.v1.DeletionStep
+	38, // 37: homeport.v1.Request.deletion_query:type_name -> homeport.v1.DeletionQuery
+	39, // 38: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	40, // 39: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	41, // 40: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	42, // 41: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	43, // 42: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	44, // 43: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	45, // 44: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	46, // 45: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	5,  // 46: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	47, // 47: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	48, // 48: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	49, // 49: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	50, // 50: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	51, // 51: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	52, // 52: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	53, // 53: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	54, // 54: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
+	55, // 55: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
+	56, // 56: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	57, // 57: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	58, // 58: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	59, // 59: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	60, // 60: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	61, // 61: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	62, // 62: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	63, // 63: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
+	64, // 64: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
+	65, // 65: homeport.v1.Response.changes:type_name -> homeport.v1.ChangesResponse
+	66, // 66: homeport.v1.Response.shard_changes:type_name -> homeport.v1.ShardChanges
+	67, // 67: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	68, // 68: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	69, // 69: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	70, // 70: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	71, // 71: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	72, // 72: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
+	73, // 73: homeport.v1.Response.deletion_progress:type_name -> homeport.v1.DeletionProgress
+	74, // 74: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	75, // 75: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	76, // 76: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	77, // 77: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	5,  // 78: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	9,  // 79: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	10, // 80: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	36, // 81: homeport.v1.Homeport.DeleteTenant:input_type -> homeport.v1.DeleteTenantRequest
+	32, // 82: homeport.v1.Homeport.GetOperation:input_type -> homeport.v1.GetOperationRequest
+	6,  // 83: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	7,  // 84: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	13, // 85: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
+	8,  // 86: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	16, // 87: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	24, // 88: homeport.v1.Homeport.Changes:input_type -> homeport.v1.ChangesRequest
+	24, // 89: homeport.v1.Homeport.ReadChanges:input_type -> homeport.v1.ChangesRequest
+	15, // 90: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 91: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	51, // 92: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	52, // 93: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	68, // 94: homeport.v1.Homeport.DeleteTenant:output_type -> homeport.v1.Operation
+	68, // 95: homeport.v1.Homeport.GetOperation:output_type -> homeport.v1.Operation
+	48, // 96: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	49, // 97: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	54, // 98: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
+	50, // 99: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	57, // 100: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	65, // 101: homeport.v1.Homeport.Changes:output_type -> homeport.v1.ChangesResponse
+	65, // 102: homeport.v1.Homeport.ReadChanges:output_type -> homeport.v1.ChangesResponse
+	56, // 103: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 104: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	92, // [92:105] is the sub-list for method output_type
+	79, // [79:92] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }

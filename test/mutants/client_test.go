@@ -17,6 +17,61 @@ var clientMutants = []mutant{
 		[]edit{{"../../client/call.go", "response.MarkBody()", ""}},
 		catcher{"client", "TestEveryReadPrefersAConfirmedAnswerOrSaysThatItHasNone"},
 	},
+	{
+		"client: send a range to a release that may ignore it",
+		[]edit{{"../../client/hello.go", "hello.Level == 0", "false"}},
+		catcher{"client", "TestAnOldReleaseIsSentNothingThatItMightIgnore"},
+	},
+	{
+		"client: keep the last of two guards",
+		[]edit{{"../../client/options.go", `had != "" && had != given`, "false"}},
+		catcher{"client", "TestNoOptionIsDroppedForAnother"},
+	},
+	{
+		"client: take an empty filter for none",
+		[]edit{{"../node/api/rest/input.go", `values[0] == "" &&`, `false &&`}},
+		catcher{"internal/node/api", "TestNothingEmptyIsTakenForAbsentOverHTTP"},
+	},
+	{
+		"client: drop the pin at a gateway",
+		[]edit{{"../gateway/upstream.go", " Pinned: onlyIn != 0,", ""}},
+		catcher{"test/gateway", "TestOnlyAPinnedCallDiesWithItsRegion"},
+	},
+	{
+		"client: stay with a gateway that has no nodes",
+		[]edit{{"../../client/node.go", "n.noNodes.Store(batch.NoNodes)", ""}},
+		catcher{"test/gateway", "TestOnlyAPinnedCallDiesWithItsRegion"},
+	},
+	{
+		"client: outgrow the trailers",
+		[]edit{{"../node/api/grpc_status.go", "refusal = abridged(refusal)", ""}},
+		catcher{"internal/node/api", "TestARefusalFitsInTheTrailersOfAStockClient"},
+	},
+	{
+		"client: take an answer that is arriving for silence",
+		[]edit{{"../../client/connection.go", "s.onRead()", ""}},
+		catcher{"client", "TestBytesThatAreStillMovingAreNotSilence"},
+	},
+	{
+		"client: say nothing while a request is arriving",
+		[]edit{{"../node/api/exchange_frames.go", "f.ping()", ""}},
+		catcher{"client", "TestBytesThatAreStillMovingAreNotSilence"},
+	},
+	{
+		"client: give a lookup no more time than a greeting",
+		[]edit{{"../../client/connection.go", "impatience.Reset(lookupTimeout)", ""}},
+		catcher{"client", "TestALookupMayOutlastASilentNameserver"},
+	},
+	{
+		"client: give a split read up at once",
+		[]edit{{"../../client/tokens.go", "time.Until(deadline) < 2*splitReadPause", "!deadline.IsZero()"}},
+		catcher{"client", "TestOnlyTheRegionThatAnsweredAReadSaysThatAnEarlierWriteIsInForce"},
+	},
+	{
+		"client: stop with no time for a large write",
+		[]edit{{"../node/api/admit.go", "s.noteWrite(encoded)", ""}},
+		catcher{"internal/node/api", "TestAStopWaitsAsLongAsALargeWriteMayTake"},
+	},
 }
 
 func init() { mutants = append(mutants, clientMutants...) }

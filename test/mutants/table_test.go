@@ -83,7 +83,7 @@ var mutants = []mutant{
 		catcher{"internal/node/api", "TestACallerWhoTakesNoAnswersIsNotReadFrom"},
 	},
 	{
-		"carry unknown fields on",
+		"take a request with an unknown field",
 		[]edit{{"../node/api/validate/decode.go", "if o.unknown {", "if false {"}},
 		catcher{"internal/node/api", "TestUnknownFieldsGoNoFurtherThanTheDoor"},
 	},

@@ -34,6 +34,7 @@ var (
 	errNoMemoryForItem = pb.Unknownf(pb.Code_CODE_OVERLOADED, "this node has no room for the item in its answer; read your answers, wait a second and repeat the request")
 	errNoTime          = pb.Errorf(pb.Code_CODE_OVERLOADED, "this node has more work for this tenant and token than it can do; wait a second and send less")
 	errGone            = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its work began")
+	errStopping        = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node is stopping; try another")
 	errFrozen          = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node was frozen, and cannot tell which requests are still wanted; try again, on a new stream or connection")
 )
 
@@ -145,10 +146,15 @@ func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int) 
 	request.Bearer = "" // It must reach neither the core nor a log.
 	request.Scope = auth.ScopeOf(caller)
 	refusal := auth.Authorize(caller, request)
+	if refusal == nil && p.writes {
+		s.noteWrite(encoded)
+	}
 	switch memory := s.memoryOf(&p); {
 	case refusal != nil:
+	case request.OnlyIn != 0 && request.OnlyIn != s.config.Region && s.config.Upstream == nil:
+		refusal = validate.Invalid("only_in names another region than this node's, which is %s", s.config.Region.Name())
 	case s.draining.Err() != nil:
-		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node is stopping; try another")
+		refusal = errStopping
 	case !memory.Reserve(p.held): // before validation, which reads every byte of every document
 		refusal = errNoMemory
 	default:

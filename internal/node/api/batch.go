@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -88,17 +89,40 @@ func (b *batch) handOver(passes []pass) {
 	config, requests := &b.server.config, make([]*pb.Request, 0, len(passes))
 	for i := range passes {
 		request := passes[i].request
-		if passes[i].request = nil; request.GetWhoAmI() != nil && config.Upstream == nil {
+		passes[i].request = nil
+		switch {
+		case request.GetWhoAmI() != nil && config.Upstream == nil:
 			b.answer(whoAmI(request.Id, b.caller))
-		} else {
+		case request.Wait() > 0:
+			b.poll(request)
+		default:
 			requests = append(requests, request)
 		}
 	}
-	if config.Upstream != nil {
-		config.Upstream.Forward(b.gone, b.frozen, b.caller.Name, requests, b.answer)
-	} else if len(requests) > 0 {
-		config.Backend.Submit(b.caller.Name, requests, b.answer)
+	if len(requests) > 0 {
+		b.start(requests, b.answer)
 	}
+}
+
+func (b *batch) start(requests []*pb.Request, reply func(*pb.Response)) {
+	if config := &b.server.config; config.Upstream != nil {
+		config.Upstream.Forward(b.gone, b.frozen, b.caller.Name, requests, reply)
+	} else {
+		config.Backend.Submit(b.caller.Name, requests, reply)
+	}
+}
+
+// poll starts a read that may wait. A server that stops refuses it at once, so that its caller can wait elsewhere.
+func (b *batch) poll(request *pb.Request) {
+	id := request.Id
+	claim := context.AfterFunc(b.server.draining, func() {
+		b.answer(&pb.Response{Id: id, Body: &pb.Response_Error{Error: errStopping}})
+	})
+	b.start([]*pb.Request{request}, func(response *pb.Response) {
+		if claim() {
+			b.answer(response)
+		}
+	})
 }
 
 func (b *batch) hasWrites() bool {

@@ -100,7 +100,7 @@ func TestUnknownFieldsGoNoFurtherThanTheDoor(t *testing.T) {
 			padded := plain.CloneVT()
 			within(padded).ProtoReflect().SetUnknown(wrap(unknownField, make([]byte, size)))
 			p, refusal := s.admitEncoded(&pb.Credential{Role: auth.Admin}, must(padded.MarshalVT()))
-			if refusal != nil || p.request.SizeVT() != plain.SizeVT() {
+			if refusal.GetCode() != pb.Code_CODE_INVALID || p.request.SizeVT() > plain.SizeVT() {
 				t.Errorf("%d bytes were admitted of a request of %d; the refusal was %v", p.request.SizeVT(), plain.SizeVT(), refusal)
 			}
 		}

@@ -132,7 +132,11 @@ func (e *exchange) receive() {
 	defer e.turn.End()
 	var frame codec.Frame
 	var encoded [][]byte
-	_, alone := e.wire.(*frameWire) // A connection's charge covers small buffers for one stream, and gRPC's may have hundreds.
+	// A connection's charge covers small buffers for one stream, and gRPC's may have hundreds.
+	plain, alone := e.wire.(*frameWire)
+	if alone {
+		plain.ping = e.ping
+	}
 	for e.awaitRoom() {
 		if err := e.wire.receive(&frame); errors.Is(err, io.EOF) && !alone {
 			e.close()

@@ -60,6 +60,9 @@ func (e *exchange) newParcel() *parcel {
 	if s.writers.fillMachine(s.now()) {
 		p.addNumber(busyField, 1)
 	}
+	if s.config.Upstream != nil && !s.config.Backend.Ready() {
+		p.addNumber(noNodesField, 1)
+	}
 	return p
 }
 

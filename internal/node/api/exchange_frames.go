@@ -24,6 +24,10 @@ const lingerTime = time.Second
 // smallFrameBytes is the largest frame that a stranger may send, and that may take any time to arrive.
 const smallFrameBytes = frames.SmallBytes
 
+// progressGap is how often a client is told that its frame is still arriving. Its ping waits behind that frame, so it
+// would otherwise take a narrow line for a silent node.
+const progressGap = 100 * time.Millisecond
+
 // frameWire is a connection that carries one exchange in the frame protocol of package frames.
 type frameWire struct {
 	*securedConnection
@@ -31,8 +35,10 @@ type frameWire struct {
 
 	reading   sync.Mutex
 	reader    *bufio.Reader
-	announced int // the length of the frame that is arriving
-	unread    int // bytes of the frame that is arriving or being admitted, for which the connection is charged
+	announced int       // the length of the frame that is arriving
+	unread    int       // bytes of the frame that is arriving or being admitted, for which the connection is charged
+	ping      func()    // has an empty batch sent; nil until the exchange begins
+	pingDue   time.Time // if the frame is still arriving then
 
 	writing sync.Mutex
 }
@@ -90,6 +96,7 @@ func (f *frameWire) receive(batch *codec.Frame) error {
 	if err != nil {
 		return f.read(batch, limits.BatchBytes) // which meets the same error
 	}
+	f.pingDue = time.Now().Add(progressGap)
 	if f.announced = frames.Length(header); f.announced > smallFrameBytes {
 		if f.shared != nil && !f.shared.proven() {
 			return errStranger
@@ -113,6 +120,10 @@ func (f *frameWire) Read(p []byte) (int, error) {
 	n, err := f.raw.receive(f.reader, p, 2*f.announced-f.unread)
 	f.unread += 2 * n
 	f.raw.arrived(2 * n)
+	if f.ping != nil && n > 0 && f.unread < 2*f.announced && time.Now().After(f.pingDue) {
+		f.pingDue = time.Now().Add(progressGap)
+		f.ping()
+	}
 	return n, err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/system/clock"
 )
 
@@ -48,6 +49,9 @@ const (
 	writeGapField  = 6
 	busyField      = 7
 	clusterField   = 8
+	levelField     = 9
+	gatewayField   = 10
+	noNodesField   = 11
 )
 
 func (p *parcel) advise(readGap, writeGap time.Duration, behind []uint32) *parcel {
@@ -62,6 +66,10 @@ func (p *parcel) advise(readGap, writeGap time.Duration, behind []uint32) *parce
 
 func (p *parcel) from(server *Config) *parcel {
 	p.addNumber(regionField, uint64(server.Region))
+	p.addNumber(levelField, uint64(release.Newest))
+	if server.Upstream != nil {
+		p.addNumber(gatewayField, 1)
+	}
 	if server.Cluster != nil {
 		p.encoded = protowire.AppendTag(p.encoded, clusterField, protowire.BytesType)
 		p.encoded = protowire.AppendString(p.encoded, server.Cluster())

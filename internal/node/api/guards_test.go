@@ -145,3 +145,12 @@ func TestAChangeOfQuotaTakesAnIdempotencyKey(t *testing.T) {
 		t.Errorf("the shard got the key %q", key)
 	}
 }
+
+func TestANodeRefusesARequestForTheOtherRegionAlone(t *testing.T) {
+	s, _ := start(t, &script{})
+	request := get(0, "acme")
+	request.OnlyIn = pb.West
+	if _, refusal := s.admit(&pb.Credential{Role: auth.Admin}, request, 0); refusal.GetCode() != pb.Code_CODE_INVALID {
+		t.Errorf("it got %v", refusal)
+	}
+}

@@ -123,12 +123,14 @@ type Server struct {
 	}
 	grpc *grpc.Server
 
-	draining context.Context // ends when Shutdown starts
+	draining context.Context // ends when Drain or Shutdown starts
 	drain    context.CancelFunc
 	stopped  context.Context // ends when Shutdown will wait no longer
 	stop     context.CancelFunc
 
 	awaitedBytes atomic.Int64 // see prefetch.go
+
+	largeWritesUntil atomic.Int64 // the instant by which every large write that was taken has its answer
 }
 
 const (

@@ -2,7 +2,6 @@ package validate
 
 import (
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/system/clock"
@@ -162,21 +161,15 @@ func (o *Outline) Head() *pb.Request {
 
 // Decode returns a request that was measured. It shares no memory with the encoded one.
 //
-// A change with an unknown field is refused, since that may be a guard of a later release. A read's unknown fields are
-// dropped. They would otherwise be carried, at any size, to wherever the request goes.
+// One with an unknown field is refused, since that may be a guard, a bound or a filter of a later release.
 func (o *Outline) Decode() (*pb.Request, *pb.Error) {
-	request := o.blank()
-	var err error
 	if o.unknown {
-		err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(o.encoded, request)
-	} else {
-		err = request.UnmarshalVT(o.encoded)
+		return o.Head(), Invalid("the request has a field that this node does not know, and could not obey; " +
+			"see homeport.proto")
 	}
-	if err != nil {
+	request := o.blank()
+	if request.UnmarshalVT(o.encoded) != nil {
 		return &pb.Request{Id: o.ID}, notProtobuf()
-	}
-	if o.unknown && request.Writes() {
-		return &pb.Request{Id: o.ID}, Invalid("the request has a field that this node does not know, and could not obey; see homeport.proto")
 	}
 	return request, nil
 }

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/harness"
+)
+
+func TestOnlyAPinnedCallDiesWithItsRegion(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{Gateways: true})
+	program, err := client.New(client.Config{
+		East: []string{c.Node("gateway-east").GRPC}, West: []string{c.Node("gateway-west").GRPC}, Token: c.Token,
+	})
+	c.Must(err)
+	defer program.Close()
+	_, err = program.CreateTenant(t.Context(), "shop", pb.West)
+	c.Must(err)
+	c.Must(c.Kill("east"))
+
+	var replay struct{ ID string }
+	harness.Eventually(t, "the gateway begins a replay in West", func() error {
+		answer := c.Do("gateway-east", "POST", "/v1/stranded/replays", "{}")
+		return errors.Join(answer.OK(), answer.JSON(&replay))
+	})
+	for _, path := range []string{"stranded/summary", "operations/" + replay.ID, "operations", "logs", "losses"} {
+		harness.Eventually(t, "the gateway serves "+path, func() error {
+			return c.Do("gateway-east", "GET", "/v1/"+path, "").OK()
+		})
+	}
+	soon, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := program.In(pb.East).Put(soon, "shop", "pinned", []byte("1")); err == nil {
+		t.Error("a write that was pinned to East was made in West")
+	}
+
+	c.Must(c.Cut())
+	harness.Eventually(t, "the client leaves the gateway that reaches no node", func() error {
+		// The gateway holds a call for longer than this, so no retry can take the client away from it.
+		soon, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := program.Tenant(soon, "shop")
+		return err
+	})
+	if deletion, err := c.Client().DeleteTenant(t.Context(), "shop"); deletion.Region() != pb.West {
+		t.Errorf("a deletion gave %v, %v", deletion, err)
+	}
+}
