@@ -42,7 +42,7 @@ func testTenants(t trial) {
 	}
 	t.converged()
 	for owner, want := range owned {
-		got := t.all("west-1", "GET /v1/tenants?limit=3&owner="+owner, "tenant")
+		got := t.all("west-1", strings.TrimSuffix("GET /v1/tenants?limit=3&owner="+owner, "&owner="), "tenant")
 		equal(t, "tenants of "+owner, slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want)))
 	}
 }

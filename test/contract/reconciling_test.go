@@ -24,9 +24,9 @@ func testReconciling(t trial) {
 	}
 	resolving(`["unheard-of"]`).refused(412, "precondition_failed")
 	resolving(`[`+strings.Repeat(`"a", `, 1000)+`"a"]`).refused(413, "too_large")
-	for _, ids := range []string{`null`, `"a"`, `[""]`, `[null]`, `[1]`} {
+	for _, ids := range []string{`null`, `"a"`, `[""]`, `[null]`, `[1]`, `[]`} {
 		resolving(ids).refused(400, "invalid")
 	}
-	resolving(`[]`).is(200).has("seq", "1")
+	t.do("west-1", "POST ~/commits", `{"ops": [{"put": "a", "value": 1}]}`).is(200).has("seq", "1")
 	t.until("west-1", "GET /v1/audit", func(r reply) bool { return strings.Contains(r.Body, "writes of reconciling") })
 }
