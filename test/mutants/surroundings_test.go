@@ -14,7 +14,7 @@ var surroundingMutants = []mutant{
 	},
 	{
 		"trust the region under which a node is listed",
-		[]edit{{"../../client/stream.go", "n.noteRegion(answer.Region)", ""}},
+		[]edit{{"../../client/stream.go", "n.noteHello(answer)", "answer.Region = 0; n.noteHello(answer)"}},
 		catcher{"test/commands", "TestNoLabelIsTrustedOverWhatANodeSaysOfItself"},
 	},
 	{

@@ -132,7 +132,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: let an option replace an operation's guard",
-		[]edit{{"../../client/options.go", `if op.IfMatch != "" && op.IfMatch != etag {`, "if false {"}},
+		[]edit{{"../../client/options.go", "guard(op.IfMatch, etag)", `guard("", etag)`}},
 		catcher{"client", "TestAnOptionDoesNotReplaceAnOperationsOwnGuard"},
 	},
 	{
