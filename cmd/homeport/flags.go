@@ -82,7 +82,7 @@ func noneEmpty(command *cobra.Command) (err error) {
 		if repeated, ok := flag.Value.(pflag.SliceValue); ok {
 			values = repeated.GetSlice()
 		}
-		if slices.Contains(values, "") {
+		if len(values) == 0 || slices.Contains(values, "") {
 			err = fmt.Errorf("--%s is empty", flag.Name)
 		} else if flag.Name == "term" && flag.Value.String() == "0" {
 			err = errors.New("--term is 0, and no takeover has that term")

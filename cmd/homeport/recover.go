@@ -29,6 +29,7 @@ assume and what could be lost, asks once, and gives the words in the right order
 once it has seen every tenant writable. It says nothing to a cluster that needs no word.
 
 If a region answers neither this command nor the other region, the plan is to take over from it.
+So in a cut it must be able to ask both, and gives no word under --region.
 Mending the cause, such as the link or a machine that is down, is always safer. It is safe to repeat.`,
 		Example: "  homeport recover\n  homeport recover --dry-run\n  homeport recover --keep east",
 		Args:    cobra.NoArgs,
@@ -59,6 +60,8 @@ type recoverer struct {
 	// given has the steps that the cluster took, and refusal says why it did not take the last.
 	given   []string
 	refusal error
+	// spoke says that some order was sent. Even one that failed may have been heard.
+	spoke bool
 }
 
 var errDryRun = errors.New("this was a dry run")
@@ -107,11 +110,12 @@ func (r *recoverer) give(step *recovery.Step) {
 	r.note("Going to %s.", step.Does)
 	r.giveUp = time.Now().Add(r.patience)
 	r.refusal = nil
+	r.spoke = true
 	for _, order := range step.Orders {
 		if _, err := r.client.In(order.Region).Do(r.ctx, order.Request); err != nil {
 			r.refusal = fmt.Errorf("%s answered: %w", order.Region.Name(), err)
 			r.note("  %v", r.refusal)
-			break
+			return
 		}
 	}
 	r.given = append(r.given, step.Does)
@@ -135,7 +139,7 @@ func (r *recoverer) leadersAreFollowed(regions recovery.Statuses) bool {
 
 func (r *recoverer) stopped(why error) error {
 	why = errors.Join(why, r.refusal)
-	if len(r.given) == 0 {
+	if !r.spoke {
 		return why
 	}
 	return fmt.Errorf("%w\nThe words that were given stand. Mend what you can, and run `homeport recover` again", why)
@@ -150,7 +154,7 @@ func (r *recoverer) report(regions recovery.Statuses) {
 		}
 		text = fmt.Sprintf("Every tenant is writable, in %s. "+advice, writers[0].Name(), writers[0].Other().Name())
 	}
-	if len(r.given) == 0 {
+	if !r.spoke {
 		text += " No word was needed."
 	}
 	if regions[pb.East].GetLossesOpen()+regions[pb.West].GetLossesOpen() > 0 {
@@ -203,7 +207,7 @@ func bullets(lines []string) string {
 
 // readBothRegions asks for the status of a region that does not answer here by way of the other.
 func readBothRegions(s *session) (recovery.Statuses, error) {
-	ask, regions := &pb.StatusRequest{Shards: true}, recovery.Statuses{}
+	ask, regions := &pb.StatusRequest{Shards: true}, recovery.Statuses{pb.East: nil, pb.West: nil}
 	answers := askEach(s, func(c *client.Client, ctx context.Context) (*status, error) { return c.Status(ctx, ask) })
 	for _, a := range answers {
 		if refusesToken(a.err) { // It must not pass for a region that is down.
@@ -211,6 +215,8 @@ func readBothRegions(s *session) (recovery.Statuses, error) {
 		}
 		if a.err == nil {
 			regions[a.region] = a.value
+		} else if isSilent(s, a.region) {
+			delete(regions, a.region)
 		}
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, regionTimeout)
@@ -227,6 +233,13 @@ func readBothRegions(s *session) (recovery.Statuses, error) {
 	return regions, nil
 }
 
+// isSilent reports whether none of a region's nodes says anything at all.
+func isSilent(s *session, region pb.Region) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+	defer cancel()
+	return !s.client.Answers(ctx, region)
+}
+
 func refusesToken(err error) bool {
 	refusal, _ := errors.AsType[*pb.Error](err)
 	return refusal.GetCode() == pb.Code_CODE_UNAUTHENTICATED || refusal.GetCode() == pb.Code_CODE_FORBIDDEN ||
@@ -236,8 +249,10 @@ func refusesToken(err error) bool {
 func listAlarms(regions recovery.Statuses) string {
 	var lines []string
 	for _, region := range []pb.Region{pb.East, pb.West} {
-		if regions[region] == nil {
+		if status, mayRun := regions[region]; !mayRun {
 			lines = append(lines, region.Name()+" does not answer")
+		} else if status == nil {
+			lines = append(lines, region.Name()+" has given no status, but may be running")
 		}
 		for _, alarm := range regions[region].GetAlarms() {
 			lines = append(lines, region.Name()+": "+alarm)

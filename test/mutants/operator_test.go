@@ -26,6 +26,16 @@ var operatorMutants = []mutant{
 		[]edit{{"../operate/recovery/run.go", " && statuses.Writable():", ":"}},
 		catcher{"internal/operate/recovery", "TestARecoveryIsNotDoneWhileATenantHasNoWriter"},
 	},
+	{
+		"operator: take a region that was not asked for dead",
+		[]edit{{"../operate/recovery/statuses.go", "return mayRun && ", "return mayRun && false && "}},
+		catcher{"internal/operate/recovery", "TestOnlyARegionThatWasAskedInVainIsTakenForDead"},
+	},
+	{
+		"operator: let a word stand in for a region's disks",
+		[]edit{{"region/lease/initialize.go", "refusal != nil || !k.empty()", "true"}},
+		catcher{"test/stories/olddisks", "TestNoWordLetsAnEmptyRegionServeInACut"},
+	},
 }
 
 func init() { mutants = append(mutants, operatorMutants...) }

@@ -16,6 +16,8 @@ var (
 	ErrNoAnswer   = errors.New("neither region answers; start their nodes")
 	ErrNotFounded = errors.New("no region that answers has been founded; start the nodes on their own disks. " +
 		"If this is a new cluster, run `homeport init`")
+	ErrUnknownRegion = errors.New("one region has given no status, but may be running, so no word is safe. " +
+		"Leave out --region, and list the nodes of both in the cluster's file. If they are listed, mend or stop them")
 	ErrMustChoose = errors.New("some shards have forked, and each region has writes that the other lacks; " +
 		"choose the side that stays in force with --keep REGION")
 )
@@ -66,9 +68,13 @@ func Make(statuses Statuses, options Options) (Plan, error) {
 		return Plan{}, ErrMustChoose
 	}
 	plan := Plan{Steps: planner{statuses, options}.steps()}
-	if len(plan.Steps) > 0 {
-		plan.Foreseen = slices.DeleteFunc(planner{foresee(statuses), options}.steps(), plan.needs)
+	if len(plan.Steps) == 0 {
+		return plan, nil
 	}
+	if slices.ContainsFunc(regions, statuses.unknown) {
+		return Plan{}, ErrUnknownRegion
+	}
+	plan.Foreseen = slices.DeleteFunc(planner{foresee(statuses), options}.steps(), plan.needs)
 	return plan, nil
 }
 

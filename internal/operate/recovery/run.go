@@ -47,6 +47,8 @@ type Run struct {
 	// last is the step that was given last, at lastGiven.
 	last      Step
 	lastGiven time.Duration
+	// lastKnown is when no region was last unknown.
+	lastKnown time.Duration
 }
 
 // Begin starts a recovery. ask shows the operator a plan, and returns an error unless they agree. It is called at most
@@ -61,8 +63,12 @@ func (r *Run) Next(statuses Statuses, elapsed time.Duration) (step *Step, done b
 	options := r.options
 	options.Date = options.Date.Add(elapsed)
 	plan, err := Make(statuses, options)
+	unknown := errors.Is(err, ErrUnknownRegion)
+	if !unknown {
+		r.lastKnown = elapsed
+	}
 	switch {
-	case errors.Is(err, ErrNoAnswer):
+	case errors.Is(err, ErrNoAnswer), unknown && elapsed-r.lastKnown < takesEffect: // Its nodes may be starting.
 		return nil, false, nil
 	case err != nil:
 		return nil, false, err

@@ -8,7 +8,8 @@ import (
 
 var regions = []pb.Region{pb.East, pb.West}
 
-// Statuses has each region's status, with its shards. A region that does not answer has none.
+// Statuses has each region's status, with its shards. A region that was asked, and did not answer, has no entry. One
+// that may be running has a nil status: it was not asked, or it answered with something else.
 type Statuses map[pb.Region]*pb.StatusResponse
 
 // lists reports whether the region has a wait with one of the codes.
@@ -28,6 +29,17 @@ func (s Statuses) answering() []pb.Region {
 // alone reports whether the region answers, and neither it nor the operator reaches the other.
 func (s Statuses) alone(region pb.Region) bool {
 	return s[region] != nil && s[region.Other()] == nil && !s[region].GetLink().GetUp()
+}
+
+// unknown reports whether the region may be running, though neither the operator nor the other region can see it.
+func (s Statuses) unknown(region pb.Region) bool {
+	_, mayRun := s[region]
+	return mayRun && s.alone(region.Other())
+}
+
+// emptyAndCutOff reports whether the region runs on empty disks, and the other cannot refill them.
+func (s Statuses) emptyAndCutOff(region pb.Region) bool {
+	return s.lists(region, pb.WaitNotFounded) && !s[region].GetLink().GetUp()
 }
 
 // complete reports whether each region that runs has answered, and either serves or says why it does not.

@@ -37,8 +37,9 @@ func each(regions []pb.Region, step func(pb.Region) Step) (steps []Step) {
 	return steps
 }
 
+// where leaves out a region on empty disks, of which no word is true.
 func (p planner) where(holds func(pb.Region) bool) []pb.Region {
-	return slices.DeleteFunc(p.answering(), func(r pb.Region) bool { return !holds(r) })
+	return slices.DeleteFunc(p.answering(), func(r pb.Region) bool { return p.lists(r, pb.WaitNotFounded) || !holds(r) })
 }
 
 // words says the same to each of the regions, for the histories that have been seen.
@@ -75,8 +76,12 @@ func (p planner) spareVoters(region pb.Region) Step {
 	}
 }
 
-// mayHavePredecessor reports whether the other region says so, or a witness that answers holds the region up.
+// mayHavePredecessor reports whether the other region says so, or a witness that answers holds the region up. One that
+// is deposed and cut off could do nothing with the word.
 func (p planner) mayHavePredecessor(region pb.Region) bool {
+	if p.deposed(region) && !p.Statuses[region].GetLink().GetUp() {
+		return false
+	}
 	heldByWitness := p.lists(region, pb.WaitWitnessAwaited) && p.Statuses[region].WitnessAnswers
 	return heldByWitness || p.lists(region, pb.WaitPredecessorMayRun)
 }
@@ -146,11 +151,16 @@ func (p planner) takeOverFromEarlierFounding(region pb.Region) Step {
 // over.
 func (p planner) mustTakeOver(region pb.Region) bool {
 	unsure := p.lists(region, pb.WaitRegionUnconfirmed, pb.WaitLeaseLapsed, pb.WaitShardUnconfirmed)
-	return p.alone(region) && (p.Statuses[region].Deposed != region.Other() || unsure)
+	gone := p.alone(region) || p.emptyAndCutOff(region.Other()) && !p.Statuses[region].GetLink().GetUp()
+	return gone && (p.Statuses[region].Deposed != region.Other() || unsure)
 }
 
 func (p planner) takeOver(region pb.Region) Step {
 	step := p.takeOverOn(Assumption{RegionDown, region.Other()})
+	if !p.alone(region) {
+		step = p.takeOverOn(Assumption{FormerMachinesOff, region.Other()})
+		step.Assumes = append(step.Assumes, Assumption{NothingElseLeft, region.Other()})
+	}
 	step.Does = about(region, "have %[1]s take over from %[2]s")
 	return step
 }
@@ -204,7 +214,7 @@ func (p planner) takeOverWithWhatIsLeft(region pb.Region) Step {
 // mustGoOnUnconfirmed reports whether the region waits for another that runs, but cannot confirm it. While the link is
 // up and all the other's nodes run, that confirmation is on its way, unless the witness holds it up.
 func (p planner) mustGoOnUnconfirmed(region pb.Region) bool {
-	if p.alone(region) || p.deposed(region) || p.Statuses[region].Deposed == region {
+	if p.mustTakeOver(region) || p.alone(region) || p.deposed(region) || p.Statuses[region].Deposed == region {
 		return false
 	}
 	// Regions that reach each other can be given words that are true of old disks too, so they are not offered this

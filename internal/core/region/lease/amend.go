@@ -102,10 +102,7 @@ func (k *keeper) nextAmendment(now machine.Instant) *amendment {
 		c.EpochBumpOwed = c.GetEpochBumpOwed() || k.waiting()
 		k.noteDateOfVouch(now, c)
 		k.confirm(c)
-		if k.movedUnseen() {
-			knowSeats(c, k.seats)
-			c.WitnessSeats = k.seats
-		}
+		k.leaveFormerSeats(c)
 		// Only a survivor may do without the witness. Any other region would look dead to the witness and to
 		// the other region, which would take over while this one went on granting its own lease.
 		c.Vouched, c.Alone = true, c.GetFailoverTerm().IsSurvivor(k.region)

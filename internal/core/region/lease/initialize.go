@@ -45,9 +45,22 @@ func (k *keeper) refusesUnfounded() *pb.Error {
 		"If this is a new cluster, run `homeport init`")
 }
 
+// empty reports whether the region has nothing from before its directory, which has never been confirmed.
+func (k *keeper) empty() bool { return k.leaseRecord.GetIncarnation() == 0 && !k.refounded && !k.initialized() }
+
+// refusesAlone returns why no word can let the region go on without the other, or nil.
+func (k *keeper) refusesAlone() *pb.Error {
+	if refusal := k.refusesUnfounded(); refusal != nil || !k.empty() {
+		return refusal
+	}
+	return pb.Errorf(pb.Code_CODE_CONFLICT, "the disks of %s are empty, so it would deny tenants that exist; "+
+		"start its nodes on their own disks, or let %s refill them", k.region.Name(), k.region.Other().Name())
+}
+
+func refounded(t *directory.Topology) bool { return t != nil && t.Refounded }
+
 // hasOlderShards reports whether either region has nodes that remember more than its directory.
 func (s *Service) hasOlderShards() bool {
-	refounded := func(t *directory.Topology) bool { return t != nil && t.Refounded }
 	return refounded(s.directory.Near()) || refounded(s.directory.Remote())
 }
 

@@ -33,8 +33,9 @@ type keeper struct {
 	witnessStamp *leasepb.Stamp
 	// founding says that this leader found the directory empty, and that the region has had no lease since.
 	founding bool
-	// hasOlderShards says that some shards are older than their directory. See initialize.go.
-	hasOlderShards bool
+	// hasOlderShards says that some shards are older than their directory, and refounded that some of this region's
+	// are. See initialize.go.
+	hasOlderShards, refounded bool
 
 	// outstanding is when the other region's leases will surely be over, as far as this region's own
 	// grants go and, once it is the survivor, as far as the witness's go.

@@ -78,6 +78,7 @@ func (l *leadership) refresh() {
 	}
 	l.version = version
 	l.keeper.hasOlderShards = s.hasOlderShards()
+	l.keeper.refounded = refounded(s.directory.Near())
 	l.keeper.observe(now, leaseRecord, s.directory.Restart().Nonce)
 	whole := !l.keeper.waiting() || s.directory.PresumedWholeSince(leaseRecord.GetIncarnation())
 	l.keeper.presumedWhole = s.config.DisksNeverRestored && whole

@@ -170,9 +170,13 @@ func (k *keeper) refusesForPredecessor(now machine.Instant) *pb.Error {
 	if k.declaredAt != 0 || !k.mayHavePredecessor(now) {
 		return nil
 	}
+	return needsFormerMachinesOff(k.region)
+}
+
+func needsFormerMachinesOff(region pb.Region) *pb.Error {
 	return pb.Errorf(pb.Code_CODE_CONFLICT, "%s cannot tell whether it is still writing on other machines; make sure "+
 		"that any which it has left are powered off, then run `homeport recover`, or vouch with former_machines_off",
-		k.region.Name())
+		region.Name())
 }
 
 func (k *keeper) mayHavePredecessor(now machine.Instant) bool {

@@ -37,10 +37,8 @@ func (s *Service) TakeOver(reason string, word Word, date time.Time, done func(*
 	switch {
 	case l == nil:
 		done(notLeading())
-	case l.keeper.refusesUnfounded() != nil:
-		done(l.keeper.refusesUnfounded())
-	case l.keeper.refusesUnconfirmed(s.m.Now(), word) != nil:
-		done(l.keeper.refusesUnconfirmed(s.m.Now(), word))
+	case l.keeper.refusesOrder(s.m.Now(), word) != nil:
+		done(l.keeper.refusesOrder(s.m.Now(), word))
 	case l.ordered != nil:
 		done(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another failover is being decided; try again in a moment"))
 	default:
@@ -56,6 +54,8 @@ func (s *Service) Vouch(done func(*pb.Error)) {
 	switch {
 	case l == nil:
 		done(notLeading())
+	case l.keeper.refusesAlone() != nil:
+		done(l.keeper.refusesAlone())
 	case l.keeper.refusesForPredecessor(s.m.Now()) != nil:
 		done(l.keeper.refusesForPredecessor(s.m.Now()))
 	case len(l.vouches) >= waitingVouches:

@@ -109,6 +109,14 @@ func (k *keeper) noteGranted(now machine.Instant, nanoseconds int64) {
 	}
 }
 
+// leaveFormerSeats is for a word which rules out a founding at the seats that the others know.
+func (k *keeper) leaveFormerSeats(c *leasepb.LeaseRecord) {
+	if k.movedUnseen() {
+		knowSeats(c, k.seats)
+		c.WitnessSeats = k.seats
+	}
+}
+
 // knowSeats records that the other region has these seats, or is to be taken to have them.
 func knowSeats(c *leasepb.LeaseRecord, seats []string) {
 	c.SeatsLeft += uint64(countBeyond(c.GetKnownSeats(), seats))

@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // This file has the region's decision to take over:
@@ -82,6 +83,20 @@ func (k *keeper) decide(now machine.Instant, c *leasepb.LeaseRecord) {
 		EpochBumps:          k.takeoverEpochBumps(now),
 	}
 	k.passShards(c.FailoverTerm)
+	if k.declaredAt != 0 {
+		k.leaveFormerSeats(c)
+	}
+}
+
+// refusesOrder returns why an order to take over cannot be taken, or nil.
+func (k *keeper) refusesOrder(now machine.Instant, word Word) *pb.Error {
+	if refusal := cmp.Or(k.refusesAlone(), k.refusesUnconfirmed(now, word)); refusal != nil || word == NoWord {
+		return refusal
+	}
+	if k.movedUnseen() && k.declaredAt == 0 {
+		return needsFormerMachinesOff(k.region) // The survivor would get no lease.
+	}
+	return nil
 }
 
 // passShards gives a failover term the next term. Shards take over only for a term above their own, and theirs may be above

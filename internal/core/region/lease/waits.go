@@ -58,10 +58,10 @@ func (k *keeper) noteContact(asked machine.Instant, a *leasepb.RegionAnswer) {
 
 // waits lists nothing in the first moments of a contact or of a silence, in which most waits end by themselves.
 func (k *keeper) waits(now machine.Instant) []string {
-	switch {
-	case k.unfounded():
+	switch alone := now.Sub(max(k.awake, k.lastAnswered)) >= contactTimeout; {
+	case k.unfounded(), alone && k.empty():
 		return []string{pb.WaitNotFounded}
-	case now.Sub(max(k.awake, k.lastAnswered)) >= contactTimeout:
+	case alone:
 		return k.waitsAlone(now)
 	case k.lastAnswered.Sub(k.answeredSince) >= contactTimeout:
 		return k.waitsInContact(now)
