@@ -36,6 +36,16 @@ var operatorMutants = []mutant{
 		[]edit{{"region/lease/initialize.go", "refusal != nil || !k.empty()", "true"}},
 		catcher{"test/stories/olddisks", "TestNoWordLetsAnEmptyRegionServeInACut"},
 	},
+	{
+		"operator: let a word for some histories spare every group's voter",
+		[]edit{{"frontdoor/router/words.go", "VouchDisks(word.Covers)", "VouchDisks(new(pb.VouchRequest).Covers)"}},
+		catcher{"test/stories/olddisks", "TestAWordForDisksHoldsOnlyForItsHistories"},
+	},
+	{
+		"operator: let the standing word hide a loss",
+		[]edit{{"shard/takeover.go", "r.Lossy && !r.Unlisted", "r.Lossy && !r.Presumed"}},
+		catcher{"test/stories/olddisks", "TestAFalseStandingWordUndoesNothingThatBothRegionsHad"},
+	},
 }
 
 func init() { mutants = append(mutants, operatorMutants...) }

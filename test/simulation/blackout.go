@@ -17,6 +17,7 @@ func (s setting) drawVouchAfter(plan *rand.Rand) time.Duration {
 	if slices.ContainsFunc(s.kinds, func(kind faultKind) bool { return kind.name == "lose_disk" }) {
 		return 0
 	}
+	// A whole region's old disks make the word false too. But they lose writes anyway, which must be reported.
 	return pick(plan, 0, 0, time.Second, 10*time.Second)
 }
 

@@ -67,9 +67,6 @@ func (f *fault) loseRegionDisks() {
 func (f *fault) swapRegionDisks(empty bool) {
 	f.note(f.kind, f.region.Name(), "empty", empty)
 	f.noteDisksLost(!empty)
-	if !empty {
-		f.vouchAfter = 0 // whoever restores disks takes back the standing word that none ever is
-	}
 	f.down(f.nodes[f.region]...)
 	f.swapDisksSparingRecords(empty)
 }

@@ -41,7 +41,7 @@ func (rc *recovery) restart(c *change, r replica.Restart) {
 		}
 	}
 	c.restated = true
-	if r.Lossy && (!r.Presumed || r.Partial) {
+	if r.Lossy && !r.Unlisted {
 		rc.losses.noteRestartLoss(c, r.Nonce)
 	}
 	if r.Lossy {

@@ -114,7 +114,8 @@ func (s Statuses) histories() map[group]string {
 			}
 		}
 		for _, wait := range status.GetWaits() {
-			if wait.History != "" && (wait.Shard != nil || !s.lists(region, pb.WaitVotersMissing)) {
+			mayBegin := wait.Code == pb.WaitVotersMissing || wait.Shard == nil && s.lists(region, pb.WaitVotersMissing)
+			if wait.History != "" && !mayBegin {
 				histories[group{region, wait.GetShard(), wait.Shard == nil}] = wait.History
 			}
 		}

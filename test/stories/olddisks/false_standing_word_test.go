@@ -38,8 +38,6 @@ func restoreDespiteTheStandingWord(c *Cluster, westCanTell bool) {
 	for _, region := range []pb.Region{East, West} {
 		c.Must(region, Get("acme", "shared", shared.Token))
 		c.Expect(pb.Code_CODE_LOST, region, Get("acme", "lost", lost.Token))
-		if westCanTell {
-			Equal(c, "that a loss is listed", len(c.Losses(region)) > 0, true)
-		}
+		Equal(c, "that a loss is listed", len(c.Losses(region)) > 0, true)
 	}
 }

@@ -15,11 +15,14 @@ func TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad(t *testing.T) {
 	for _, tenant := range []string{"acme", "bolt"} { // East's and West's
 		for _, disks := range []string{"old", "empty"} {
 			t.Run(tenant+" on "+disks+" disks", func(t *testing.T) {
-				c := TwoSitesWithATenantEach(t)
+				c := NewCluster(t, TwoSites)
+				c.Attend()
+				old := c.Disks(East) // They have the cluster, but no tenant.
+				c.Create("acme", East)
+				c.Create("bolt", West)
 				c.Converge()
-				old := c.Disks(East)
-				if disks == "empty" {
-					old = nil
+				if disks == "old" {
+					old = c.Disks(East)
 				}
 				write := Put(tenant, "both", "1", "")
 				write.GetCommit().Both = true

@@ -242,7 +242,11 @@ func TestAStandingWordCoversAShardsPowerLoss(t *testing.T) {
 			c.Converge()
 			losePower(c)
 			c.EpochOfAWrite(East, c.TenantName)
-			Equal(c.Cluster, "the possible losses", len(c.Losses(East)), 0)
+			Equal(c.Cluster, "that a possible loss is listed", len(c.Losses(East)) > 0, true)
+			if name == "in both regions" { // Neither can tell for how long East had written since these disks.
+				c.Expect(pb.Code_CODE_UNAVAILABLE, East, write)
+				return
+			}
 			Equal(c.Cluster, "the answer to a repeat", c.Must(East, write).GetCommit().Token, first.Token)
 		})
 	}

@@ -44,10 +44,11 @@ func TestASurvivorThatAbandonedItsLogKeepsItsWrites(t *testing.T) {
 	}
 }
 
-// takeOverFromEmptyDisks kills the other region, wipes this one, and has an operator put it in charge.
-func takeOverFromEmptyDisks(c *Cluster, wiped pb.Region) {
+// takeOverFromEmptyDisks kills the other region, starts this one on disks from before any tenant, and has an operator
+// put it in charge. No word would be taken for disks that have no cluster at all.
+func takeOverFromEmptyDisks(c *Cluster, wiped pb.Region, empty []*memfs.FS) {
 	c.Kill(wiped.Other())
-	c.RestartWith(wiped, nil)
+	c.RestartWith(wiped, empty)
 	c.Run(10 * time.Second)
 	c.Must(wiped, Vouch("region"))
 	c.Must(wiped, ConfirmDown(wiped.Other()))
@@ -57,6 +58,7 @@ func takeOverFromEmptyDisks(c *Cluster, wiped pb.Region) {
 // West has its own log whole. It lacks entries only of East's, whose records came to it in a snapshot.
 func TestEmptyDisksDoNotReplaceTheOnlyCopyOfTheirOwnWrites(t *testing.T) {
 	c := NewCluster(t, func(config *core.Config) { config.LogBudgetBytes = 1000 })
+	empty := c.Disks(East)
 	c.Create("acme", West)
 	c.Kill(West)
 	c.AwaitOwner("acme", East)
@@ -66,7 +68,7 @@ func TestEmptyDisksDoNotReplaceTheOnlyCopyOfTheirOwnWrites(t *testing.T) {
 		c.Run(time.Second)
 	}
 	c.BringBack(West)
-	takeOverFromEmptyDisks(c, East)
+	takeOverFromEmptyDisks(c, East, empty)
 	c.StartRegion(West)
 	c.Converge()
 	for _, region := range []pb.Region{East, West} {
@@ -79,11 +81,11 @@ func TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy(t *testing.T) {
 	for _, wiped := range []pb.Region{East, West} {
 		t.Run(wiped.Name(), func(t *testing.T) {
 			c := NewCluster(t, ManualFailover, func(config *core.Config) { config.LogRetention = 2 * time.Second })
-			whole := wiped.Other()
+			whole, empty := wiped.Other(), c.Disks(wiped)
 			c.Create("acme", whole)
 			kept := c.Must(whole, Put("acme", "a", "1", "")).GetCommit().Token
 			c.Run(10 * time.Second) // the write leaves the logs
-			takeOverFromEmptyDisks(c, wiped)
+			takeOverFromEmptyDisks(c, wiped, empty)
 
 			c.StartRegion(whole)
 			c.Converge()
@@ -98,6 +100,7 @@ func TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy(t *testing.T) {
 // West has forgotten its first takeover, so its second has the same term. East hears of it before it is heard itself.
 func TestEmptyDisksThatRepeatATermDoNotReplaceTheOnlyCopy(t *testing.T) {
 	c := NewCluster(t, TwoSites, func(config *core.Config) { config.LogRetention = 2 * time.Second })
+	empty := c.Disks(West)
 	c.Create("acme", East)
 	kept := c.Must(East, Put("acme", "a", "1", "")).GetCommit().Token
 	c.Run(time.Second)
@@ -108,7 +111,7 @@ func TestEmptyDisksThatRepeatATermDoNotReplaceTheOnlyCopy(t *testing.T) {
 	c.Converge()
 	c.Run(10 * time.Second) // the write leaves the logs
 
-	takeOverFromEmptyDisks(c, West)
+	takeOverFromEmptyDisks(c, West, empty)
 
 	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirrorBeat })
 	c.StartRegion(East)

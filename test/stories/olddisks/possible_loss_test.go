@@ -206,9 +206,9 @@ func TestALossStaysListedHoweverManyPowerLossesFollow(t *testing.T) {
 	// cannot yet see that entry applied, and proposes another. Each restart is listed once.
 	const harmless = 20
 	var restarts [2]map[uint64]bool // of each shard, since the last power loss
-	c.Sent = func(from machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+	c.Sent = func(from machine.Sender, _ machine.Peer, _ machine.Topic, _ []byte) {
 		for _, n := range c.Nodes[East] {
-			if n.Peer != from.Peer || topic != machine.TopicMirrorBeat {
+			if n.Peer != from.Peer {
 				continue
 			}
 			for s := range n.Core.Replicas {

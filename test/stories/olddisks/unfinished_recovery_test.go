@@ -47,6 +47,7 @@ func TestAnAbandonedLogDoesNotGiveWayToARecoveryThatOnlyRaisedEpochs(t *testing.
 // East has trimmed its logs and given up its records for a re-seed. West then loses its disks, and takes over again.
 func TestAReseedListsTheLossesOfBothLogs(t *testing.T) {
 	c := NewCluster(t, smallBudget, func(config *core.Config) { config.Shards = 1 })
+	empty := c.Disks(West)
 	c.Create("acme", East)
 	c.Run(30 * time.Second)
 	c.Kill(East)
@@ -59,7 +60,7 @@ func TestAReseedListsTheLossesOfBothLogs(t *testing.T) {
 		}
 		Equal(c, "that the re-seed is overdue", c.Now() > 5*time.Minute, false)
 	}
-	takeOverFromEmptyDisks(c, West)
+	takeOverFromEmptyDisks(c, West, empty)
 	c.Insist(West, Creation("shop", West), "")
 
 	c.Attend()

@@ -59,15 +59,21 @@ type survey struct {
 
 // askAll puts a question to every node, or to those that are not known to be down.
 func (v *surveys) askAll(q *routerpb.Question, evenDown bool, done func([]*routerpb.Answer)) {
-	peers := []machine.Peer{v.m.Self().Peer}
+	_, peers := v.nodes(evenDown)
+	v.askEach(peers, q, done)
+}
+
+func (v *surveys) nodes(evenDown bool) (names []string, peers []machine.Peer) {
+	names, peers = []string{v.m.Self().Name}, []machine.Peer{v.m.Self().Peer}
 	if topology := v.directory.Near(); topology != nil {
 		for _, m := range topology.Members {
 			if m.Name != v.m.Self().Name && (evenDown || v.mayAnswer(m)) {
+				names = append(names, m.Name)
 				peers = append(peers, m.Peer)
 			}
 		}
 	}
-	v.askEach(peers, q, done)
+	return names, peers
 }
 
 // mayAnswer reports whether a node is worth asking. A directory with no majority cannot note that one is back, but its heartbeats show it.

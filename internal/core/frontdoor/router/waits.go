@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -23,12 +24,20 @@ func (v *surveys) waits() []*pb.Wait {
 				"Mend the link", here, other),
 		})
 	}
-	for _, node := range slices.Concat(v.host.Awaited(), v.directory.Awaited()) {
-		waits = append(waits, &pb.Wait{
-			Code: pb.WaitVotersMissing,
+	awaited := v.host.Awaited()
+	for _, node := range v.directory.Awaited() {
+		awaited = append(awaited, replica.AwaitedVoter{Node: node, Group: replica.DirectoryGroup, History: v.lease.History()})
+	}
+	for _, voter := range awaited {
+		wait := &pb.Wait{
+			Code: pb.WaitVotersMissing, History: pb.HistoryName(voter.History),
 			Detail: fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. "+
-				"Start it, on an empty disk if its own is gone", node),
-		})
+				"Start it, on an empty disk if its own is gone", voter.Node),
+		}
+		if voter.Group != replica.DirectoryGroup {
+			wait.Shard = new(uint32(voter.Group))
+		}
+		waits = append(waits, wait)
 	}
 	return append(waits, v.mirror.Waits()...)
 }

@@ -19,17 +19,32 @@ func (g *gatherer) vouch(actor string, request *pb.Request, reply func(*pb.Respo
 	}
 }
 
-func (g *gatherer) tellEveryNode(actor string, word *pb.VouchRequest, then func()) {
+// tellEveryNode gives a refusal if a node that is up has missed the word, or if the word holds for nothing.
+func (g *gatherer) tellEveryNode(actor string, word *pb.VouchRequest, then func(refusal *pb.Error)) {
 	q := &routerpb.Question{Actor: actor, Body: &routerpb.Question_Word{Word: word}}
-	g.surveys.askAll(q, true, func([]*routerpb.Answer) { then() })
+	names, peers := g.surveys.nodes(true)
+	g.surveys.askEach(peers, q, func(answers []*routerpb.Answer) {
+		refusal := pb.Errorf(pb.Code_CODE_CONFLICT, "the word names no present history; look at the status again")
+		for i, a := range answers {
+			if a.GetLate() || a == nil && g.surveys.host.Up(names[i]) {
+				then(pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "%s did not hear the word in time; give it again", names[i]))
+				return
+			}
+			if a != nil && !a.Declined {
+				refusal = nil
+			}
+		}
+		then(refusal)
+	})
 }
 
-// vouchRegion tells the directory and, once that has taken the word, every node.
+// vouchRegion tells the directory and, once that has taken the word, every node. One that misses it is still
+// covered: see lease/vouch.go.
 func (g *gatherer) vouchRegion(actor string, request *pb.Request, reply func(*pb.Response)) {
 	g.hurry(actor)
 	g.jobs.askGroup(directoryGroup, actor, request, func(response *pb.Response) {
 		if response.GetError() == nil {
-			g.tellEveryNode(actor, request.GetVouch().CloneVT(), func() {})
+			g.tellEveryNode(actor, request.GetVouch().CloneVT(), func(*pb.Error) {})
 		}
 		reply(response)
 	})
@@ -38,22 +53,33 @@ func (g *gatherer) vouchRegion(actor string, request *pb.Request, reply func(*pb
 // vouchDisks tells every node, since the directory may be among the groups that wait. It is recorded
 // once the directory can record again, and in each node's log regardless.
 func (g *gatherer) vouchDisks(actor string, request *pb.Request, reply func(*pb.Response)) {
-	g.tellEveryNode(actor, request.GetVouch(), func() {
-		g.jobs.askGroup(directoryGroup, actor, withoutExpiry(request), func(*pb.Response) { reply(done()) })
+	g.tellEveryNode(actor, request.GetVouch(), func(refusal *pb.Error) {
+		if refusal != nil && !refusal.OutcomeUnknown {
+			reply(refusal.Response())
+			return
+		}
+		g.jobs.askGroup(directoryGroup, actor, withoutExpiry(request), func(*pb.Response) { reply(doneUnless(refusal)) })
 	})
 }
 
 // vouchShards tells every node, and then the directory, which may be waiting for the same word.
 func (g *gatherer) vouchShards(actor string, request *pb.Request, reply func(*pb.Response)) {
-	g.tellEveryNode(actor, request.GetVouch(), func() {
+	g.tellEveryNode(actor, request.GetVouch(), func(refusal *pb.Error) {
 		g.jobs.askGroup(directoryGroup, actor, request, func(response *pb.Response) {
 			if response.GetError() != nil {
-				response = response.CloneVT()
-				response.GetError().OutcomeUnknown = true // the shards have heard it
+				refusal = response.GetError().CloneVT()
+				refusal.OutcomeUnknown = true // the shards have heard it
 			}
-			reply(response)
+			reply(doneUnless(refusal))
 		})
 	})
+}
+
+func doneUnless(refusal *pb.Error) *pb.Response {
+	if refusal != nil {
+		return refusal.Response()
+	}
+	return done()
 }
 
 func (r *Router) hearWord(q *routerpb.Question, answer func(*routerpb.Answer)) {
@@ -61,10 +87,11 @@ func (r *Router) hearWord(q *routerpb.Question, answer func(*routerpb.Answer)) {
 		return
 	}
 	word := q.GetWord().CloneVT()
+	taken := r.Mirror.Concerns(word)
 	switch word.For {
 	case "disks":
 		r.m.Log().Warn("an operator vouched for this region's disks", "actor", q.Actor)
-		r.host.VouchDisks()
+		taken = r.host.VouchDisks(word.Covers)
 		r.Mirror.VouchDisks(word)
 	case "damage":
 		r.m.Log().Warn("an operator vouched that this region's damage will last", "actor", q.Actor)
@@ -73,5 +100,5 @@ func (r *Router) hearWord(q *routerpb.Question, answer func(*routerpb.Answer)) {
 		r.m.Log().Warn("an operator vouched", "for", word.For, "actor", q.Actor)
 	}
 	r.Mirror.Hear(word)
-	answer(&routerpb.Answer{})
+	answer(&routerpb.Answer{Declined: !taken})
 }

@@ -76,7 +76,7 @@ func (vf *verifier) shouldLinger() bool {
 		return false
 	}
 	h := vf.host
-	return !vf.compared && vf.log.last().index != 0 && !h.Vouched() && h.now >= h.hurriedUntil && h.config.Isolated != nil && h.config.Isolated()
+	return !vf.compared && vf.log.last().index != 0 && !vf.Vouched() && h.now >= h.hurriedUntil && h.config.Isolated != nil && h.config.Isolated()
 }
 
 // Hurry says that an operator has told the region to go on alone, so that its replicas must not linger. It vouches for no disk.
@@ -163,7 +163,7 @@ func (vf *verifier) quorumOf(nodes []string) (present []string, enough bool) {
 	for _, node := range nodes {
 		if node == vf.host.name || vf.answer(node) != nil {
 			present = append(present, node)
-		} else if vf.host.Up(node) || !vf.vouched && !vf.host.Vouched() && !vf.canSpare(node, nodes) {
+		} else if vf.host.Up(node) || !vf.vouched && !vf.Vouched() && !vf.canSpare(node, nodes) {
 			enough = false
 		}
 	}
@@ -181,7 +181,7 @@ func (vf *verifier) waitsInVain(voters []string) bool {
 			return false
 		}
 		unformed := vf.bestLog.index == foundingIndex && vf.placement != nil
-		return vf.host.Vouched() || vf.canSpare(node, voters) || unformed && !slices.Contains(vf.placement, node)
+		return vf.Vouched() || vf.canSpare(node, voters) || unformed && !slices.Contains(vf.placement, node)
 	})
 }
 
@@ -202,13 +202,22 @@ func (l *raftLog) noteForgotten() {
 	l.saveHead()
 }
 
-// Awaited names the silent nodes that this node's replicas cannot go on without.
-func (h *Host) Awaited() (nodes []string) {
+// AwaitedVoter is a silent node that one of this node's replicas cannot go on without.
+type AwaitedVoter struct {
+	Node    string
+	Group   GroupID
+	History uint64
+}
+
+// Awaited lists them all.
+func (h *Host) Awaited() (awaited []AwaitedVoter) {
 	for _, g := range h.sorted {
 		if g.verifier.sound || g.verifier.outsider || g.leader != nil || h.now-g.verifier.suspectSince < 2*latecomersWait {
 			continue
 		}
-		nodes = union(nodes, slices.DeleteFunc(slices.Clone(g.verifier.picture().voters), h.Up))
+		for _, node := range slices.DeleteFunc(slices.Clone(g.verifier.picture().voters), h.Up) {
+			awaited = append(awaited, AwaitedVoter{node, g.id, g.historian.newestRestartID()})
+		}
 	}
-	return nodes
+	return awaited
 }

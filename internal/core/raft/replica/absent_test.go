@@ -459,7 +459,7 @@ func TestARivalHistoryThatAVouchLeftOutIsReported(t *testing.T) {
 	c.wipe(b)
 	c.mayForget = true
 	c.start(b, third)
-	b.host.VouchDisks()
+	b.host.VouchDisks(everyHistory)
 	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil })
 	c.start(a)
 	c.settle()

@@ -41,15 +41,12 @@ type suspectedLoss struct {
 	lossy bool
 	// presumed is as in a Restart.
 	presumed bool
-	// partial is as in a Restart.
-	partial bool
 }
 
 // join returns a suspicion that covers both.
 func (a suspectedLoss) join(b suspectedLoss) suspectedLoss {
 	both := suspectedLoss{term: max(a.term, b.term), whole: a.whole || b.whole, lossy: a.lossy || b.lossy}
 	both.presumed = both.lossy && a.presumed == a.lossy && b.presumed == b.lossy
-	both.partial = a.partial || b.partial
 	return both
 }
 
@@ -59,6 +56,8 @@ type verifier struct {
 
 	comparison
 	intact bool // the watermark proved, as it opened, that it had forgotten nothing
+	// vouchedUntil is when the last word for the disks that named its history ends.
+	vouchedUntil ticks
 	// forkedSince is what the replica's reports say of its fork, if it has moved away. See rival.go.
 	forkedSince *uint64
 }
@@ -171,7 +170,6 @@ func (vf *verifier) conclude(p picture, others []string) {
 		}
 		vf.suspectedLoss, vf.suspectedRestartID = suspectedLoss{term: term, whole: sound == 0, lossy: lossy}, p.restartID
 		vf.suspectedLoss.presumed = lossy && vf.presumedWhole(p.voters)
-		vf.suspectedLoss.partial = len(vf.unheard) > 0
 		vf.owe(vf.suspectedLoss)
 	}
 	vf.logger().Debug("compared logs", "term", term, "best", bestLog.index, "last", vf.log.last().index, "suspects_loss", suspectsLoss)

@@ -121,7 +121,7 @@ func TestVouchingGoesOnWithoutTheThird(t *testing.T) {
 	c, before := strandWrite(t)
 	c.forget(0, before)
 	c.node("b").owed[0] = before
-	c.node("b").host.VouchDisks()
+	c.node("b").host.VouchDisks(everyHistory)
 	c.write(5)
 	c.wantRestarts(true, true)
 
@@ -139,7 +139,7 @@ func TestVouchingGoesOnWithoutAVoterThatReportedAndDied(t *testing.T) {
 	c.wantWaiting(b)
 	c.forget(0, before)
 	b.owed[0] = before
-	b.host.VouchDisks()
+	b.host.VouchDisks(everyHistory)
 	c.write(5)
 }
 
@@ -159,7 +159,7 @@ func TestVouchingKeepsAVoterThatJoinedWhileTheReplicaWasAway(t *testing.T) {
 	c.placements[0] = []string{"a", "b", "c"}
 	c.start(b)
 	c.Run(2 * time.Second)
-	b.host.VouchDisks()
+	b.host.VouchDisks(everyHistory)
 	c.write(1)
 	c.place(0, "b", "c", "d")
 	c.settle()

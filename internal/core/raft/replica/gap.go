@@ -92,7 +92,7 @@ func (lm *logMender) fillGap() {
 		})
 	case len(others) == 0 && len(s.lacking) > 0 && s.rivals == len(s.lacking):
 		lm.dropFragments(lm.log.fragments...)
-	case len(others) == 0 && (len(s.lacking) > 0 || lm.placement != nil) || h.Vouched() || lm.verifier.unplaced() ||
+	case len(others) == 0 && (len(s.lacking) > 0 || lm.placement != nil) || lm.Vouched() || lm.verifier.unplaced() ||
 		lm.mayDropTorn(f):
 		lm.dropFragments(f)
 	}

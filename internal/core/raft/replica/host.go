@@ -124,7 +124,7 @@ type Host struct {
 	leftAt map[GroupID]uint32
 
 	now          ticks
-	vouchedUntil ticks
+	disksWord    disksWord
 	hurriedUntil ticks
 	sending      []*outgoing
 	receiving    int // snapshots

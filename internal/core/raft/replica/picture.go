@@ -53,7 +53,7 @@ func (vf *verifier) picture() picture {
 // Ordinarily it hears of them from the voters that it knows. But on an operator's word it may go on
 // without those, and would then erase the only replica that has what was committed since.
 func (vf *verifier) newcomers() (nodes []string) {
-	if !vf.vouched && !vf.host.Vouched() {
+	if !vf.vouched && !vf.Vouched() {
 		return nil
 	}
 	own := vf.report()

@@ -125,7 +125,7 @@ func (pl *pipeline) proposeRestart() {
 	// then come back empty. The group goes on from c, and has forgotten as much as if all three were on old disks.
 	owed := pl.verifier.owed
 	flags := flagIf(owed.whole || owed.lossy, flagWhole) | flagIf(owed.lossy, flagLossy) | flagWide
-	flags |= flagIf(owed.presumed, flagPresumed) | flagIf(owed.partial, flagPartialRestart)
+	flags |= flagIf(owed.presumed, flagPresumed) | flagListed
 	data := []byte{kindRestart, byte(flags)}
 	pl.lead.restarted = pl.node.Propose(binary.BigEndian.AppendUint64(data, pl.host.m.Random()|1)) == nil
 	pl.lead.branched = pl.lead.branched || pl.lead.restarted
@@ -156,7 +156,7 @@ func restartIn(e *raftpb.Entry) *Restart {
 		Whole:    data[1]&flagWhole != 0,
 		Lossy:    data[1]&flagLossy != 0,
 		Presumed: data[1]&flagPresumed != 0,
-		Partial:  data[1]&flagPartialRestart != 0,
+		Unlisted: data[1]&(flagPresumed|flagListed) == flagPresumed,
 		Narrow:   data[1]&flagWide == 0,
 	}
 }

@@ -13,16 +13,42 @@ const vouchLasts = 30 * second
 
 // VouchDisks is an operator's word that the voters that are down will not be back. Replicas that wait
 // for them go on with a majority, and whatever only the absent voters held is lost.
-func (h *Host) VouchDisks() {
-	h.vouchedUntil = h.now + vouchLasts
+// It holds for the groups whose histories it covers, and reports whether this node has one, or has no group at all.
+func (h *Host) VouchDisks(covers func(history uint64) bool) (taken bool) {
+	h.disksWord = disksWord{covers, h.now + vouchLasts}
 	for _, g := range h.sorted {
 		g.verifier.nextPoll = 0
+		if history := g.historian.newestRestartID(); history != 0 && covers(history) {
+			g.verifier.vouchedUntil = h.disksWord.until // It also holds for the history that it brings about.
+		}
+		taken = taken || g.Vouched()
 	}
+	return taken || len(h.sorted) == 0
 }
 
-// Vouched reports whether that word still holds. The directory asks too, since a replica that it places
-// on the strength of the word can go on only on the same word.
-func (h *Host) Vouched() bool { return h.now < h.vouchedUntil }
+// disksWord is the last such word.
+type disksWord struct {
+	covers func(history uint64) bool
+	until  ticks
+}
+
+// Vouched reports whether that word still holds for the group. The directory asks too, since a replica that it places
+// on the strength of the word can go on only on the same word. A replica with no history goes by those of the others.
+func (g *Group) Vouched() bool {
+	word := g.host.disksWord
+	if g.host.now >= word.until {
+		return false
+	}
+	if g.host.now < g.verifier.vouchedUntil {
+		return true
+	}
+	for _, r := range g.verifier.reports {
+		if !word.covers(wal.LastRestartID(slices.Concat(r.GetLineage(), r.GetPendingLineage()))) {
+			return false
+		}
+	}
+	return word.covers(g.historian.newestRestartID())
+}
 
 // beginRecoveryGeneration goes on without some voters. Should one return after all, its log may hold committed
 // entries that ours contradict, which Raft cannot mend. So replicas of different recovery generations exchange no Raft
@@ -124,7 +150,7 @@ func (hs *historian) remainingHeirs() (heirs []*replicapb.Report, heardAll bool)
 		switch r := hs.verifier.reports[node]; {
 		case hs.host.Up(node) && r.GetEcho() == hs.verifier.nonce:
 			heirs = append(heirs, r)
-		case hs.host.Up(node) || !hs.host.Vouched():
+		case hs.host.Up(node) || !hs.Vouched():
 			return nil, false
 		}
 	}

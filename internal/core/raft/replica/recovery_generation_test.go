@@ -28,7 +28,7 @@ func vouchWithOneReplica(t *testing.T) (c *cluster, a, b, third *node) {
 
 func (c *cluster) vouch(nodes ...*node) {
 	for _, n := range nodes {
-		n.host.VouchDisks()
+		n.host.VouchDisks(everyHistory)
 	}
 }
 
@@ -182,3 +182,5 @@ func TestAnHeirForgetsTheFloorThatALeftOutReplicaSet(t *testing.T) {
 	c.write(1)
 	c.settle()
 }
+
+func everyHistory(uint64) bool { return true }

@@ -92,8 +92,8 @@ type Restart struct {
 	Lossy bool
 	// Presumed says that it is Lossy, but that nothing was lost if the standing word is true (Config.VouchAfter).
 	Presumed bool
-	// Partial says that the group went on without hearing from some voter.
-	Partial bool
+	// Unlisted says that release 0.2.0 proposed it, and listed no loss for it on the strength of that word.
+	Unlisted bool
 	// Narrow says that release 0.1.0 proposed it. See restartID.
 	Narrow bool
 }

@@ -34,10 +34,9 @@ const (
 	flagWantsSnapshot
 	flagPresumed
 	flagWide // of a Restart: its whole nonce is its restart ID
-	flagPartial
 
-	// flagPartialRestart is flagPartial in a Restart, whose flags are one byte.
-	flagPartialRestart = flagReport
+	// flagListed says that a Restart lists its loss, if it is Lossy. Only envelopes use that bit otherwise.
+	flagListed = flagReport
 	// flagAnchored says that an envelope has an anchor. Only Restarts use that bit otherwise.
 	flagAnchored = flagWide
 )
@@ -60,7 +59,7 @@ func appendEnvelope(b []byte, e envelope) []byte {
 	m := e.message
 	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.suspectedLoss.whole, flagWhole) | flagIf(e.suspectedLoss.lossy, flagLossy)
 	flags |= flagIf(e.wantsSnapshot, flagWantsSnapshot) | flagIf(e.suspectedLoss.presumed, flagPresumed)
-	flags |= flagIf(e.suspectedLoss.partial, flagPartial) | flagIf(e.anchor.index != 0, flagAnchored)
+	flags |= flagIf(e.anchor.index != 0, flagAnchored)
 	b = codec.AppendNumbers(b, uint64(e.group), flags, e.recoveryGeneration, e.restartID, e.suspectedLoss.term, uint64(m.GetType()),
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), uint64(len(m.Entries)))
 	b = codec.AppendBytes(b, m.Context)
@@ -86,7 +85,6 @@ func decodeEnvelope(d *codec.Decoder, m *raftpb.Message) envelope {
 	e.wantsSnapshot = flags&flagWantsSnapshot != 0
 	e.suspectedLoss = suspectedLoss{term: d.Number(), whole: flags&flagWhole != 0, lossy: flags&flagLossy != 0}
 	e.suspectedLoss.presumed = flags&flagPresumed != 0
-	e.suspectedLoss.partial = flags&flagPartial != 0
 
 	// Raft keeps no message that travels, but its answers may point to these.
 	v := &struct {

@@ -12,7 +12,7 @@ import (
 
 func FuzzEnvelope(f *testing.F) {
 	f.Add(appendEnvelope(nil, envelope{group: 7, report: &replicapb.Report{Nonce: 1, Placement: []string{"a"}}}))
-	f.Add(appendEnvelope(nil, envelope{group: 7, recoveryGeneration: 1, suspectedLoss: suspectedLoss{3, true, true, true, true}, message: &raftpb.Message{
+	f.Add(appendEnvelope(nil, envelope{group: 7, recoveryGeneration: 1, suspectedLoss: suspectedLoss{3, true, true, true}, message: &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), Term: new(uint64(3)), Entries: []*raftpb.Entry{membershipEntry(position{1, foundingIndex}, []string{"a"}), {Data: []byte{1, 1, 'x'}}},
 	}}))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -162,7 +162,7 @@ func (s *Service) Awaited() []string {
 // vouchedFor reports whether a group may go on with those of its voters that are here, replicas or not,
 // on an operator's word that the silent nodes will not be back.
 func (st *controller) vouchedFor(voters []string) bool {
-	return st.host.Vouched() && 2*len(without(voters, st.unreported())) > len(voters)
+	return st.state.group.Vouched() && 2*len(without(voters, st.unreported())) > len(voters)
 }
 
 // confirmGroups makes sure of each group whose whereabouts have become clear.

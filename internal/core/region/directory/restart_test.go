@@ -251,7 +251,7 @@ func TestAShardsLastReplicaIsPlacedOnlyOnAnOperatorsWord(t *testing.T) {
 		t.Fatalf("a lone replica was given the companions %v", replicas)
 	}
 	for _, n := range r.running() {
-		n.host.VouchDisks()
+		n.host.VouchDisks(everyHistory)
 	}
 	r.await(10*time.Second, "the last replicas go on", func() error {
 		unled := slices.ContainsFunc(last.host.Replicas(), func(c replica.ReplicaReport) bool { return c.Status.Leader == "" })
@@ -283,7 +283,7 @@ func TestANodeThatAControllerLeftWithoutAReplicaMakesOne(t *testing.T) {
 	r.kill(controller)
 	r.world.Run(10 * time.Second)
 	for _, n := range r.running() {
-		n.host.VouchDisks()
+		n.host.VouchDisks(everyHistory)
 	}
 	r.leader()
 }
@@ -423,3 +423,5 @@ func TestANodeDoesNotLeaveADirectoryThatAnswers(t *testing.T) {
 		t.Error("there is no alarm")
 	}
 }
+
+func everyHistory(uint64) bool { return true }

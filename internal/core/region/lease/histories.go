@@ -60,7 +60,7 @@ func judge(page *leasepb.Histories, claim *leasepb.Claim, directory uint64, page
 	}
 }
 
-// judgePresumed rules on a new history that will list no loss, and may go on unconfirmed, since its disks are never
+// judgePresumed rules on a new history that may go on unconfirmed, since its disks are never
 // restored. The machines of a retired history have such disks too.
 func judgePresumed(page *leasepb.Histories, claim *leasepb.Claim, pageIsCurrent bool) ruling {
 	switch {

@@ -46,7 +46,9 @@ func (k *keeper) refusesUnfounded() *pb.Error {
 }
 
 // empty reports whether the region has nothing from before its directory, which has never been confirmed.
-func (k *keeper) empty() bool { return k.leaseRecord.GetIncarnation() == 0 && !k.refounded && !k.initialized() }
+func (k *keeper) empty() bool {
+	return k.leaseRecord.GetIncarnation() == 0 && !k.refounded && !k.initialized()
+}
 
 // refusesAlone returns why no word can let the region go on without the other, or nil.
 func (k *keeper) refusesAlone() *pb.Error {

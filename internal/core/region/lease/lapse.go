@@ -37,9 +37,8 @@ func (k *keeper) noteLapse(now machine.Instant, date time.Time, a *amendment) {
 	c.Lapse = nil
 }
 
-// hasLapsed is false under the standing word, by which there are no copies of these disks.
 func (k *keeper) hasLapsed(now machine.Instant) bool {
-	return k.retired || now >= k.share.expires && !k.presumedWhole && !k.unfounded() && !k.isNew()
+	return k.retired || now >= k.share.expires && !k.unfounded() && !k.isNew()
 }
 
 func (k *keeper) remoteForgotBy(next *leasepb.LeaseRecord) bool {

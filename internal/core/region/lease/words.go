@@ -93,7 +93,7 @@ func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
 		s.view.share.pace.see(generation.OfDate(r.GetUnixMs()), s.m.Now())
 	}
 	if !word.HoldsFor(l.keeper.incarnation) {
-		done(l.keeper.refuseWordForOthers(word))
+		done(l.keeper.refuseWordForOthers(r.GetFor()))
 		return
 	}
 	l.keeper.hear(s.m.Now(), word)
@@ -109,9 +109,9 @@ func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
 	}
 }
 
-// refuseWordForOthers answers a word that does not name this history. A recovery may be for shards alone.
-func (k *keeper) refuseWordForOthers(w OperatorWord) *pb.Error {
-	if w.Recovery {
+// refuseWordForOthers answers a word that does not name this history. Most kinds may be for shards alone.
+func (k *keeper) refuseWordForOthers(kind string) *pb.Error {
+	if kind != "region" && kind != "replaced" {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_CONFLICT, "the word does not name the present history of %s's directory, "+

@@ -32,6 +32,16 @@ type heardWord struct {
 	at      machine.Instant
 }
 
+// Concerns reports whether a word holds for the directory, or for any of this node's shards.
+func (mr *Mirror) Concerns(request *pb.VouchRequest) bool {
+	for _, k := range mr.replicas {
+		if request.Covers(k.shard.History()) {
+			return true
+		}
+	}
+	return len(request.Histories) == 0 || slices.Contains(request.Histories, pb.HistoryName(mr.lease.History()))
+}
+
 // Hear takes an operator's word. Every node of the region is told of each, but for "replaced".
 func (mr *Mirror) Hear(request *pb.VouchRequest) {
 	for _, id := range slices.Sorted(maps.Keys(mr.replicas)) {
