@@ -46,6 +46,11 @@ var operatorMutants = []mutant{
 		[]edit{{"shard/takeover.go", "r.Lossy && !r.Unlisted", "r.Lossy && !r.Presumed"}},
 		catcher{"test/stories/olddisks", "TestAFalseStandingWordUndoesNothingThatBothRegionsHad"},
 	},
+	{
+		"operator: answer from a key that grew old while the region was down",
+		[]edit{{"shard/key_doubts.go", " && window.ToUnixMs-used < LongBehind.Milliseconds()", ""}},
+		catcher{"test/stories/copies", "TestAStopOfTheWholeClusterRefusesOnlyKeysThatGrewOld"},
+	},
 }
 
 func init() { mutants = append(mutants, operatorMutants...) }

@@ -13,7 +13,6 @@ import (
 	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/test/harness"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
@@ -45,9 +44,6 @@ func (e earlier) testWhatItStored(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if e != first && !strings.HasSuffix(name, "rebooted") { // Those give a word, which ends the refusal.
-				knownissue.Expect(t, 796, "a write with this idempotency key is in force, but may be over an hour old")
-			}
 			s := startSite(t, e, old, current, strings.Fields(story.flags))
 			s.fill()
 			story.past(s)
@@ -179,8 +175,8 @@ func (s *site) switchAfter(end func(target string) error) {
 	s.epochsMayRise = s.epochsMayRise || s.doubtsItsStop()
 }
 
-// doubtsItsStop is bug 796: once a release with histories has run, a stop of the whole cluster raises the epochs and
-// lists a possible loss.
+// doubtsItsStop reports whether a stop of the whole cluster raises the epochs and lists a possible loss. It does once a
+// release with histories has run.
 func (s *site) doubtsItsStop() bool { return s.founder != first }
 
 func (s *site) stopAndSwitch() { s.switchAfter(s.Stop) }

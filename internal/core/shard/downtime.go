@@ -20,7 +20,7 @@ func (s *Shard) LossOfDowntime(restart uint64, window *pb.LossWindow) *shardpb.L
 	window.Log = pb.LogName(region, s.ID)
 	EndWindow(window, window.ToUnixMs)
 	loss := &pb.Loss{Id: id, Region: region, Cause: causeRestart, Window: window}
-	return &shardpb.LossRecord{Loss: loss, Serial: nextSerial(listed)}
+	return &shardpb.LossRecord{Loss: loss, Serial: nextSerial(listed), Downtime: true}
 }
 
 // LossOfLapse is LossOfDowntime for a region that had no lease. Its window is left for the leader to end, as a
@@ -33,6 +33,7 @@ func (s *Shard) LossOfLapse(id uint64, window *pb.LossWindow) *shardpb.LossRecor
 		return nil
 	}
 	window.ToUnixMs = 0
+	record.Downtime = false
 	return record
 }
 

@@ -201,7 +201,7 @@ func (c *change) doubtKeysBeforeLoss() {
 // again in a later term.
 func (c *change) lossThatMayHaveUsed(r *keyspace.IdempotencyRecord) *pb.Loss {
 	for _, record := range c.state.Losses {
-		if record.Loss.Cleared && !record.KeysStayDoubted {
+		if record.Loss.Cleared && !record.KeysStayDoubted || wasYoungThroughout(r, record) {
 			continue
 		}
 		if loss := record.Loss; record.KeysDoubtedIn != 0 && r.Origin == loss.Region && r.Offset <= loss.Window.AfterOffset &&
@@ -210,6 +210,14 @@ func (c *change) lossThatMayHaveUsed(r *keyspace.IdempotencyRecord) *pb.Loss {
 		}
 	}
 	return nil
+}
+
+// wasYoungThroughout reports whether a key could not have been used again while the region was down. The calendar is
+// believed here, since it alone has shown that there was such a time. One that has gone back shows nothing.
+func wasYoungThroughout(r *keyspace.IdempotencyRecord, record *shardpb.LossRecord) bool {
+	window, used := record.Loss.Window, int64(r.UnixSeconds)*1000
+	inOrder := window.FromUnixMs != 0 && used <= window.ToUnixMs
+	return record.Downtime && inOrder && window.ToUnixMs-used < LongBehind.Milliseconds()
 }
 
 func errKeyBeforeLoss(loss *pb.Loss) *pb.Error {

@@ -7031,7 +7031,9 @@ type LossRecord struct {
 	// That holds though the loss is cleared. Release 0.1.0 ended the doubt then, and its logs must apply as they did.
 	KeysStayDoubted bool `protobuf:"varint,3,opt,name=keys_stay_doubted,json=keysStayDoubted,proto3" json:"keys_stay_doubted,omitempty"`
 	// The lapse of the lease that this loss stood for as it was cleared, or zero. See downtime.go.
-	CoversLapse   uint64 `protobuf:"varint,4,opt,name=covers_lapse,json=coversLapse,proto3" json:"covers_lapse,omitempty"`
+	CoversLapse uint64 `protobuf:"varint,4,opt,name=covers_lapse,json=coversLapse,proto3" json:"covers_lapse,omitempty"`
+	// The disks were proved current, and the window is only a time in which the region was down.
+	Downtime      bool `protobuf:"varint,5,opt,name=downtime,proto3" json:"downtime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7099,6 +7101,13 @@ func (x *LossRecord) GetCoversLapse() uint64 {
 		return x.CoversLapse
 	}
 	return 0
+}
+
+func (x *LossRecord) GetDowntime() bool {
+	if x != nil {
+		return x.Downtime
+	}
+	return false
 }
 
 type Losses struct {
@@ -8057,14 +8066,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tinbox_end\x18\x03 \x01(\x04R\binboxEnd\x12!\n" +
 	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes\x12\x1c\n" +
 	"\tdelivered\x18\x05 \x01(\x04R\tdelivered\x12:\n" +
-	"\x19logged_before_undelivered\x18\x06 \x01(\x04R\x17loggedBeforeUndelivered\"\xc3\x01\n" +
+	"\x19logged_before_undelivered\x18\x06 \x01(\x04R\x17loggedBeforeUndelivered\"\xdf\x01\n" +
 	"\n" +
 	"LossRecord\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12%\n" +
 	"\x04loss\x18\x02 \x01(\v2\x11.homeport.v1.LossR\x04loss\x12'\n" +
 	"\x0fkeys_doubted_in\x18\xb8\x03 \x01(\x04R\rkeysDoubtedIn\x12*\n" +
 	"\x11keys_stay_doubted\x18\x03 \x01(\bR\x0fkeysStayDoubted\x12!\n" +
-	"\fcovers_lapse\x18\x04 \x01(\x04R\vcoversLapse\">\n" +
+	"\fcovers_lapse\x18\x04 \x01(\x04R\vcoversLapse\x12\x1a\n" +
+	"\bdowntime\x18\x05 \x01(\bR\bdowntime\">\n" +
 	"\x06Losses\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.homeport.shard.LossRecordR\arecords\"5\n" +
 	"\vClearLosses\x12\x10\n" +

@@ -2374,6 +2374,7 @@ func (m *LossRecord) CloneVT() *LossRecord {
 	r.KeysDoubtedIn = m.KeysDoubtedIn
 	r.KeysStayDoubted = m.KeysStayDoubted
 	r.CoversLapse = m.CoversLapse
+	r.Downtime = m.Downtime
 	if rhs := m.Loss; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Loss }); ok {
 			r.Loss = vtpb.CloneVT()
@@ -9355,6 +9356,16 @@ func (m *LossRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Downtime {
+		i--
+		if m.Downtime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.CoversLapse != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoversLapse))
 		i--
@@ -12498,6 +12509,9 @@ func (m *LossRecord) SizeVT() (n int) {
 	}
 	if m.CoversLapse != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoversLapse))
+	}
+	if m.Downtime {
+		n += 2
 	}
 	if m.KeysDoubtedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeysDoubtedIn))
@@ -28443,6 +28457,26 @@ func (m *LossRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Downtime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Downtime = bool(v != 0)
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeysDoubtedIn", wireType)
@@ -44950,6 +44984,26 @@ func (m *LossRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Downtime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Downtime = bool(v != 0)
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeysDoubtedIn", wireType)
