@@ -175,7 +175,7 @@ func TestARecoveryHoldsForNoLaterHistoryOfAShard(t *testing.T) {
 		}
 	}
 	c.Run(15 * time.Second)
-	c.Must(East, seen)
+	c.Expect(pb.Code_CODE_CONFLICT, East, seen)
 	c.Run(15 * time.Second)
 	Equal(c.Cluster, "that East lists the wait", c.WaitsFor(East, pb.WaitBothForgot), true)
 	c.Recover()

@@ -205,27 +205,22 @@ func TestALossStaysListedHoweverManyPowerLossesFollow(t *testing.T) {
 	// A shard restarts twice for one power loss if its first leader loses its term before the Restart is committed: the next
 	// cannot yet see that entry applied, and proposes another. Each restart is listed once.
 	const harmless = 20
-	var restarts [2]map[uint64]bool // of each shard, since the last power loss
-	c.Sent = func(from machine.Sender, _ machine.Peer, _ machine.Topic, _ []byte) {
-		for _, n := range c.Nodes[East] {
-			if n.Peer != from.Peer {
-				continue
-			}
-			for s := range n.Core.Replicas {
-				if a := s.ShardState(); a.Waiting {
-					restarts[s.ID][a.Incarnation] = true
-				}
-			}
+	histories := func() (counts [2]int) {
+		for s := range c.Nodes[East][0].Core.Replicas {
+			counts[s.ID] = len(s.Lineage())
 		}
+		return counts
 	}
 	total := 0
 	for range harmless {
-		restarts = [2]map[uint64]bool{{}, {}}
+		before := histories()
 		c.RestartWith(East, c.Disks(East))
 		c.Converge()
-		for id, seen := range restarts {
-			if total += len(seen); len(seen) < 1 || len(seen) > 2 {
-				t.Errorf("shard %d restarted %d times for one power loss", id, len(seen))
+		for id, count := range histories() {
+			restarts := count - before[id]
+			total += restarts
+			if restarts < 1 || restarts > 2 {
+				t.Errorf("shard %d restarted %d times for one power loss", id, restarts)
 			}
 		}
 	}
