@@ -131,6 +131,23 @@ func (b *tab) see(selector string, texts ...string) {
 	}`, selector, texts)
 }
 
+// seeNo waits until the selector's first element shows none of the texts.
+func (b *tab) seeNo(selector string, texts ...string) {
+	b.t.Helper()
+	b.until(fmt.Sprintf("%s shows none of %q", selector, texts), `(selector, texts) => {
+		const shown = document.querySelector(selector).innerText.replace(/\s+/g, ' ');
+		return texts.some(text => shown.includes(text)) ? shown : '';
+	}`, selector, texts)
+}
+
+func (b *tab) signInAt(url, token string) {
+	b.t.Helper()
+	b.open(url)
+	b.click("form", "An admin’s token")
+	b.press(token + kb.Enter)
+	b.see(".masthead", "You are in")
+}
+
 // click waits for an enabled control inside the selector whose label starts so, and clicks on it.
 func (b *tab) click(selector, label string) {
 	b.t.Helper()

@@ -58,6 +58,17 @@ func TestDiscardAllLeavesAWriteThatArrivesWhileItAsks(t *testing.T) {
 	s.see("dialog", "Done", "1 write discarded")
 	s.answers("east-0", "/v1/stranded?state=discarded", `"unwanted"`)
 	s.answers("east-0", "/v1/stranded?state=open", `"paid"`)
+
+	// In a cut, a discard is saved but not confirmed.
+	s.click("dialog", "Close")
+	s.click("main", "Refresh")
+	s.see(".stranded", "paid")
+	s.cluster.Must(s.cluster.Cut())
+	s.see(".notice", "“Current” may be old", "The overview shows why")
+	s.click(".stranded", "Discard")
+	s.click("dialog", "Discard")
+	s.see(".stranded", "West has not confirmed it", "Repeat the discard")
+	s.seeNo(".stranded", "Open", "Replay")
 }
 
 func TestAForcedReplayOverwritesNoDocumentThatWasNotShown(t *testing.T) {

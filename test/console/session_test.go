@@ -10,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/internal/node/console"
+	"tidewell.dev/homeport/test/harness"
 )
 
 func TestSigningInAndGoingOnElsewhere(t *testing.T) {
@@ -25,14 +26,30 @@ func TestSigningInAndGoingOnElsewhere(t *testing.T) {
 	s.see("form", "An admin’s token")
 	s.until("the token is forgotten", `() => Object.values(sessionStorage).join()`)
 
+	s.lookAsAReader()
+
 	s.signIn("east-1")
 	s.see(".region.west", "3 of 3")
-	s.until("the token leaves the address", `token => location.href.includes(token) ? location.href : ''`, s.cluster.Token)
 
 	s.cluster.Must(s.cluster.Kill("east"))
 	s.see(".verdict", "This node does not answer")
 	west := s.follow(".silence", "Go on at west")
 	west.see(".masthead", "You are in West")
+}
+
+func (s *story) lookAsAReader() {
+	const secret = "the-secret-of-a-reader"
+	harness.Eventually(s, "a reader is made", func() error {
+		return s.cluster.Do("east-2", "PUT", "/v1/credentials/audit", `{"role": "reader", "secret": "`+secret+`"}`).OK()
+	})
+	s.signInAt(s.cluster.Node("east-2").HTTP+"/#/ownership", secret)
+	s.see("main", "West’s console", "None yet", "There has been none")
+	s.click("main", "Take over from West")
+	s.see("dialog", "This is a dry run", "Tenants that move 0")
+	s.press("take over from west")
+	s.click("dialog", "Take over")
+	s.see("dialog", "a reader's, and may change nothing")
+	s.see(".masthead", "You are in East")
 }
 
 // alone opens the console with no cluster behind it.

@@ -42,7 +42,7 @@ func (s *story) holds(node, path, want string) {
 	})
 }
 
-func (s *story) signIn(node string) { s.open(s.cluster.Node(node).HTTP + "/#token=" + s.cluster.Token) }
+func (s *story) signIn(node string) { s.signInAt(s.cluster.Node(node).HTTP, s.cluster.Token) }
 
 // An operator in West lives through East's death and return.
 func TestTheWholeStory(t *testing.T) {
@@ -142,26 +142,25 @@ func (s *story) reconcile() {
 	s.search("acme")
 	s.until("only acme is listed", `() => document.querySelectorAll('.stranded').length === 3 ? '' : document.body.innerText`)
 
-	item := func(n int) string { return fmt.Sprintf(".stranded:nth-of-type(%d)", n) }
-	s.see(item(1), "Before Stranded Current", "crates 12 13 12", "1 field is the same")
-	s.click(item(1), "Replay")
-	s.see(item(1), "Replayed", "crates 12 13 13")
+	s.see(card(1), "Before Stranded Current", "crates 12 13 12", "1 field is the same")
+	s.click(card(1), "Replay")
+	s.see(card(1), "Replayed", "crates 12 13 13")
 	s.holds("east-0", "acme/records/order-1", `{"crates": 13, "buyer": "Ada"}`)
 
-	s.see(item(2), "Changed since", "crates 20 21 22")
-	s.click(item(2), "Discard")
+	s.see(card(2), "Changed since", "crates 20 21 22")
+	s.click(card(2), "Discard")
 	s.click("dialog", "Discard")
-	s.see(item(2), "Discarded")
+	s.see(card(2), "Discarded")
 	s.holds("west-0", "acme/records/order-2", `{"crates": 22}`)
 
 	// A record that changes behind the page's back is not overwritten unasked.
-	s.see(item(3), "<img src=x onerror=alert(1)>", "9007199254740993")
+	s.see(card(3), "<img src=x onerror=alert(1)>", "9007199254740993")
 	s.put("west-0", "acme/records/order-3", `{"note": "later"}`)
-	s.click(item(3), "Replay")
-	s.see(item(3), "no longer what this write found", `"later"`)
-	s.click(item(3), "Replay anyway")
+	s.click(card(3), "Replay")
+	s.see(card(3), "no longer what this write found", `"later"`)
+	s.click(card(3), "Replay anyway")
 	s.click("dialog", "Overwrite")
-	s.see(item(3), "Replayed")
+	s.see(card(3), "Replayed")
 	s.holds("west-0", "acme/records/order-3", hostile)
 
 	s.click("main", "By tenant")

@@ -42,3 +42,14 @@ func TestANodeWithAStaleListJudgesOnlyTheBootstrapToken(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderMayAskForADryRunButOrderNoFailover(t *testing.T) {
+	for _, dryRun := range []bool{true, false} {
+		request := &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{DryRun: dryRun}}}
+		for role, allowed := range map[string]bool{Reader: dryRun, Application: false, Tenant: false} {
+			if refusal := Authorize(&pb.Credential{Role: role}, request); (refusal == nil) != allowed {
+				t.Errorf("%s, with dry_run %v: got %v", role, dryRun, refusal)
+			}
+		}
+	}
+}

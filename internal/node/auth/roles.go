@@ -60,6 +60,8 @@ func forReaders(request *pb.Request) bool {
 	case *pb.Request_Digest, *pb.Request_GetOperation, *pb.Request_ListOperations, *pb.Request_ListNodes,
 		*pb.Request_ListCredentials, *pb.Request_ListAudit:
 		return true
+	case *pb.Request_Failover:
+		return !request.Writes()
 	}
 	return forApplications(request) && !request.Writes()
 }

@@ -5,7 +5,7 @@ import { Cluster, regions } from './lib/cluster.js';
 import { h, mount, redraw } from './lib/dom.js';
 import { compact, since, title } from './lib/format.js';
 import { elsewhere, regionName, shown } from './lib/parts.js';
-import { session, signOut, takeTokenFromLink } from './lib/session.js';
+import { refuseTokenInLink, session, signOut } from './lib/session.js';
 import { ledger } from './pages/ledger.js';
 import { overview } from './pages/overview.js';
 import { ownership } from './pages/ownership.js';
@@ -20,7 +20,7 @@ const subpages = { tenants: tenant, ledger: summary };
 let cluster, signedIn, page;
 
 function route() {
-  takeTokenFromLink();
+  refuseTokenInLink();
   page?.visit.abort();
   document.querySelector('dialog')?.close();
   const [, first, name, search] = location.hash.match(/^#\/(\w*)\/?([^?]*)\??(.*)/) ?? [];

@@ -9,9 +9,9 @@ const patienceMs = { question: 6_000, order: 20_000, page: 120_000 };
 
 /** A refusal as the API words it, or the lack of any answer. */
 class Problem extends Error {
-  constructor({ code, detail, outcome }) {
+  constructor({ code, detail, outcome }, unconfirmed) {
     super(detail[0].toUpperCase() + detail.slice(1) + '.');
-    Object.assign(this, { code, uncertain: outcome === 'unknown' });
+    Object.assign(this, { code, unconfirmed, uncertain: outcome === 'unknown' });
   }
 }
 
@@ -26,10 +26,12 @@ async function request(kind, path, body, parse = parseAnswer) {
   } catch {
     throw new Problem({ detail: 'this node did not answer', outcome });
   }
-  if (response.ok) return parse(text);
+  const unconfirmed = response.headers.has('Homeport-Unconfirmed');
+  if (response.ok) return { unconfirmed, ...parse(text) };
   const ours = response.headers.get('Content-Type') === 'application/problem+json';
-  const problem = new Problem(ours ? JSON.parse(text) : { detail: `the answer was HTTP ${response.status}`, outcome });
-  if (['unauthenticated', 'forbidden'].includes(problem.code) && token === session.token) signOut(problem.message);
+  const refusal = ours ? JSON.parse(text) : { detail: `the answer was HTTP ${response.status}`, outcome };
+  const problem = new Problem(refusal, unconfirmed);
+  if (problem.code === 'unauthenticated' && token && token === session.token) signOut(problem.message);
   throw problem;
 }
 

@@ -65,6 +65,18 @@ export class Cluster {
 
   side(region) { return region === this.here ? this.near : this.far; }
 
+  /** A region's state. This node's silence says nothing of either region, and only the link shows one to be cut off. */
+  stateOf(region) {
+    const near = this.near.status.fresh;
+    return this.side(region).status.fresh?.state ?? (near && !near.link.up ? 'unreachable' : 'unknown');
+  }
+
+  /** Whether this region is known to have all that the other wrote until a moment ago. */
+  get upToDate() {
+    const { state, deposed, link } = this.status;
+    return state === 'serving' && (deposed === this.there || (link.up && link.lag_seconds < steadyLagSeconds));
+  }
+
   /** How many tenants a region owns, as this one knows it. */
   owned(region) {
     const { tenants, tenants_owned: ours } = this.status;

@@ -3,7 +3,8 @@
 
 const tokensOf = text => text.matchAll(/"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]:,]|[^\s"{}[\]:,]+/g);
 const nesting = { '{': 1, '[': 1, '}': -1, ']': -1 };
-const documentNames = new Set(['"before"', '"value"', '"current"']);
+// An operation's `if` holds documents, and its `by`, `min` and `max` have 64 bits.
+const documentNames = new Set(['"before"', '"value"', '"current"', '"if"', '"by"', '"min"', '"max"']);
 
 /** Parses an answer. An epoch that a double would round becomes a BigInt, if the browser shows its digits. */
 export const parseAnswer = text => JSON.parse(text, (name, value, context) =>

@@ -2,7 +2,7 @@
 
 import { query } from './api.js';
 import { h } from './dom.js';
-import { title } from './format.js';
+import { since, title } from './format.js';
 import { openElsewhere } from './session.js';
 
 const tones = {
@@ -21,12 +21,23 @@ export const empty = text => h('p.empty', text);
 /** Words from the server. Its `commands` are set as code, and the regions get their capitals. */
 export const prose = text => title(text).split('`').map((part, i) => (i % 2 ? h('code', part) : part.replace(/(?<= )(east|west)(?=[ ,;]|\.?$)/g, title)));
 
+const unconfirmed = 'The region that answered may have been taken over, so this may be of any age.';
+
 export function trouble(problem) {
-  return problem && h('p.notice.bad', { role: 'alert' }, prose(problem.message), problem.uncertain && ' It may have taken effect: look before you try again.');
+  return problem && h('p.notice.bad', { role: 'alert' }, prose(problem.message),
+    problem.uncertain && ' It may have taken effect: look before you try again.',
+    problem.unconfirmed && ` ${unconfirmed}`);
 }
 
-/** Draws a watched answer, with what went wrong if the last try failed. */
-export const shown = (kept, draw) => [trouble(kept.problem), kept.value ? draw(kept.value) : !kept.problem && empty('Loading…')];
+export const doubt = answer => answer?.unconfirmed && h('p.notice.warn', { role: 'status' }, unconfirmed);
+
+/** Draws a watched answer, with any doubt about it, and with what went wrong if the last try failed. */
+export const shown = (kept, draw) => [
+  trouble(kept.problem),
+  kept.problem && kept.value && h('p.aside', `What follows is ${since(kept.at)} old.`),
+  doubt(kept.value),
+  kept.value ? draw(kept.value) : !kept.problem && empty('Loading…'),
+];
 
 export const heading = (name, about, ...actions) => h('header.heading', h('div', h('h1', name), h('p', about)), h('.actions', actions));
 export const panel = (name, ...body) => h('section.panel', h('h2', name), body);

@@ -17,13 +17,11 @@ function change(token, refusal) {
 export const signIn = token => change(token, '');
 export const signOut = (refusal = '') => change(null, refusal);
 
-/** Signs in from a link that ends in #token=..., and takes that out of the address bar. */
-export function takeTokenFromLink() {
-  const [, token] = location.hash.match(/^#token=(.+)/) ?? [];
-  if (token) {
-    history.replaceState(null, '', '/#/');
-    signIn(decodeURIComponent(token));
-  }
+/** A browser records an address before any script can change it. So a link that has a token signs nobody in. */
+export function refuseTokenInLink() {
+  if (!location.hash.startsWith('#token=')) return;
+  history.replaceState(null, '', '/#/');
+  session.refusal = 'A link does not sign you in, since the browser’s history keeps it. Replace the token that it had.';
 }
 
 // Another node is another origin. Its tab gets the token by message, so that no address ever holds it.

@@ -2,12 +2,14 @@
 
 import { compare, indent } from '../lib/documents.js';
 import { h, redraw } from '../lib/dom.js';
+import { excerpts, visible } from '../lib/excerpts.js';
 import { plural } from '../lib/format.js';
+import { askedByKey, changedSince, onlyEdit, verbOf } from './items.js';
 
-// A write may have a thousand records of a megabyte. This much is shown unasked.
-const [fewRecords, fewFields, fewCharacters] = [5, 8, 120];
+// A write may have a thousand records of a megabyte. This much is shown unasked, besides what has changed since.
+const [fewRecords, fewFields] = [5, 8];
 
-const tooLarge = 'Too large to show';
+const omitted = 'Too large to show, or damaged';
 
 // The page is drawn every second, and a record is worked through only once.
 function remembered(work) {
@@ -15,12 +17,21 @@ function remembered(work) {
   return op => results.get(op) ?? results.set(op, work([op.before, op.value, op.current])).get(op);
 }
 
-const indented = remembered(documents => documents.map(text => indent(text ?? '')));
+const byTheWrite = ({ texts: [before, stranded] }) => before !== stranded;
+const byOthers = ({ texts: [before, stranded, current] }) => current !== before && current !== stranded;
+
+const indented = remembered(documents => documents.map(text => visible(indent(text ?? ''))));
 const compared = remembered(documents => {
   const { differing, same } = compare(documents);
-  // What the write itself changed must not be crowded out.
-  const byTheWrite = ({ texts: [before, stranded] }) => before !== stranded;
-  return { first: differing.sort((a, b) => byTheWrite(b) - byTheWrite(a)).slice(0, fewFields), more: differing.length - fewFields, same };
+  // Neither what the write changed nor what others have changed may crowd out the other.
+  const chosen = [...new Set([byTheWrite, byOthers].flatMap(kind => differing.filter(kind).slice(0, fewFields)))];
+  const paths = excerpts(chosen.map(field => field.path));
+  return {
+    fields: chosen.map((field, i) => ({ ...field, path: paths[i], shown: excerpts(field.texts) })),
+    more: differing.length - chosen.length,
+    moreByOthers: differing.filter(byOthers).length - chosen.filter(byOthers).length,
+    same,
+  };
 });
 const unfolded = new WeakSet();
 
@@ -29,39 +40,90 @@ function unfold(thing, label) {
     if (!unfolded.delete(thing)) unfolded.add(thing);
     redraw();
   };
-  return h('button.quiet', { onclick, 'aria-expanded': String(unfolded.has(thing)) }, label);
+  return h('button.quiet', { type: 'button', onclick, 'aria-expanded': String(unfolded.has(thing)) }, label);
 }
 
-const clipped = text => (text.length > fewCharacters ? `${text.slice(0, fewCharacters)}…` : text);
-
-/** Marks what the stranded write changed, and what has changed since without it. */
-function cells([before, stranded, current], draw) {
-  const since = current !== before && (current === stranded ? 'stranded-change' : 'later-change');
-  return [h('td', draw(before)), h('td', { class: stranded !== before && 'stranded-change' }, draw(stranded)), h('td', { class: since }, draw(current))];
+/**
+ * Marks what the stranded write changed, and what has changed since without it. What an add or a merge once gave
+ * is not what its replay writes, so that is not drawn as a value.
+ */
+function fieldRow(field, edited) {
+  const [before, stranded, current] = field.shown.map(text => text ?? h('span.aside', '–'));
+  const since = byOthers(field) ? 'later-change' : field.texts[2] !== field.texts[0] && 'stranded-change';
+  return h('tr',
+    h('th', { scope: 'row' }, field.path || '(document)'),
+    h('td', before),
+    edited
+      ? h('td.aside', byTheWrite(field) && ['gave ', stranded, ' at the time'])
+      : h('td', { class: byTheWrite(field) && 'stranded-change' }, stranded),
+    h('td', { class: since }, current));
 }
 
-function record(op, item) {
-  const { first, more, same } = compared(op);
-  const unseen = item.before_unknown ? 'Unknown' : item.before_omitted && tooLarge;
+/** An operation as its client sent it. */
+function spelled(asked) {
+  const action = {
+    put: 'Put: replaces the whole record',
+    delete: 'Delete',
+    add: `Add ${asked.by} to ${asked.path || 'the document'}`,
+    merge: `Merge ${asked.value}`,
+    check: 'Check',
+  }[verbOf(asked)];
+  return visible([
+    action,
+    asked.min && `leaving at least ${asked.min}`,
+    asked.max && `leaving at most ${asked.max}`,
+    asked.if && `if it has ${asked.if}`,
+    asked.if_match && `sent with if_match ${asked.if_match}`,
+    asked.if_none_match && 'sent with if_none_match *',
+  ].filter(Boolean).join(', '));
+}
+
+const askedRow = asked => asked && h('tr.asked',
+  h('th', { scope: 'row' }, 'Asked'), h('td'), h('td.stranded-change', h('pre', asked.map(spelled).join('\n'))), h('td'));
+
+const keyRow = (key, words) => h('tr.record', h('th', { scope: 'rowgroup' }, key), words.map(word => h('td', word)));
+
+function presence(op, item) {
+  const unseen = item.before_unknown ? 'Unknown' : item.before_omitted && omitted;
   const absent = op.before === null && !unseen;
-  const presence = [
-    unseen || (absent && 'Absent'), op.value === null ? 'Deleted' : absent && 'Created', item.current_omitted ? tooLarge : op.current === null && 'Absent',
+  return [
+    unseen || (absent && 'Absent'),
+    op.value === null ? 'Deleted' : absent && 'Created',
+    item.current_omitted ? omitted : op.current === null && 'Absent',
   ];
-  const hidden = [more > 0 && `${plural(more, 'more field differs', 'more fields differ')}`, same > 0 && `${plural(same, 'field is', 'fields are')} the same`];
-  return h('tbody',
-    h('tr.record', h('th', { scope: 'rowgroup' }, op.key), presence.map(word => h('td', word))),
-    first.map(({ path, texts }) => h('tr',
-      h('th', { scope: 'row' }, clipped(path) || '(document)'), cells(texts, text => (text === undefined ? h('span.aside', '–') : clipped(text))))),
-    h('tr.rest', h('th', { scope: 'row' }, unfold(op, 'Whole documents')),
-      unfolded.has(op) ? indented(op).map(text => h('td', h('pre', { tabindex: 0 }, text))) : h('td.aside', { colspan: 3 }, hidden.filter(Boolean).join(' · '))));
 }
 
-export function comparison(item) {
+function record(op, item, asked, everyLaterChange) {
+  const { fields, more, moreByOthers, same } = compared(op);
+  const hidden = [
+    more > 0 && plural(more, 'more field differs', 'more fields differ'),
+    moreByOthers > 0 && `${plural(moreByOthers, 'of them has', 'of them have')} changed since`,
+    same > 0 && `${plural(same, 'field is', 'fields are')} the same`,
+  ];
+  const needsWhole = everyLaterChange && moreByOthers > 0;
+  return h('tbody',
+    keyRow(op.key, presence(op, item)),
+    askedRow(asked),
+    fields.map(field => fieldRow(field, onlyEdit(asked))),
+    h('tr.rest', h('th', { scope: 'row' }, needsWhole ? 'Whole documents' : unfold(op, 'Whole documents')),
+      needsWhole || unfolded.has(op)
+        ? indented(op).map(text => h('td', h('pre', { tabindex: 0 }, text)))
+        : h('td.aside', { colspan: 3 }, hidden.filter(Boolean).join(' · '))));
+}
+
+/** A record that has changed since is never folded away. With everyLaterChange, neither is any such field. */
+export function comparison(item, { everyLaterChange = false } = {}) {
   const { ops } = item;
+  const asked = askedByKey(item);
+  const first = ops.filter((op, i) => i < fewRecords || changedSince(op, item));
+  const written = new Set(ops.map(op => op.key));
+  // These were only checked, or else the write was rescued before it was worked out.
+  const withoutDocuments = [...asked].filter(([key]) => !written.has(key));
   return [
     h('table.comparison',
       h('thead', h('tr', ['Record', 'Before', 'Stranded', 'Current'].map(name => h('th', { scope: 'col' }, name)))),
-      (unfolded.has(item) ? ops : ops.slice(0, fewRecords)).map(op => record(op, item))),
-    ops.length > fewRecords && unfold(item, `All ${plural(ops.length, 'record')} of this write`),
+      (unfolded.has(item) ? ops : first).map(op => record(op, item, asked.get(op.key), everyLaterChange)),
+      withoutDocuments.map(([key, sent]) => h('tbody', keyRow(key, ['Not shown', '', 'Not shown']), askedRow(sent)))),
+    ops.length > first.length && unfold(item, `All ${plural(ops.length, 'record')} of this write`),
   ];
 }

@@ -20,16 +20,25 @@ export function overview({ cluster }) {
   };
 }
 
-/** Each region's alarms and ailing nodes. What both regions say is said once. */
+/** Each region's alarms and ailing nodes. What both regions say is said once. Silence ends no alarm. */
 function concernsOf(cluster) {
   const said = new Map();
   for (const region of regions) {
     const { status, nodes } = cluster.side(region);
-    for (const text of [...status.fresh?.alarms ?? [], ...nodeConcerns(status.fresh && nodes.fresh)]) {
-      said.set(text, said.has(text) ? null : region);
+    for (const text of new Set([...status.value?.alarms ?? [], ...nodeConcerns(status.fresh && nodes.fresh)])) {
+      said.set(text, [...said.get(text) ?? [], region]);
     }
   }
   return [...said];
+}
+
+function concern(cluster, [text, speakers]) {
+  const both = speakers.length > 1;
+  const fresh = speakers.every(region => cluster.side(region).status.fresh);
+  const verb = fresh ? (both ? 'say' : 'says') : 'last said';
+  return h('li',
+    h('span.aside', both ? 'Both' : regionName(speakers[0]), ` ${verb}`),
+    h('span', prose(text.replace(/^(\w+): (.*)/, '$2 (`$1`)'))));
 }
 
 const behind = lag => `${lag === Infinity ? 'an unknown time' : duration(lag)} behind`;
@@ -64,14 +73,12 @@ function judge(cluster, concerns) {
 function verdict(cluster, concerns) {
   const [tone, sentence, meaning, way] = judge(cluster, concerns);
   const ways = { ownership: ['ownership', 'Failover and failback'], losses: ['ownership', 'See when'], ledger: ['ledger', 'Open the ledger'] };
-  // Some alarms would only repeat the sentence, or the ledger's tally in the masthead.
-  const rest = concerns.filter(([text]) => title(text.replace(/^\w+: /, '')) !== sentence && !text.includes('homeport stranded'));
   return [
     h('header.heading.verdict', { class: tone },
       h('div', h('h1', sentence), h('p', meaning)),
       way && h('a.button', { href: `#/${ways[way][0]}` }, ways[way][1])),
-    rest.length > 0 && h('ul.concerns', { 'aria-label': 'Needs attention' },
-      rest.map(([text, region]) => h('li', h('span.aside', region ? [regionName(region), ' says'] : 'Both say'), h('span', prose(text.replace(/^(\w+): (.*)/, '$2 (`$1`)')))))),
+    concerns.length > 0 && h('ul.concerns', { 'aria-label': 'Needs attention' },
+      concerns.map(each => concern(cluster, each))),
   ];
 }
 
@@ -88,7 +95,7 @@ function region(cluster, name) {
     fact('Term', status.fresh?.term),
   ];
   return h('article.region', { class: name },
-    h('header', h('h2', regionName(name)), (status.fresh || status.problem) && badge(status.fresh?.state ?? 'unreachable'), h('span.aside', whereabouts)),
+    h('header', h('h2', regionName(name)), (status.fresh || status.problem) && badge(cluster.stateOf(name)), h('span.aside', whereabouts)),
     h('p.figure', h('strong', count(cluster.owned(name))), cluster.owned(name) === 1 ? ' tenant owned' : ' tenants owned',
       cluster.status.shards_silent > 0 && ', in the shards that answer'),
     h('dl.facts', status.problem ? fact('Last heard', status.at ? `${since(status.at)} ago` : 'Not since this page was opened') : facts));
@@ -96,13 +103,14 @@ function region(cluster, name) {
 
 function link(cluster) {
   const { witness, link: { up } } = cluster.status;
+  const known = state => badge(cluster.near.status.fresh ? state : 'unknown');
   const lane = from => {
     const [lag, backlog] = [cluster.side(other(from)).now?.lag, cluster.side(from).now?.backlog];
     const words = [lag !== undefined && behind(lag), backlog !== undefined && `${compact(backlog)} to send`];
     return h('p.lane', { class: from }, h('span.unseen', `From ${title(from)}: `), words.filter(Boolean).join(' · ') || '–');
   };
   return h('.link', { class: !up && 'cut' },
-    h('dl', fact('Link', badge(up ? 'up' : 'down')), fact('Witness', badge(witness))),
+    h('dl', fact('Link', known(up ? 'up' : 'down')), fact('Witness', known(witness))),
     regions.map(lane));
 }
 

@@ -10,7 +10,7 @@ function onsubmit(event) {
 export function signInForm() {
   return h('main.sign-in', h('form.panel', { onsubmit },
     h('h1.brand', h('img', { src: '/console/mark.svg', alt: '' }), 'Homeport'),
-    h('label.field', 'An admin’s token',
+    h('label.field', 'An admin’s token, or a reader’s',
       h('input', { type: 'password', name: 'token', required: true, pattern: '\\s*[!-~]+\\s*', autofocus: true, autocomplete: 'current-password' })),
     trouble(session.refusal && { message: session.refusal }),
     h('button.primary', 'Sign in'),

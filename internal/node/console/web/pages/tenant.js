@@ -4,7 +4,7 @@ import { get, query, watch } from '../lib/api.js';
 import { regions } from '../lib/cluster.js';
 import { h } from '../lib/dom.js';
 import { count, duration, moment, plural, title } from '../lib/format.js';
-import { elsewhere, empty, fact, heading, panel, regionName, shown, table } from '../lib/parts.js';
+import { doubt, elsewhere, empty, fact, heading, panel, regionName, shown, table, trouble } from '../lib/parts.js';
 import { move } from './orders.js';
 
 const causes = { creation: 'Created', move: 'Planned move', takeover: 'Takeover', raise: 'Raised past a rival’s epoch' };
@@ -13,31 +13,50 @@ export function tenant({ cluster, name: spelled, signal }) {
   const name = new URLSearchParams(`name=${spelled}`).get('name');
   const [near, far] = [false, true].map(far => watch(() => get(`tenants/${encodeURIComponent(name)}`, { far }), { everyMs: 1000, signal }));
 
-  const whereabouts = ({ home, owner }) => (home === owner ? `At home in ${title(home)}.` : `${title(owner)} takes its writes, but its home is ${title(home)}.`);
-  const mover = ({ owner }) => (owner === cluster.here
-    ? h('button', { onclick: () => move(cluster, [name]) }, `Move to ${title(cluster.there)}…`)
-    : cluster.far.status.fresh && elsewhere(cluster.anotherNode(owner), `Move it from ${title(owner)}’s console`));
+  const mover = known => (known.owner === cluster.here
+    ? takesWrites(cluster, known)
+      && h('button', { onclick: () => move(cluster, [name]) }, `Move to ${title(cluster.there)}…`)
+    : cluster.far.status.fresh
+      && elsewhere(cluster.anotherNode(known.owner), `Move it from ${title(known.owner)}’s console`));
+  const sides = region => (region === cluster.here ? [near, far] : [far, near]);
+  const details = ({ history = [], seq }) => [
+    h('.columns', regions.map(region => position(cluster, region, ...sides(region)))),
+    panel('Epochs', timeline(history), epochs(history, seq)),
+  ];
   return () => [
-    heading(h('span.name', name), near.value && whereabouts(near.value),
-      h('a.button', { href: `#/ledger${query({ tenant: name, state: 'any' })}` }, 'Its ledger'), near.value && mover(near.value)),
-    shown(near, ({ history = [], seq }) => [
-      h('.columns', regions.map(region => (region === cluster.here ? position(region, near, far) : position(region, far, near)))),
-      panel('Epochs', timeline(history), epochs(history, seq)),
-    ]),
+    heading(h('span.name', name), near.fresh && whereabouts(cluster, near.fresh),
+      h('a.button', { href: `#/ledger${query({ tenant: name, state: 'any' })}` }, 'Its ledger'),
+      near.fresh && mover(near.fresh)),
+    near.problem?.code === 'tenant_not_found' ? trouble(near.problem) : shown(near, details),
   ];
 }
 
-function position(region, { fresh: known, problem }, { fresh: theirs }) {
-  const name = [regionName(region), h('span.aside', ' as it knows the tenant')];
-  if (!known) return panel(name, empty(problem?.message ?? 'Loading…'));
-  return panel(name,
-    h('p.figure', h('strong', `Seq ${count(known.seq)}`), ` ${standing(region, known, theirs)}`),
-    h('dl.facts', fact('Home', regionName(known.home)), fact('Owner', regionName(known.owner)), fact('Epoch', count(known.epoch))));
+/** To own a tenant is not enough: a region that is fenced still has it on its books. */
+const takesWrites = (cluster, { owner, unconfirmed }) => !unconfirmed && cluster.stateOf(owner) === 'serving';
+
+function whereabouts(cluster, known) {
+  const { home, owner } = known;
+  if (home === owner) return `At home in ${title(home)}.`;
+  const role = takesWrites(cluster, known) ? 'takes its writes' : 'was last known to own it';
+  return `${title(owner)} ${role}, but its home is ${title(home)}.`;
 }
 
-function standing(region, known, theirs) {
+function position(cluster, region, { fresh: known, problem }, { fresh: theirs }) {
+  const name = [regionName(region), h('span.aside', ' as it knows the tenant')];
+  if (!known) return panel(name, empty(problem?.message ?? 'Loading…'), doubt(problem));
+  return panel(name,
+    h('p.figure', h('strong', `Seq ${count(known.seq)}`), ` ${standing(cluster, region, known, theirs)}`),
+    h('dl.facts',
+      fact('Home', regionName(known.home)), fact('Owner', regionName(known.owner)), fact('Epoch', count(known.epoch))),
+    region === cluster.there && doubt(known));
+}
+
+function standing(cluster, region, known, theirs) {
   if (theirs?.epoch > known.epoch) return `has yet to learn of epoch ${theirs.epoch}`;
-  if (known.owner === region) return 'takes its writes';
+  const state = cluster.stateOf(region);
+  if (state === 'fenced') return 'is fenced, and may have been taken over';
+  if (state === 'rejoining') return 'is rejoining';
+  if (known.owner === region) return takesWrites(cluster, known) ? 'takes its writes' : 'was last known to own it';
   if (!theirs) return 'follows the owner';
   return theirs.seq > known.seq ? `${plural(theirs.seq - known.seq, 'write')} behind` : 'in step';
 }
