@@ -79,7 +79,8 @@ function spelled(asked) {
 }
 
 const askedRow = asked => asked && h('tr.asked',
-  h('th', { scope: 'row' }, 'Asked'), h('td'), h('td.stranded-change', h('pre', asked.map(spelled).join('\n'))), h('td'));
+  h('th', { scope: 'row' }, 'Asked'),
+  h('td'), h('td.stranded-change', h('pre', asked.map(spelled).join('\n'))), h('td'));
 
 const keyRow = (key, words) => h('tr.record', h('th', { scope: 'rowgroup' }, key), words.map(word => h('td', word)));
 

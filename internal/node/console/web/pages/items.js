@@ -57,8 +57,9 @@ export function prospect(item, earlier) {
   }
   if (!conflict) return asked ? 'A replay works out again what it asked.' : 'Its records are as it found them.';
   const awaited = earlier.find(each => each.state === 'open' && each.seq && each.ops.some(op => op.key === key));
+  const effect = onlyEdit(askedByKey(item).get(key)) ? 'go on top of' : 'overwrite';
   return {
-    written: `Changed since: a replay would ${onlyEdit(askedByKey(item).get(key)) ? 'go on top of' : 'overwrite'} that.`,
+    written: `Changed since: a replay would ${effect} that.`,
     unknown: item.before_unknown ? 'What it found is not known.' : 'A record may have been changed or deleted since.',
     earlier: awaited
       ? `It builds on seq ${count(awaited.seq)}: decide on that first.`

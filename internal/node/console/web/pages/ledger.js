@@ -132,7 +132,8 @@ function choices(item, decide) {
 
 function records(item) {
   if (isCreation(item)) return null;
-  return item.emptied ? h('p.aside', 'Its documents were erased, a day or more after it was closed.') : comparison(item);
+  if (item.emptied) return h('p.aside', 'Its documents were erased, a day or more after it was closed.');
+  return comparison(item);
 }
 
 function stranded(item, earlier, decide) {

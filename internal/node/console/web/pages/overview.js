@@ -95,7 +95,8 @@ function region(cluster, name) {
     fact('Term', status.fresh?.term),
   ];
   return h('article.region', { class: name },
-    h('header', h('h2', regionName(name)), (status.fresh || status.problem) && badge(cluster.stateOf(name)), h('span.aside', whereabouts)),
+    h('header', h('h2', regionName(name)),
+      (status.fresh || status.problem) && badge(cluster.stateOf(name)), h('span.aside', whereabouts)),
     h('p.figure', h('strong', count(cluster.owned(name))), cluster.owned(name) === 1 ? ' tenant owned' : ' tenants owned',
       cluster.status.shards_silent > 0 && ', in the shards that answer'),
     h('dl.facts', status.problem ? fact('Last heard', status.at ? `${since(status.at)} ago` : 'Not since this page was opened') : facts));
