@@ -85,6 +85,7 @@ func (s *session) archive() archive.Cluster {
 	progress := s.progress()
 	return archive.Cluster{
 		Client: s.client, Regions: s.regions, Progress: func(t archive.Totals) { progress("%s", describeTotals(t)) },
+		Warn: func(warning string) { s.note("Warning: %s.", warning) },
 	}
 }
 

@@ -66,6 +66,10 @@ func (f *restoreFlags) run(s *session, path string) error {
 	if err != nil {
 		return err
 	}
+	present, err := f.survey(s, targets)
+	if err != nil {
+		return fmt.Errorf("nothing was changed, since the tenants cannot be listed: %w", err)
+	}
 	planned.Skipped, err = f.toSkip(s, backup)
 	if err != nil {
 		return err
@@ -87,7 +91,7 @@ func (f *restoreFlags) run(s *session, path string) error {
 	if err := s.confirm(*f.yes, "restore"); err != nil {
 		return err
 	}
-	totals, err := s.archive().Restore(s.ctx, backup, targets)
+	totals, err := s.archive().Restore(s.ctx, backup, targets, present)
 	if err != nil {
 		return fmt.Errorf("%s of %s restored; mend the cause and run it again for the rest:\n%w",
 			number(totals.Tenants), count(planned.Tenants, "tenant"), errors.Join(err, leftOut))
@@ -99,6 +103,17 @@ func (f *restoreFlags) run(s *session, path string) error {
 		s.say("To be sure that you read what was restored, give --after %s", totals.Token)
 	}
 	return leftOut
+}
+
+func (f *restoreFlags) survey(s *session, targets map[string]string) (archive.Present, error) {
+	switch {
+	case f.dryRun:
+		return archive.Present{}, nil
+	case len(f.tenants) == 0:
+		return s.archive().Survey(s.ctx, nil)
+	default:
+		return s.archive().Survey(s.ctx, slices.Collect(maps.Values(targets)))
+	}
 }
 
 // toSkip names the tenants that were deleted after the backup. Checking a file needs no cluster, so a dry run only

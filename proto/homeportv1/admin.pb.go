@@ -203,7 +203,9 @@ type ListTenantsRequest struct {
 	// As in GetTenantRequest.
 	Latest bool `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
 	// List the last deleted tenant of each name instead, with only its name, its last epoch and its shard.
-	Deleted       bool `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted bool `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// List only this shard.
+	Shard         *uint32 `protobuf:"varint,94,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,13 @@ func (x *ListTenantsRequest) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *ListTenantsRequest) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
 }
 
 type ListTenantsResponse struct {
@@ -5015,13 +5024,15 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1cproto/homeportv1/admin.proto\x12\vhomeport.v1\x1a\x1bproto/homeportv1/data.proto\"(\n" +
 	"\x04Done\x12 \n" +
-	"\vprovisional\x18\x01 \x01(\bR\vprovisional\"\x9f\x01\n" +
+	"\vprovisional\x18\x01 \x01(\bR\vprovisional\"\xc4\x01\n" +
 	"\x12ListTenantsRequest\x12)\n" +
 	"\x05owner\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\bR\x06latest\x12\x18\n" +
-	"\adeleted\x18\x05 \x01(\bR\adeleted\"T\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x19\n" +
+	"\x05shard\x18^ \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\xb9\a\n" +
@@ -5578,6 +5589,7 @@ func file_proto_homeportv1_admin_proto_init() {
 		return
 	}
 	file_proto_homeportv1_data_proto_init()
+	file_proto_homeportv1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_proto_homeportv1_admin_proto_msgTypes[33].OneofWrappers = []any{}
 	file_proto_homeportv1_admin_proto_msgTypes[44].OneofWrappers = []any{}
 	file_proto_homeportv1_admin_proto_msgTypes[48].OneofWrappers = []any{}

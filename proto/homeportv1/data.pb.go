@@ -179,6 +179,8 @@ type Error struct {
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=homeport.v1.Code" json:"code,omitempty"`
 	// What happened, and what to do next.
 	Detail string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The key of the record that is damaged on disk, if that is the reason.
+	DamagedKey string `protobuf:"bytes,940,opt,name=damaged_key,json=damagedKey,proto3" json:"damaged_key,omitempty"`
 	// True if the write may have been applied, or may yet be: retry with the same idempotency key.
 	// False if this attempt never will be.
 	OutcomeUnknown bool `protobuf:"varint,3,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
@@ -245,6 +247,13 @@ func (x *Error) GetCode() Code {
 func (x *Error) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *Error) GetDamagedKey() string {
+	if x != nil {
+		return x.DamagedKey
 	}
 	return ""
 }
@@ -398,6 +407,8 @@ type Tenant struct {
 	Creation uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
 	// The epoch that it was created with. Only a GetTenant with latest fills it.
 	FirstEpoch uint64 `protobuf:"varint,950,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// That of write seq. Only a read with latest fills it.
+	Token string `protobuf:"bytes,940,opt,name=token,proto3" json:"token,omitempty"`
 	// The region that answered may have been taken over, so this may be of any age.
 	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -530,6 +541,13 @@ func (x *Tenant) GetFirstEpoch() uint64 {
 		return x.FirstEpoch
 	}
 	return 0
+}
+
+func (x *Tenant) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 func (x *Tenant) GetUnconfirmed() bool {
@@ -689,8 +707,10 @@ type CreateTenantRequest struct {
 	AfterEpoch uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	// If a takeover undoes the creation, only a repeat with the same key and home gives the same tenant again.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a restore: after_epoch is one that a tenant has reached, which may be up to 2^61 higher.
+	Restores      bool `protobuf:"varint,94,opt,name=restores,proto3" json:"restores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateTenantRequest) Reset() {
@@ -749,6 +769,13 @@ func (x *CreateTenantRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *CreateTenantRequest) GetRestores() bool {
+	if x != nil {
+		return x.Restores
+	}
+	return false
 }
 
 type CreateTenantResponse struct {
@@ -2599,10 +2626,12 @@ var File_proto_homeportv1_data_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xe6\x02\n" +
+	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\x88\x03\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.homeport.v1.CodeR\x04code\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\x12'\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12 \n" +
+	"\vdamaged_key\x18\xac\a \x01(\tR\n" +
+	"damagedKey\x12'\n" +
 	"\x0foutcome_unknown\x18\x03 \x01(\bR\x0eoutcomeUnknown\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x14\n" +
@@ -2616,7 +2645,7 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\bFailedOp\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
-	"\x04etag\x18\x03 \x01(\tR\x04etag\"\xf4\x03\n" +
+	"\x04etag\x18\x03 \x01(\tR\x04etag\"\x8b\x04\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -2634,7 +2663,8 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"first_home\x18x \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1b\n" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12 \n" +
 	"\vfirst_epoch\x18\xb6\a \x01(\x04R\n" +
-	"firstEpoch\x12 \n" +
+	"firstEpoch\x12\x15\n" +
+	"\x05token\x18\xac\a \x01(\tR\x05token\x12 \n" +
 	"\vunconfirmed\x18( \x01(\bR\vunconfirmedB\f\n" +
 	"\n" +
 	"_max_bytes\"\x82\x01\n" +
@@ -2649,13 +2679,14 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x1b\n" +
 	"\tafter_seq\x18\x03 \x01(\x04R\bafterSeq\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xa0\x01\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xbc\x01\n" +
 	"\x13CreateTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\x12'\n" +
-	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\"\x8e\x01\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
+	"\brestores\x18^ \x01(\bR\brestores\"\x8e\x01\n" +
 	"\x14CreateTenantResponse\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12/\n" +

@@ -32,7 +32,7 @@ func TestWorkThatATakeoverUndidIsNotReportedAsDone(t *testing.T) {
 	t.Parallel()
 	for name, work := range map[string]func(*testing.T, archive.Cluster, *archive.Backup) (archive.Totals, error){
 		"restore": func(t *testing.T, tools archive.Cluster, backup *archive.Backup) (archive.Totals, error) {
-			return tools.Restore(t.Context(), backup, map[string]string{"shop": "shop"})
+			return tools.Restore(t.Context(), backup, map[string]string{"shop": "shop"}, nil)
 		},
 		"import": func(t *testing.T, tools archive.Cluster, _ *archive.Backup) (archive.Totals, error) {
 			return tools.Import(t.Context(), threeCommits(1))
@@ -87,17 +87,23 @@ func TestABackupFromOneRegionHasWhatTheOtherHadAcknowledged(t *testing.T) {
 	}
 }
 
-func TestADryRunNamesATenantThatARestoreCouldNotCreate(t *testing.T) {
+func TestATenantWithTheHighestEpochsIsRestoredOrNamedByADryRun(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, local.Options{})
-	_, err := c.Client().Do(t.Context(), &pb.Request{Body: &pb.Request_CreateTenant{
-		CreateTenant: &pb.CreateTenantRequest{Tenant: "shop", Home: pb.East, AfterEpoch: limits.AfterEpoch},
-	}})
-	c.Must(err)
+	for _, create := range []*pb.CreateTenantRequest{
+		{Tenant: "shop", Home: pb.East, AfterEpoch: limits.AfterEpoch},
+		{Tenant: "beyond", Home: pb.East, AfterEpoch: limits.RestoredEpoch, Restores: true},
+	} {
+		_, err := c.Client().Do(t.Context(), &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}})
+		c.Must(err)
+	}
+	homeport(t, c, "put", "shop", "k", "1")
 	file := filepath.Join(t.TempDir(), "backup")
 	homeport(t, c, "backup", file)
 	homeport(t, c, "restore", file, "--dry-run")
-	if output, err := harness.Run(t, "restore", file, "--dry-run", "--tenant", "shop", "--as", "copy", "--cluster", c.LayoutPath()); err == nil {
+	homeport(t, c, "restore", file, "--yes", "--tenant", "shop", "--as", "copy")
+	output, err := harness.Run(t, "restore", file, "--dry-run", "--tenant", "beyond", "--as", "x", "--cluster", c.LayoutPath())
+	if err == nil {
 		t.Errorf("no tenant can be created above the backup's epoch, and the dry run said:\n%s", output)
 	}
 }

@@ -35,7 +35,11 @@ func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 		switch {
 		case name == keyspace.Uncreated || t.Deleted || q.Owner.Valid() && t.Owner != q.Owner:
 		case p.take(0):
-			list.Items = append(list.Items, r.shard.describeTenant(name, t))
+			item := r.shard.describeTenant(name, t)
+			if q.Latest {
+				item.Token = r.token(name, t)
+			}
+			list.Items = append(list.Items, item)
 		default:
 			list.Next = name
 		}

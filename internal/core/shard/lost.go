@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
@@ -80,8 +81,10 @@ func documentBytes(start []byte, storedBytes uint32) uint32 {
 }
 
 func damagedRecord(key string) *pb.Error {
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "record %q is damaged on disk, and no replica within reach has supplied it; "+
+	e := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "record %q is damaged on disk, and no replica within reach has supplied it; "+
 		"try again, or replace it with a put or a delete that has no condition", key)
+	e.DamagedKey = strings.Clone(key)
+	return e
 }
 
 // errDamaged explains a read that has met damage.

@@ -319,6 +319,7 @@ func (r *reading) presentTenant(q *pb.GetTenantRequest) *pb.Response {
 	t.History = r.history(q.Tenant)
 	if q.Latest {
 		t.FirstEpoch = reached.FirstEpoch
+		t.Token = r.token(q.Tenant, reached)
 	}
 	return &pb.Response{Body: &pb.Response_Tenant{Tenant: t}}
 }

@@ -27,6 +27,8 @@ type Cluster struct {
 	Regions []pb.Region
 	// Progress is given the totals as they grow.
 	Progress func(Totals)
+	// Warn is told of acknowledged writes that a backup or an export may lack.
+	Warn func(string)
 	// TempDir is where a large tenant waits, compressed, until all of it has been read. Empty means the system's.
 	TempDir string
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+
+	"tidewell.dev/homeport/internal/limits"
 )
 
 // Backup is a file that has been read to its end and found whole.
@@ -124,7 +126,7 @@ func (b *Backup) note(s *slice) {
 	if s.start != "" {
 		b.sliced = append(b.sliced, s.name)
 	}
-	if why := s.own.creatable(); why != nil {
+	if why := s.own.creatable(limits.RestoredEpoch); why != nil {
 		b.uncreatable[s.name] = why
 	}
 }

@@ -55,11 +55,11 @@ type turn struct {
 }
 
 func (c Cluster) export(ctx context.Context, out *output, names []string) (Totals, error) {
-	sources, err := c.sources(ctx, names)
+	sources, unlisted, err := c.sources(ctx, names)
 	if err != nil {
 		return Totals{}, err
 	}
-	e := &exporter{Cluster: c, out: out, named: len(names) > 0}
+	e := &exporter{Cluster: c, out: out, named: len(names) > 0, failures: unlisted}
 	turns, held, isBackup := make(chan *turn, tenantsAtOnce), newWindow(readAheadBytes), out.isBackup()
 	working, ctx := errgroup.WithContext(ctx)
 	working.Go(func() error {
@@ -119,8 +119,8 @@ func (t *turn) gather(p part) error {
 }
 
 // read gives the parts of one snapshot to take, in order. They are prepared side by side.
-func (s source) read(ctx context.Context, prepare func(part) part, take func(part) error) error {
-	moment, err := s.reader.Including(ctx, s.tenant)
+func (s *source) read(ctx context.Context, prepare func(part) part, take func(part) error) error {
+	moment, err := s.begin(ctx)
 	if err != nil {
 		return err
 	}
@@ -148,7 +148,7 @@ func (e *exporter) take(ctx context.Context, t *turn) error {
 	if err == nil {
 		err = ofOutput(e.out.write(t.whole))
 	} else if errors.Is(err, errLarge) {
-		records, err = e.stream(ctx, t.source)
+		records, err = e.stream(ctx, &t.source)
 	}
 	_, unwritten := errors.AsType[outputError](err)
 	switch {
@@ -156,6 +156,9 @@ func (e *exporter) take(ctx context.Context, t *turn) error {
 		e.totals.Tenants++
 		e.totals.Records += records
 		e.Progress(e.totals)
+		if t.undone {
+			e.Warn(fmt.Sprintf("tenant %s lacks writes that a takeover or a loss of disks undid meanwhile", t.tenant.Name))
+		}
 	case unwritten || ctx.Err() != nil:
 		return err
 	case errors.Is(err, client.ErrTenantNotFound) && !e.named: // It has been deleted since it was listed.
@@ -165,7 +168,7 @@ func (e *exporter) take(ctx context.Context, t *turn) error {
 	return nil
 }
 
-func (e *exporter) stream(ctx context.Context, from source) (records int, err error) {
+func (e *exporter) stream(ctx context.Context, from *source) (records int, err error) {
 	fill := func(write func(part) error) error {
 		records = 0
 		return from.read(ctx, part.compressed, func(p part) error {

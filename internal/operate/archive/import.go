@@ -230,7 +230,7 @@ func (f *firstFailure) precedes(b *batch) bool {
 // admit refuses a tenant's first batch if that tenant neither exists nor can be created. Batches run side by side, so
 // this must be known before any later line is sent.
 func (c Cluster) admit(ctx context.Context, b *batch) error {
-	if b.create != nil && b.create.creatable() == nil {
+	if b.create != nil && b.create.creatable(limits.AfterEpoch) == nil {
 		return nil
 	}
 	_, err := c.glance(ctx, b.tenant)
@@ -238,7 +238,7 @@ func (c Cluster) admit(ctx context.Context, b *batch) error {
 		_, err = c.atOwner(ctx, b.tenant, "") // the other region may have just created it
 	}
 	if errors.Is(err, client.ErrTenantNotFound) && b.create != nil {
-		return b.create.creatable()
+		return b.create.creatable(limits.AfterEpoch)
 	}
 	return err
 }
@@ -276,7 +276,7 @@ func split(r io.Reader, take func(*batch) bool) error {
 
 func (im *importer) importBatch(ctx context.Context, b *batch) error {
 	if b.create != nil {
-		if err := im.ensure(ctx, b.create); err != nil {
+		if err := im.ensure(ctx, b.create, limits.AfterEpoch); err != nil {
 			return err
 		}
 		if err := im.widenQuota(ctx, b.create); err != nil {
@@ -305,14 +305,17 @@ func (im *importer) put(ctx context.Context, tenant string, ops []*pb.Op) error 
 }
 
 // ensure creates a tenant above the epoch that its line gives. One that exists keeps its home and epoch.
-func (c Cluster) ensure(ctx context.Context, l *line) error {
+func (c Cluster) ensure(ctx context.Context, l *line, highestEpoch uint64) error {
 	_, err := c.glance(ctx, l.Tenant)
 	if !errors.Is(err, client.ErrTenantNotFound) {
 		return err
 	}
-	err = l.creatable()
-	if err == nil {
-		_, err = c.Client.Do(ctx, l.request())
+	if err := l.creatable(highestEpoch); err != nil {
+		return err
 	}
+	request := l.request()
+	create := request.GetCreateTenant()
+	create.AfterEpoch, create.Restores = l.Epoch, l.Epoch > limits.AfterEpoch
+	_, err = c.Client.Do(ctx, request)
 	return err
 }

@@ -31,8 +31,10 @@ type line struct {
 	Home       string
 	Epoch, Seq uint64
 	MaxBytes   *uint64
-	// Creation tells a backup's tenant from others of its name. Exports lack it, as do backups from before 0.3.0.
+	// Creation tells a backup's tenant from others of its name, and Token from those of other clusters. Exports lack
+	// both, as do backups from before 0.3.0.
 	Creation *uint64
+	Token    string
 	// LeftOut says why a backup lacks the tenant.
 	LeftOut string
 
@@ -59,6 +61,8 @@ func (l *line) member(name string) any {
 		return &l.MaxBytes
 	case "creation":
 		return &l.Creation
+	case "token":
+		return &l.Token
 	case "left_out":
 		return &l.LeftOut
 	case "key":
@@ -86,8 +90,8 @@ func (l *line) request() *pb.Request {
 
 // creatable says why a tenant cannot be created above its line's epoch. The line is still good for a tenant that
 // exists.
-func (l *line) creatable() error {
-	if l.Epoch > limits.AfterEpoch {
+func (l *line) creatable(highestEpoch uint64) error {
+	if l.Epoch > highestEpoch {
 		return fmt.Errorf("no tenant can be created above epoch %d; if a lower one will do, create the tenant first", l.Epoch)
 	}
 	return nil
@@ -100,7 +104,7 @@ func ownLine(t *pb.Tenant, at snapshot.Point, ofBackup bool) []byte {
 		b = fmt.Appendf(b, `,"max_bytes":%d`, t.GetMaxBytes())
 	}
 	if ofBackup {
-		b = fmt.Appendf(b, `,"creation":%d`, t.Creation)
+		b = fmt.Appendf(b, `,"creation":%d,"token":"%s"`, t.Creation, at.Token)
 	}
 	return append(b, "}\n"...)
 }
@@ -234,7 +238,7 @@ func parseLine(text []byte) (*line, error) {
 		l.home, err = pb.ParseRegion(l.Home)
 	case l.Home != "" || l.Epoch != 0 || l.Seq != 0 || l.MaxBytes != nil:
 		err = errors.New(`a record takes no "home", "epoch", "seq" or "max_bytes"; give its tenant a line of its own`)
-	case l.Creation != nil:
+	case l.Creation != nil || l.Token != "":
 		err = errors.New(`a record takes no "creation"`)
 	case (l.Value == nil) == (l.Text == ""):
 		err = errors.New(`a record needs one of "value" and "text"`)

@@ -98,6 +98,7 @@ func (c Cluster) askRegion(ctx context.Context, region pb.Region, name, after st
 type receipts struct {
 	mu      sync.Mutex
 	tenants map[string]map[span]*pb.CommitResponse
+	quotas  map[string]uint64
 }
 
 // Of the writes of one span, the last survives only if all do.
@@ -116,6 +117,15 @@ func (r *receipts) keep(tenant string, write *pb.CommitResponse) {
 	if of := (span{write.GetEpoch(), write.GetSpan()}); write.GetSeq() > r.tenants[tenant][of].GetSeq() {
 		r.tenants[tenant][of] = write
 	}
+}
+
+func (r *receipts) keepQuota(tenant string, maxBytes uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.quotas == nil {
+		r.quotas = map[string]uint64{}
+	}
+	r.quotas[tenant] = maxBytes
 }
 
 func (r *receipts) drop(tenant string) {
@@ -157,7 +167,7 @@ func (c Cluster) confirmOnce(ctx context.Context, r *receipts) (failures []error
 			break
 		}
 		working.Go(func() error {
-			if err := c.confirmTenant(ctx, name, r.tenants[name]); err != nil {
+			if err := c.confirmTenant(ctx, name, r); err != nil {
 				mu.Lock()
 				defer mu.Unlock()
 				failures = append(failures, fmt.Errorf("tenant %s: %w", name, err))
@@ -169,18 +179,22 @@ func (c Cluster) confirmOnce(ctx context.Context, r *receipts) (failures []error
 	return failures
 }
 
-func (c Cluster) confirmTenant(ctx context.Context, name string, writes map[span]*pb.CommitResponse) (err error) {
-	if len(writes) == 0 {
-		_, err = c.atOwner(ctx, name, "")
+func (c Cluster) confirmTenant(ctx context.Context, name string, r *receipts) (err error) {
+	var t *pb.Tenant
+	if len(r.tenants[name]) == 0 {
+		t, err = c.atOwner(ctx, name, "")
 	}
-	for _, write := range writes {
-		_, err = c.atOwner(ctx, name, write.Token)
+	for _, write := range r.tenants[name] {
+		t, err = c.atOwner(ctx, name, write.Token)
 		if err != nil {
 			break
 		}
 	}
 	if errors.Is(err, client.ErrStranded) || errors.Is(err, client.ErrLost) || errors.Is(err, client.ErrTenantNotFound) {
 		return fmt.Errorf("a takeover or a loss of disks has undone some of the work: %w", err)
+	}
+	if maxBytes, set := r.quotas[name]; set && err == nil && !hasQuota(t, maxBytes) {
+		return errors.New("its quota has been changed again, or a takeover has undone that change")
 	}
 	return err
 }

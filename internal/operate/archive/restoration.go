@@ -21,6 +21,7 @@ type restoration struct {
 	own    line
 	failed bool
 
+	tenant *pb.Tenant
 	reader *client.Client
 	// weight is that of the records that the tenant had.
 	weight int
@@ -54,7 +55,12 @@ func (t *restoration) restore(ctx context.Context, s *slice) error {
 		return err
 	}
 	defer t.compared.leave(weight)
-	kept, err := t.freeRoom(ctx, s)
+	var kept map[string][]byte
+	free := func() (err error) {
+		kept, err = t.freeRoom(ctx, s)
+		return err
+	}
+	err := pastDamage(s.records, free, func(from, to map[string][]byte) error { return t.change(ctx, from, to) })
 	if err != nil || t.onlyFreeing {
 		return err
 	}
@@ -70,13 +76,11 @@ func (t *restoration) restore(ctx context.Context, s *slice) error {
 
 // begin finds a token that is no older than the owner's last write, so that the latest writes are undone too.
 func (t *restoration) begin(ctx context.Context) error {
-	if err := t.ensure(ctx, &t.own); err != nil {
-		return err
-	}
-	present, err := t.atOwner(ctx, t.own.Tenant, "")
+	present, err := t.findOrCreate(ctx)
 	if err != nil {
 		return err
 	}
+	t.tenant = present
 	t.reader, t.weight = t.Client, weightOfTenant(present)
 	if slices.Contains(t.Regions, present.Owner) {
 		t.reader = t.Client.In(present.Owner)
@@ -93,6 +97,34 @@ func (t *restoration) begin(ctx context.Context) error {
 	}
 	t.token = reached.Token
 	return t.widenQuota(ctx, &t.own)
+}
+
+func (t *restoration) findOrCreate(ctx context.Context) (*pb.Tenant, error) {
+	if was := t.present[t.own.Tenant]; was != nil {
+		return t.again(ctx, was)
+	}
+	if err := t.ensure(ctx, &t.own, limits.RestoredEpoch); err != nil {
+		return nil, err
+	}
+	return t.atOwner(ctx, t.own.Tenant, "")
+}
+
+// pastDamage repeats a read of the records that are to become the wanted ones, and replaces those that fail it. A
+// refusal names only one, and takes long to come, so after the first it puts all that are wanted.
+func pastDamage(wanted map[string][]byte, read func() error, change func(from, to map[string][]byte) error) error {
+	replaced := map[string]bool{}
+	for toPut := wanted; ; toPut = nil {
+		err := read()
+		refusal, _ := errors.AsType[*pb.Error](err)
+		key := refusal.GetDamagedKey()
+		if key == "" || replaced[key] || toPut == nil && wanted[key] != nil {
+			return err
+		}
+		replaced[key] = true
+		if err := change(map[string][]byte{key: nil}, toPut); err != nil {
+			return err
+		}
+	}
 }
 
 // freeRoom goes through the records that the tenant has in a slice's range, and makes the changes that shrink it.
@@ -146,9 +178,9 @@ func (t *restoration) change(ctx context.Context, present, wanted map[string][]b
 	if len(commits) == 0 {
 		return nil
 	}
-	last, err := t.commitAll(ctx, t.own.Tenant, commits)
+	last, err := t.commitAll(ctx, t.tenant, commits)
 	if err == nil {
-		t.token = last.Token
+		t.token, t.tenant.Epoch = last.Token, last.Epoch
 	}
 	return err
 }

@@ -22,8 +22,9 @@ const mostFailures = 100
 // Restore makes tenants' records what they are in the backup, and gives them the quotas that it has. The map says which
 // tenants, and under what name each. One tenant's failure does not stop the others; the error names each that failed.
 // Only what differs is written, so a restore that stopped is finished by repeating it.
-func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (Totals, error) {
-	r := &restorer{writer: c.newWriter(), compared: newWindow(heldBytes)}
+// A tenant that was present is never created again.
+func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string, present Present) (Totals, error) {
+	r := &restorer{writer: c.newWriter(), present: present, compared: newWindow(heldBytes)}
 	err := r.makeRoom(ctx, b, as)
 	if err == nil {
 		err = r.pass(ctx, b, as)
@@ -40,6 +41,7 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (
 // restorer is what the tenants of one restore share.
 type restorer struct {
 	*writer
+	present Present
 	// compared bounds what is held of the records that the tenants have now.
 	compared window
 	// onlyFreeing has a pass make no change that takes room.
@@ -64,7 +66,8 @@ func (r *restorer) makeRoom(ctx context.Context, b *Backup, as map[string]string
 		return nil
 	}
 	// A tenant that fails here is tried again in the full pass, which has the last word.
-	return (&restorer{writer: r.writer, compared: r.compared, onlyFreeing: true}).pass(ctx, b, tight)
+	freeing := &restorer{writer: r.writer, present: r.present, compared: r.compared, onlyFreeing: true}
+	return freeing.pass(ctx, b, tight)
 }
 
 // pass reads the backup once. Tenants are restored side by side, and the slices of one in turn.
@@ -126,7 +129,7 @@ func (c Cluster) Foresee(ctx context.Context, b *Backup, as map[string]string) e
 const commitsAtOnce = 4
 
 // commitAll makes some commits in any order, and returns the answer to the one that came last.
-func (w *writer) commitAll(ctx context.Context, tenant string, commits []*batch) (*pb.CommitResponse, error) {
+func (w *writer) commitAll(ctx context.Context, tenant *pb.Tenant, commits []*batch) (*pb.CommitResponse, error) {
 	answers := make([]*pb.CommitResponse, len(commits))
 	working, sound := errgroup.WithContext(ctx)
 	working.SetLimit(commitsAtOnce)
@@ -135,7 +138,7 @@ func (w *writer) commitAll(ctx context.Context, tenant string, commits []*batch)
 			if sound.Err() != nil {
 				return sound.Err()
 			}
-			answers[i], err = w.commit(ctx, tenant, b.ops) // One that has begun is awaited, even if another fails.
+			answers[i], err = w.commitTo(ctx, tenant, b.ops) // One that has begun is awaited, even if another fails.
 			return err
 		})
 	}

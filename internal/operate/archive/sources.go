@@ -5,6 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/limits"
@@ -15,50 +21,129 @@ import (
 // source is a tenant, and the region that has most of it.
 type source struct {
 	tenant *pb.Tenant
+	region *client.Client
 	reader *snapshot.Reader
 	// forBackup is false in an export.
 	forBackup bool
+	// undone says that the last write which the tenant had when it was listed is no longer in force.
+	undone bool
 }
 
-func (c Cluster) sources(ctx context.Context, names []string) (map[string]source, error) {
-	sources := map[string]source{}
+// begin takes a snapshot after that write, whose token no other tenant of the name accepts. If the write has been
+// undone, it takes what is left.
+func (s *source) begin(ctx context.Context) (*snapshot.Snapshot, error) {
+	moment, err := s.reader.Including(ctx, s.tenant)
+	if !errors.Is(err, client.ErrStranded) && !errors.Is(err, client.ErrLost) {
+		return moment, err
+	}
+	response, err := s.region.Do(ctx, latestTenant(s.tenant.Name, ""))
+	if errors.Is(err, client.ErrTenantNotFound) {
+		return nil, errors.New("a takeover or a loss of disks has undone its creation; see `homeport stranded`")
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.tenant, s.undone = response.GetTenant(), true
+	return s.reader.Including(ctx, s.tenant)
+}
+
+// shardWait outlasts a few elections.
+const shardWait = 15 * time.Second
+
+// listing is what one region has of the tenants that are wanted.
+type listing struct {
+	mu      sync.Mutex
+	tenants []*pb.Tenant
+	// gaps has the shards or the named tenants that it could not be asked about.
+	gaps map[string]error
+}
+
+func (l *listing) add(what string, tenants []*pb.Tenant, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case err == nil:
+		l.tenants = append(l.tenants, tenants...)
+	case !errors.Is(err, client.ErrTenantNotFound):
+		l.gaps[what] = err
+	}
+}
+
+// sources also returns an error for each gap that no region fills, and warns of the others.
+func (c Cluster) sources(ctx context.Context, names []string) (_ map[string]source, unlisted []error, _ error) {
+	sources, gaps := map[string]source{}, map[string][]error{}
 	for _, region := range c.Regions {
-		reader := snapshot.NewReader(c.Client, region)
-		tenants, err := describe(ctx, c.Client.In(region), names)
+		in, reader := c.Client.In(region), snapshot.NewReader(c.Client, region)
+		listed, err := c.describe(ctx, in, names)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", region.Name(), err)
+			return nil, nil, fmt.Errorf("%s: %w", region.Name(), err)
 		}
-		for _, t := range tenants {
+		for what, why := range listed.gaps {
+			gaps[what] = append(gaps[what], fmt.Errorf("%s: %w", region.Name(), why))
+		}
+		for _, t := range listed.tenants {
 			known := sources[t.Name].tenant
 			// A change of home raises neither number, and the owner has it first.
 			if order := cmp.Or(cmp.Compare(t.Epoch, known.GetEpoch()), cmp.Compare(t.Seq, known.GetSeq())); order > 0 ||
 				order == 0 && t.Owner == region {
-				sources[t.Name] = source{tenant: t, reader: reader}
+				sources[t.Name] = source{tenant: t, region: in, reader: reader}
 			}
 		}
 	}
 	for _, name := range names {
-		if sources[name].tenant == nil {
-			return nil, pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "there is no tenant %q", name)
+		if sources[name].tenant == nil && len(gaps["tenant "+name]) < len(c.Regions) {
+			missing := pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "there is no tenant %q", name)
+			return nil, nil, cmp.Or(errors.Join(gaps["tenant "+name]...), error(missing))
 		}
 	}
-	return sources, nil
+	for _, what := range slices.Sorted(maps.Keys(gaps)) {
+		if why := errors.Join(gaps[what]...); len(gaps[what]) == len(c.Regions) {
+			unlisted = append(unlisted, fmt.Errorf("%s: %w", what, why))
+		} else {
+			c.Warn(fmt.Sprintf("for %s, whatever had yet to cross the link is missing: %v", what, why))
+		}
+	}
+	return sources, unlisted, nil
 }
 
-// describe returns those of the named tenants that a region has, or all that it has. These are quorum reads, since a
+// describe lists those of the named tenants that a region has, or all that it has. These are quorum reads, since a
 // follower may lack a write or a whole tenant that its region has acknowledged.
-func describe(ctx context.Context, region *client.Client, names []string) (tenants []*pb.Tenant, _ error) {
+func (c Cluster) describe(ctx context.Context, region *client.Client, names []string) (*listing, error) {
+	l := &listing{gaps: map[string]error{}}
 	for _, name := range names {
-		switch response, err := region.Do(ctx, latestTenant(name, "")); {
-		case err == nil:
-			tenants = append(tenants, response.GetTenant())
-		case !errors.Is(err, client.ErrTenantNotFound):
-			return nil, err
-		}
+		response, err := region.Do(ctx, latestTenant(name, ""))
+		l.add("tenant "+name, []*pb.Tenant{response.GetTenant()}, err)
 	}
-	for more, cursor := len(names) == 0, ""; more; more = cursor != "" {
-		page := &pb.ListTenantsRequest{Cursor: cursor, Limit: limits.PageItems, Latest: true}
-		response, err := region.Do(ctx, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: page}})
+	if len(names) > 0 {
+		return l, nil
+	}
+	var err error
+	l.tenants, err = listTenants(ctx, region, nil, regionWait)
+	if code := client.Code(err); err == nil || code != pb.Code_CODE_UNSPECIFIED && !code.Passing() {
+		return l, err
+	}
+	// One shard that does not answer fails the whole list.
+	status, err := c.Client.Status(ctx, &pb.StatusRequest{})
+	var asking errgroup.Group
+	asking.SetLimit(tenantsAtOnce)
+	for shard := range status.GetShardCount() {
+		asking.Go(func() error {
+			tenants, err := listTenants(ctx, region, &shard, shardWait)
+			l.add(fmt.Sprint("the tenants of shard ", shard), tenants, err)
+			return nil
+		})
+	}
+	return l, cmp.Or(asking.Wait(), err)
+}
+
+func listTenants(
+	ctx context.Context, region *client.Client, shard *uint32, pageWait time.Duration,
+) (tenants []*pb.Tenant, _ error) {
+	for more, cursor := true, ""; more; more = cursor != "" {
+		page := &pb.ListTenantsRequest{Cursor: cursor, Limit: limits.PageItems, Latest: true, Shard: shard}
+		inTime, cancel := context.WithTimeout(ctx, pageWait)
+		response, err := region.Do(inTime, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: page}})
+		cancel()
 		if err != nil {
 			return nil, err
 		}

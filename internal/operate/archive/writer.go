@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"errors"
 
+	"tidewell.dev/homeport/client"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -21,7 +23,9 @@ func (c Cluster) newWriter() *writer {
 }
 
 // commit makes one, counts it and keeps its receipt.
-func (w *writer) commit(ctx context.Context, tenant string, ops []*pb.Op) (*pb.CommitResponse, error) {
+func (w *writer) commit(
+	ctx context.Context, tenant string, ops []*pb.Op, options ...client.WriteOption,
+) (*pb.CommitResponse, error) {
 	var changed Totals
 	bytes := 0
 	for _, op := range ops {
@@ -37,11 +41,25 @@ func (w *writer) commit(ctx context.Context, tenant string, ops []*pb.Op) (*pb.C
 		return nil, err
 	}
 	defer w.sent.leave(bytes)
-	saved, err := w.Client.Commit(ctx, tenant, ops)
+	saved, err := w.Client.Commit(ctx, tenant, ops, options...)
 	if err != nil {
 		return nil, err
 	}
 	w.made.keep(tenant, saved)
 	w.done.add(changed)
 	return saved, nil
+}
+
+// commitTo names the tenant's epoch, which no later tenant of its name can have.
+func (w *writer) commitTo(ctx context.Context, t *pb.Tenant, ops []*pb.Op) (*pb.CommitResponse, error) {
+	for {
+		saved, err := w.commit(ctx, t.Name, ops, client.Epoch(t.Epoch))
+		if !errors.Is(err, client.ErrStaleEpoch) {
+			return saved, err
+		}
+		t, err = w.again(ctx, t)
+		if err != nil {
+			return nil, err
+		}
+	}
 }

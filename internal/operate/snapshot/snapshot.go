@@ -102,7 +102,7 @@ func (r *Reader) Take(ctx context.Context, tenant, after string) (*Snapshot, err
 // Including begins a snapshot that has every write that the tenant had when it was described.
 func (r *Reader) Including(ctx context.Context, t *pb.Tenant) (s *Snapshot, err error) {
 	_, err = Reach(t, func() (Point, error) {
-		s, err = r.Take(ctx, t.Name, "")
+		s, err = r.Take(ctx, t.Name, t.Token)
 		if err != nil {
 			return Point{}, err
 		}

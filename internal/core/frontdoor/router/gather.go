@@ -191,6 +191,10 @@ func (p *paging[T]) fill(id uint32, cursor string, room int) {
 }
 
 func (g *gatherer) listTenants(actor string, q *pb.ListTenantsRequest, reply func(*pb.Response)) {
+	if q.Shard != nil {
+		g.jobs.askShard(actor, *q.Shard, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: q}}, reply)
+		return
+	}
 	(&paging[*pb.Tenant]{
 		gatherer: g, actor: actor, reply: reply,
 		ask: func(cursor string, limit uint32) *pb.Request {

@@ -42,7 +42,7 @@ func Request(request *pb.Request) *pb.Error {
 	case *pb.Request_CreateTenant:
 		return cmp.Or(validName("tenant", body.CreateTenant.Tenant), Region("home", body.CreateTenant.Home),
 			validText("the idempotency key", body.CreateTenant.IdempotencyKey, limits.IdempotencyKeyBytes),
-			That(body.CreateTenant.AfterEpoch <= limits.AfterEpoch, "after_epoch must be at most 2^62, so that the epoch has room to rise"))
+			validAfterEpoch(body.CreateTenant))
 	case *pb.Request_GetTenant:
 		r := body.GetTenant
 		return cmp.Or(validName("tenant", r.Tenant), validWait(r.After, &r.WaitMs),
@@ -286,4 +286,9 @@ func validText(what, text string, most int) *pb.Error {
 		return Invalid("%s must be UTF-8 of at most %d bytes", what, most)
 	}
 	return nil
+}
+
+func validAfterEpoch(r *pb.CreateTenantRequest) *pb.Error {
+	return That(r.AfterEpoch <= limits.AfterEpoch || r.Restores && r.AfterEpoch <= limits.RestoredEpoch,
+		"after_epoch must be at most 2^62, so that the epoch has room to rise")
 }
