@@ -107,7 +107,11 @@ func foldsNoChangedRecordAway(m *mock) {
 	m.seeNo("dialog table", "line-6")
 	m.click("dialog", "All 9 records")
 	m.see("dialog table", "line-6")
-	m.seeNo("dialog", "Working")
+
+	// The dialog is now taller than the window.
+	m.answer("POST /v1/stranded/id1/replay", closed(order(1), pb.StrandedState_STRANDED_STATE_REPLAYED))
+	m.click("dialog", "Overwrite")
+	m.see(".stranded", "Replayed")
 }
 
 func foldsNoChangedFieldAway(m *mock) {
