@@ -29,13 +29,14 @@ type object struct {
 }
 
 type podSpec struct {
+	Sidecars   []container `yaml:"initContainers"`
 	Containers []container
 	Volumes    []volume
 }
 
 type container struct {
-	Args []string
-	Env  []struct {
+	Command, Args []string
+	Env           []struct {
 		Name      string
 		ValueFrom map[string]map[string]string `yaml:"valueFrom"`
 	}
@@ -46,6 +47,9 @@ type container struct {
 	Probe struct {
 		Get struct{ Scheme, Port, Path string } `yaml:"httpGet"`
 	} `yaml:"readinessProbe"`
+	Started struct {
+		Exec struct{ Command []string }
+	} `yaml:"startupProbe"`
 }
 
 type volume struct {

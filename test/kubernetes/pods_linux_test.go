@@ -35,7 +35,10 @@ type cluster struct {
 type pod struct {
 	name, host, zone, machine string
 	spec                      podSpec
-	process                   *exec.Cmd
+	// These last until the pod stops.
+	process  *exec.Cmd
+	sidecars []*exec.Cmd
+	volumes  map[string]string
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -103,40 +106,57 @@ func (c *cluster) start(pods ...*pod) {
 }
 
 func (c *cluster) run(p *pod) {
-	var mounts []string
-	for _, mount := range p.spec.Containers[0].Mounts {
-		mounts = append(mounts, "--bind", c.volume(p, mount.Name), mount.Path)
-	}
 	log, err := os.OpenFile(c.logPath(p), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	must(c.t, err)
 	defer log.Close()
-	p.process = c.container(mounts, c.arguments(p)...)
-	p.process.Stderr = log
-	must(c.t, p.process.Start())
+	begin := func(process *exec.Cmd) *exec.Cmd {
+		process.Stderr = log
+		must(c.t, process.Start())
+		return process
+	}
+	p.volumes = map[string]string{}
+	for _, sidecar := range p.spec.Sidecars {
+		p.sidecars = append(p.sidecars, begin(c.exec(p, sidecar, sidecar.Command...)))
+		harness.Eventually(c.t, "the sidecar of "+p.name+" starts", func() error {
+			return c.exec(p, sidecar, sidecar.Started.Exec.Command...).Run()
+		})
+	}
+	main := p.spec.Containers[0]
+	p.process = begin(c.exec(p, main, append([]string{"/homeport"}, main.Args...)...))
 }
 
-// arguments fills in a pod's environment. The pods share one network, so each listens on its own address alone.
-func (c *cluster) arguments(p *pod) (arguments []string) {
+// exec gives a command the mounts and the environment of one of a pod's containers. The pods share one network, so each
+// listens on its own address alone.
+func (c *cluster) exec(p *pod, in container, command ...string) *exec.Cmd {
+	var options, expanded []string
+	for _, mount := range in.Mounts {
+		if p.volumes[mount.Name] == "" {
+			p.volumes[mount.Name] = c.volume(p, mount.Name)
+		}
+		options = append(options, "--bind", p.volumes[mount.Name], mount.Path)
+	}
 	fields := map[string]string{"metadata.name": p.name, "metadata.labels['topology.kubernetes.io/zone']": p.zone}
 	pairs := []string{"0.0.0.0", c.address(p.host)}
-	for _, variable := range p.spec.Containers[0].Env {
-		pairs = append(pairs, "$("+variable.Name+")", fields[variable.ValueFrom["fieldRef"]["fieldPath"]])
+	for _, variable := range in.Env {
+		value := fields[variable.ValueFrom["fieldRef"]["fieldPath"]]
+		pairs = append(pairs, "$("+variable.Name+")", value)
+		options = append(options, "--setenv", variable.Name, value)
 	}
-	for _, argument := range p.spec.Containers[0].Args {
-		arguments = append(arguments, strings.NewReplacer(pairs...).Replace(argument))
+	for _, argument := range command {
+		expanded = append(expanded, strings.NewReplacer(pairs...).Replace(argument))
 	}
-	return arguments
+	return c.container(options, expanded...)
 }
 
-// container runs homeport as the image's user, on a read-only root with a /dev/shm of its own.
-func (c *cluster) container(mounts []string, arguments ...string) *exec.Cmd {
+// container runs a command as the image's user, on a read-only root with a /dev/shm of its own.
+func (c *cluster) container(options []string, command ...string) *exec.Cmd {
 	image := strings.Fields("--unshare-user --uid 7100 --die-with-parent --dev /dev --ro-bind /proc /proc " +
 		"--ro-bind /usr /usr --ro-bind /lib /lib --ro-bind-try /lib64 /lib64")
 	files := []string{
 		"--ro-bind", harness.Binary(c.t), "/homeport",
 		"--ro-bind", filepath.Join(c.dir, "hosts"), "/etc/hosts",
 	}
-	return exec.Command("bwrap", slices.Concat(image, files, mounts, []string{"--remount-ro", "/", "/homeport"}, arguments)...)
+	return exec.Command("bwrap", slices.Concat(image, files, options, []string{"--remount-ro", "/"}, command)...)
 }
 
 // volume returns the folder behind one of a pod's volumes.
@@ -175,7 +195,11 @@ func (c *cluster) stop(p *pod, signal syscall.Signal) {
 	_, _ = fmt.Sscan(string(children), &id)
 	_ = syscall.Kill(id, signal)
 	_ = p.process.Wait()
-	p.process = nil
+	for _, sidecar := range p.sidecars {
+		_ = sidecar.Process.Kill()
+		_ = sidecar.Wait()
+	}
+	p.process, p.sidecars = nil, nil
 }
 
 func (c *cluster) address(host string) string {

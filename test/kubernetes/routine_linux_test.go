@@ -21,6 +21,7 @@ import (
 func TestRoutineWorkOnPodsNeedsNobodyAndListsNoLoss(t *testing.T) {
 	c := deploy(t)
 	east := []*pod{c.pods["east-2"], c.pods["east-1"], c.pods["east-0"]}
+	c.checkKeys(east[0])
 	var orders []string
 	recreate := func(step string, p *pod, machine string) {
 		t.Log(step, p.name)
@@ -58,6 +59,32 @@ func TestRoutineWorkOnPodsNeedsNobodyAndListsNoLoss(t *testing.T) {
 			t.Errorf("%s would page somebody: %s", region, losses)
 		}
 	}
+}
+
+// checkKeys demands that a node sees no key but its own, and that a change of its secret reaches it as it runs.
+func (c *cluster) checkKeys(p *pod) {
+	node := p.spec.Containers[0]
+	find := []string{"find"}
+	for _, mount := range node.Mounts {
+		find = append(find, mount.Path)
+	}
+	// Files come and go meanwhile, which find reports as a failure.
+	keys, _ := c.exec(p, node, append(find, "-name", "*.key", "-exec", "cat", "{}", "+")...).Output()
+	secret := c.folder("secret", "homeport-"+p.name)
+	own, err := os.ReadFile(filepath.Join(secret, "tls.key"))
+	must(c.t, err)
+	if len(keys) == 0 || strings.ReplaceAll(string(keys), string(own), "") != "" {
+		c.t.Fatalf("%s sees %d keys, and should see just its own", p.name, strings.Count(string(keys), "BEGIN"))
+	}
+
+	authority, err := os.OpenFile(filepath.Join(secret, "ca.crt"), os.O_WRONLY|os.O_APPEND, 0)
+	must(c.t, err)
+	defer authority.Close()
+	_, err = authority.WriteString("# renewed\n")
+	must(c.t, err)
+	harness.Eventually(c.t, "the renewal arrives", func() error {
+		return c.exec(p, node, "grep", "# renewed", "/etc/homeport-certs/ca.crt").Run()
+	})
 }
 
 // deploy follows docs/kubernetes.md.

@@ -28,17 +28,22 @@ securityContext:
   seccompProfile: {type: RuntimeDefault}
 {{- end }}
 
-{{/*
-What every container has. Takes the root and the role's values.
-There is no liveness probe: a restart mends no fault here, and one of a whole region under load would be an outage.
-*/}}
-{{- define "homeport.container" -}}
-image: {{ (first .).Values.image | quote }}
-resources: {{ toJson (last .).resources }}
+{{/* What every container has. Takes the root. */}}
+{{- define "homeport.image" -}}
+image: {{ .Values.image | quote }}
 securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true
   capabilities: {drop: [ALL]}
+{{- end }}
+
+{{/*
+What every container that serves has. Takes the root and the role's values.
+There is no liveness probe: a restart mends no fault here, and one of a whole region under load would be an outage.
+*/}}
+{{- define "homeport.container" -}}
+{{ include "homeport.image" (first .) }}
+resources: {{ toJson (last .).resources }}
 readinessProbe:
   httpGet: {scheme: HTTPS, port: 7100, path: /readyz}
   periodSeconds: 2

@@ -41,6 +41,34 @@ spec:
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {{- $labels | nindent 14 }}
+      initContainers:
+        # Pods share one template, so their volume has the whole region's keys. Only this sidecar, which listens on no
+        # port, mounts it. It hands the node its own folder, and any renewal, which a subPath would never see.
+        - name: certs
+          {{- include "homeport.image" . | nindent 10 }}
+          restartPolicy: Always
+          resources:
+            limits: {cpu: 50m, memory: 32Mi}
+          env:
+            - name: NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+          command:
+            - /usr/bin/sh
+            - -ec
+            - |
+              trap 'exit 0' TERM
+              while true; do
+                install -D -m 440 -t /own/next /region/"$NAME"/*
+                mv -f /own/next/* /own
+                sleep 2
+              done
+          startupProbe:
+            exec: {command: [/usr/bin/test, -e, /own/tls.key]}
+            periodSeconds: 1
+            failureThreshold: 60
+          volumeMounts:
+            - {name: region-certs, mountPath: /region, readOnly: true}
+            - {name: own-certs, mountPath: /own}
       containers:
         - name: node
           {{- include "homeport.container" (list . .Values.nodes) | nindent 10 }}
@@ -66,7 +94,7 @@ spec:
             - --witness={{ include "homeport.host" (list . "witness" 0) }}:7102
             {{- end }}
             - --data=/var/lib/homeport
-            - --certs=/etc/homeport/$(NAME)
+            - --certs=/etc/homeport-certs
             - --admin-token-file=/etc/homeport/admin.token
             - --log-format=json
             {{- range .Values.nodes.flags }}
@@ -74,20 +102,26 @@ spec:
             {{- end }}
           volumeMounts:
             - {name: data, mountPath: /var/lib/homeport}
-            - {name: secrets, mountPath: /etc/homeport, readOnly: true}
+            - {name: token, mountPath: /etc/homeport, readOnly: true}
+            - {name: own-certs, mountPath: /etc/homeport-certs, readOnly: true}
             - {name: proof, mountPath: /dev/shm}
       volumes:
         # A pod's own /dev/shm goes with the pod. The machine's proves to the next pod that its disk is current.
         - name: proof
           hostPath: {path: /dev/shm, type: Directory}
-        # Pods share one template, so each has its whole region's keys. A subPath would never see a renewal.
-        - name: secrets
+        - name: own-certs
+          emptyDir: {medium: Memory}
+        - name: token
           projected:
             defaultMode: 288 # 0440
             sources:
               - secret:
                   name: homeport-admin
                   items: [{key: admin.token, path: admin.token}]
+        - name: region-certs
+          projected:
+            defaultMode: 288 # 0440
+            sources:
               {{- range $i := until (int .Values.nodes.count) }}
               - secret:
                   name: homeport-{{ $region }}-{{ $i }}
