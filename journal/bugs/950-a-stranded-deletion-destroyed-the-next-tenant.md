@@ -6,6 +6,8 @@
 
 **Fix.** A condemnation has its tenant's first epoch, and spares a tenant that began later, with that tenant's items of the ledger. Those of 0.2.0 have none, and spare nothing.
 
+The history checker had demanded the loss, since it knows a tenant by its identity. It no longer demands that an identity is gone if a client was told that it had created that again, under a higher epoch.
+
 **Rejected.** A new identity for every creation: a retry after a takeover could then not supersede its stranded first attempt. Giving the second tenant a new identity when the deletion arrives: that entry can be stranded in its turn.
 
 **Cost.** The two tenants still share an identity, so the first one's credentials work for the second, as they did before the deletion arrived. A stranded creation that is replayed in the moment before its deletion is filed is spared too.

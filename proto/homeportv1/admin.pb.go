@@ -4129,7 +4129,9 @@ type Operation struct {
 	// member's files hold the tenant's documents.
 	Purged *bool `protobuf:"varint,12,opt,name=purged,proto3,oneof" json:"purged,omitempty"`
 	// Of a deletion: as in its Tenant.
-	Creation      uint64 `protobuf:"fixed64,13,opt,name=creation,proto3" json:"creation,omitempty"`
+	Creation uint64 `protobuf:"fixed64,13,opt,name=creation,proto3" json:"creation,omitempty"`
+	// Of a deletion: as in its Tenant.
+	FirstEpoch    uint64 `protobuf:"varint,950,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4237,6 +4239,13 @@ func (x *Operation) GetPurged() bool {
 func (x *Operation) GetCreation() uint64 {
 	if x != nil {
 		return x.Creation
+	}
+	return 0
+}
+
+func (x *Operation) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
 	}
 	return 0
 }
@@ -5365,7 +5374,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x17\n" +
 	"\x15ListOperationsRequest\"F\n" +
 	"\x16ListOperationsResponse\x12,\n" +
-	"\x05items\x18\x01 \x03(\v2\x16.homeport.v1.OperationR\x05items\"\xad\x02\n" +
+	"\x05items\x18\x01 \x03(\v2\x16.homeport.v1.OperationR\x05items\"\xcf\x02\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -5377,7 +5386,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\vconflicting\x18\b \x01(\x04R\vconflicting\x12\x16\n" +
 	"\x06tenant\x18\t \x01(\tR\x06tenant\x12\x1b\n" +
 	"\x06purged\x18\f \x01(\bH\x00R\x06purged\x88\x01\x01\x12\x1a\n" +
-	"\bcreation\x18\r \x01(\x06R\bcreationB\t\n" +
+	"\bcreation\x18\r \x01(\x06R\bcreation\x12 \n" +
+	"\vfirst_epoch\x18\xb6\a \x01(\x04R\n" +
+	"firstEpochB\t\n" +
 	"\a_purged\"\x12\n" +
 	"\x10ListNodesRequest\"<\n" +
 	"\x11ListNodesResponse\x12'\n" +

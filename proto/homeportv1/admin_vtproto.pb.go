@@ -1252,6 +1252,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.Conflicting = m.Conflicting
 	r.Tenant = m.Tenant
 	r.Creation = m.Creation
+	r.FirstEpoch = m.FirstEpoch
 	if rhs := m.Purged; rhs != nil {
 		tmpVal := *rhs
 		r.Purged = &tmpVal
@@ -5149,6 +5150,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpoch))
+		i--
+		dAtA[i] = 0x3b
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Creation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Creation))
@@ -7381,6 +7389,9 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.Creation != 0 {
 		n += 9
+	}
+	if m.FirstEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16615,6 +16626,25 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 950:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27579,6 +27609,25 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 950:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

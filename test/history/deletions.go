@@ -63,9 +63,21 @@ func (c *checker) gatherLives() {
 			lifeOf(call.Tenant(), scope.Creation).noteScoped(call)
 		}
 		if o := call.Response.GetOperation(); o.GetKind() == "delete" {
-			lifeOf(o.Tenant, o.Creation).noteOperation(call)
+			lifeOf(o.Tenant, o.Creation).noteOperation(call, c.calls)
 		}
 	}
+}
+
+// CreatedAgain reports whether a region that knew nothing of a deleted tenant has taken its creation for a new one.
+// The second tenant is then spared, and has the same Tag.
+func CreatedAgain(calls []*Call, deletion *pb.Operation) bool {
+	for _, call := range calls {
+		made := call.Response.GetCreateTenant()
+		if made.GetCreated() && made.Tenant.Creation == deletion.Creation && made.Tenant.Epoch > deletion.FirstEpoch {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *life) noteScoped(call *Call) {
@@ -74,11 +86,11 @@ func (l *life) noteScoped(call *Call) {
 	}
 }
 
-func (l *life) noteOperation(call *Call) {
+func (l *life) noteOperation(call *Call, all []*Call) {
 	if l.ordered == nil {
 		l.ordered = call
 	}
-	if l.done == nil && call.Response.GetOperation().State == "done" {
+	if o := call.Response.GetOperation(); l.done == nil && o.State == "done" && !CreatedAgain(all, o) {
 		l.done = call
 	}
 }

@@ -32,7 +32,8 @@ func (r *run) checkPurged() {
 		return
 	}
 	for _, call := range r.history.Calls {
-		if o := call.Response.GetOperation(); o.GetKind() == "delete" && o.State == "done" {
+		o := call.Response.GetOperation()
+		if o.GetKind() == "delete" && o.State == "done" && !history.CreatedAgain(r.history.Calls, o) {
 			r.await("the purge of a deleted tenant", func() error { return r.purged(o) })
 		}
 	}

@@ -64,12 +64,27 @@ func (rs *resolver) orderDeletion(c *change, order *pb.DeletionStep) Result {
 		return refused(e)
 	}
 	name, end := order.GetTenant(), c.shardState.Outbox.End
-	rs.condemn(c, name, condemnationOf(order))
+	rs.condemn(c, name, c.withRemake(name, condemnationOf(order)))
 	rs.outbox.deleteIfCondemned(c, name)
 	if c.shardState.Outbox.End > end && !c.beforeThirdRelease {
 		c.purgeOf(name).Awaits = c.shardState.Outbox.End
 	}
 	return Result{Response: &pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}}, Offset: c.awaitedBy(order)}
+}
+
+// withRemake is for an order that first reaches the shard after its tenant was undone and made again. No caller was
+// told that it was accepted, so it comes after that, and takes the tenant as it is now.
+func (c *change) withRemake(name string, d keyspace.Condemnation) keyspace.Condemnation {
+	t := c.current(name)
+	remade := t.Identity() == d.Tenant && !d.Reaches(t.FirstEpoch)
+	if remade && c.shardState.LedgerComplete() && !c.isCondemned(name, d.Tenant, d.FirstEpoch) {
+		c.creationsOf(name, func(creation *shardpb.Item) {
+			if keyspace.IdentityOf(creation.Write) == d.Tenant && beganAt(creation) == d.FirstEpoch {
+				d.FirstEpoch = t.FirstEpoch
+			}
+		})
+	}
+	return d
 }
 
 // awaitedBy returns how far the other region must have the outbox before an order is answered. That region would else

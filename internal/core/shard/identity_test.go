@@ -79,3 +79,18 @@ func TestADeletionSparesAnUnidentifiedWriteThatMayBeOfAnEarlierTenant(t *testing
 		t.Error("a write that release 0.2.0 erased now stays")
 	}
 }
+
+func TestALateOrderDeletesATenantThatHasBeenUndoneAndMadeAgain(t *testing.T) {
+	east, west := peerShards(t)
+	east.createNewco(&shardpb.Create{Home: pb.East, Creation: 1})
+	order := &pb.DeletionStep{Tenant: "newco", FirstHome: pb.East, Creation: 1, FirstEpoch: east.rowOf("newco").FirstEpoch}
+	west.takeOver()
+	east.rejoin(west)
+	exchange(east, west)
+	again := &shardpb.Create{Tenant: "newco", Home: pb.East, Creation: 1}
+	west.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: again}})
+	west.do(&shardpb.Command{Body: &shardpb.Command_Condemn{Condemn: order}})
+	if row := west.rowOf("newco"); !row.Deleted {
+		t.Errorf("the tenant is %+v", row)
+	}
+}

@@ -99,6 +99,9 @@ func (m *Market) Learn(call *history.Call) {
 		m.learnOfALeaver(call, m.leaver(name))
 		return
 	}
+	if call.Response.GetCommit() != nil { // One that resolves an item may be the first that is heard of its tenant.
+		m.admit(call.Tenant())
+	}
 	here, t := m.sides[call.Region], m.byName[call.Tenant()]
 	if commit := call.Request.GetCommit(); commit != nil {
 		m.learnCommit(call, commit, t)

@@ -207,6 +207,7 @@ func (l *leadership) beginDeletion(actor string, tenant *pb.Tenant, request uint
 	record := &failoverpb.Record{
 		Operation: &pb.Operation{
 			Kind: kindDelete, Tenant: tenant.Name, Creation: tenant.Creation, Total: 1, Purged: new(false),
+			FirstEpoch: tenant.FirstEpoch,
 		},
 		Deletion: &pb.DeletionStep{
 			Tenant: tenant.Name, FirstHome: tenant.FirstHome, Creation: tenant.Creation, Request: request,
