@@ -48,11 +48,18 @@ func (k *Keys) mayReplace(last *Keys) error {
 		return fmt.Errorf("%s, or a certificate that it rests on, expired at %v", certificateFile, k.path.expiry)
 	case last.path.anchored && k.path.foreign:
 		return fmt.Errorf("no authority in %s has signed %s", AuthorityFile, certificateFile)
-	case k.authorities != nil:
-		return k.verify(tls.ConnectionState{PeerCertificates: chainOf(k.pair)})
-	default:
+	case k.authorities == nil:
 		return nil
+	case now.Before(last.path.expiry) && last.admits(k) != nil && k.admits(last) != nil:
+		return fmt.Errorf("%s and %s are both of another authority, which no peer is known to trust; "+
+			"append that to every %[1]s first", AuthorityFile, certificateFile)
+	default:
+		return k.admits(k)
 	}
+}
+
+func (k *Keys) admits(other *Keys) error {
+	return k.verify(tls.ConnectionState{PeerCertificates: chainOf(other.pair)})
 }
 
 // Watch reloads the keys until ctx ends, and says when they cannot be read or have expired.

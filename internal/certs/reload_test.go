@@ -42,6 +42,13 @@ func TestConfigurationsInUseFollowTheFolder(t *testing.T) {
 
 	second.dir = first.dir
 	must(second.Issue(id))
+	if _, err := keys.Reload(); err == nil {
+		t.Fatal("it takes a whole folder of an authority that it did not trust")
+	}
+	both := pemOf(first.certificate.Raw) + pemOf(second.certificate.Raw)
+	if err := os.WriteFile(filepath.Join(folder, AuthorityFile), []byte(both), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	if changed := must(keys.Reload()); !changed || meet() != nil {
 		t.Fatalf("under a new authority, changed is %v: %v", changed, meet())
 	}

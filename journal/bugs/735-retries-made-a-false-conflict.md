@@ -4,7 +4,7 @@
 
 **Cause.** Retries come before their items, so they are told from new writes only later. A mark kept one edit that could be asked about, and a commit only the last write that it replaced.
 
-**Fix.** `shard/retried.go`: a mark lists the first 33 edits since a takeover, and a keyed commit that may replace several writes lists them in a mark of its own, during a tenant's first 10,000 writes. Past those bounds the item is still `written`, and needs force.
+**Fix.** `shard/retried.go`: a mark lists the first 33 edits since a takeover, and a keyed commit that replaces writes from after it lists them in a mark of its own, during a tenant's first 10,000 writes. Past those bounds the item is still `written`, and needs force.
 
 **Rejected.** Linking every edit to the one before, which grows for as long as the outage lasts.
 

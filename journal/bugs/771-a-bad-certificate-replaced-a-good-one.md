@@ -4,7 +4,7 @@
 
 **Cause.** `Keys.Reload` checked only the identity.
 
-**Fix.** It also checks the dates, and verifies the chain as a peer would. A gateway may have any authority's certificate, so it is refused only one that leaves the authorities of its `ca.crt`.
+**Fix.** It also checks the dates, and verifies the chain as a peer would. A node also refuses a whole folder of an authority that it did not trust, as `homeport certs` makes in the wrong place. A gateway may have any authority's certificate, so it is refused only one that leaves the authorities of its `ca.crt`.
 
 **Cost.** To give a running gateway a certificate of another authority, change or remove its `ca.crt` too.
 

@@ -8,9 +8,9 @@
 
 The history checker had demanded the loss, since it knows a tenant by its identity. It no longer demands that an identity is gone if a client was told that it had created that again, under a higher epoch.
 
-**Rejected.** A new identity for every creation: a retry after a takeover could then not supersede its stranded first attempt. Giving the second tenant a new identity when the deletion arrives: that entry can be stranded in its turn.
+**Rejected.** Going by the epoch of the last creation: a tenant that the survivor had replayed then outlived its deletion, so a replay keeps the original's. A new identity for every creation: a retry after a takeover could then not supersede its stranded first attempt. Giving the second tenant a new identity when the deletion arrives: that entry can be stranded in its turn.
 
-**Cost.** The two tenants still share an identity, so the first one's credentials work for the second, as they did before the deletion arrived. A stranded creation that is replayed in the moment before its deletion is filed is spared too.
+**Cost.** The two tenants still share an identity: see [955](955-a-tenant-created-again-inherits.md).
 
 **Test.** `TestAStrandedDeletionSparesATenantThatWasCreatedAgainUnderTheSameKey`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A deletion counted as unfinished while its name had any purge.
 
-**Fix.** A purge lists the tenants that it is for. One that a late item of the ledger has begun is still for all.
+**Fix.** A purge lists the tenants that it is for. One that a late item of the ledger has begun is still for all. A DELETE that meets a tombstone joins only that tenant's operation, since an earlier one may now be done first.
 
 **Rejected.** Naming one tenant: the next erasure often reaches the other region before its purge has ended.
 

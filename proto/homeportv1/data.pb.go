@@ -405,7 +405,7 @@ type Tenant struct {
 	FirstHome Region `protobuf:"varint,120,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
 	// Tells the tenant from another of its name that a takeover has undone. Zero if it is older than this field.
 	Creation uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
-	// The epoch that it was created with. Only a GetTenant with latest fills it.
+	// The epoch that its client created it with. Only a GetTenant with latest fills it.
 	FirstEpoch uint64 `protobuf:"varint,950,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	// That of write seq. Only a read with latest fills it.
 	Token string `protobuf:"bytes,940,opt,name=token,proto3" json:"token,omitempty"`
@@ -846,7 +846,8 @@ type GetTenantRequest struct {
 	After  string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Answer only after a quorum read, and so with all that this region had committed when it was asked.
-	// If the name is free, the refusal's owner is the region that may create it.
+	// If the name is free, the refusal's owner is the region that may create it. If its tenant is being deleted, the
+	// refusal's epoch is that tenant's first_epoch.
 	Latest bool `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
 	// Asks for the tenant that a DeletionStep's request is for. Only nodes set it.
 	DeletedBy     uint64 `protobuf:"fixed64,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -184,7 +185,18 @@ func (rs *resolver) replayCreation(c *change, item *shardpb.Item, r *shardpb.Res
 	// The undone tenant may have been through every takeover and every raise.
 	used := max(c.aboveStranded(item.Write.Epoch, item), item.BaseEpoch+c.epochsOfTakeovers(), c.aboveDeleted(tenant))
 	epoch := ownership.NextEpoch(used, c.here)
-	rs.handovers.appendCreation(c, &shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch, Creation: keyspace.IdentityOf(item.Write).Creation}, done)
+	h := &shardpb.Handover{
+		Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch, Creation: keyspace.IdentityOf(item.Write).Creation,
+	}
+	if !c.beforeThirdRelease {
+		h.ReplayedEpoch = originalEpoch(item)
+	}
+	rs.handovers.appendCreation(c, h, done)
+}
+
+// originalEpoch is Row.OriginalEpoch for a creation in the ledger.
+func originalEpoch(creation *shardpb.Item) uint64 {
+	return cmp.Or(creation.Write.Handovers[0].ReplayedEpoch, beganAt(creation))
 }
 
 // appendCreation creates a tenant, closes the stranded creations that this repeats, and makes the settings that were

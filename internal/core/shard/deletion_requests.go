@@ -64,3 +64,13 @@ func (c *change) noteCreatedHere(name string, offset uint64) {
 		c.set(c.Named(schema.CreatedHere, name), binary.AppendUvarint(nil, offset))
 	}
 }
+
+// describeMissing tells a deletion whose tombstone has a name, or else which region may have given the name away.
+func (r *reading) describeMissing(name string, refusal *pb.Error) {
+	if tombstone := r.storedRow(name); tombstone.Exists() {
+		refusal.Epoch = tombstone.OriginalEpoch()
+		return
+	}
+	_, uncreated := r.shard.tenants.Load().fetch(&r.Source, keyspace.Uncreated)
+	refusal.Owner = r.view.trueOwner(uncreated.Owner)
+}

@@ -35,7 +35,7 @@ func (s *source) isCondemned(name string, tenant keyspace.Identity, firstEpoch u
 
 // createsCondemned is for a creation in the ledger.
 func (s *source) createsCondemned(creation *shardpb.Item) bool {
-	return s.isCondemned(creation.Write.Tenant, keyspace.IdentityOf(creation.Write), beganAt(creation))
+	return s.isCondemned(creation.Write.Tenant, keyspace.IdentityOf(creation.Write), originalEpoch(creation))
 }
 
 func condemnationOf(order *pb.DeletionStep) keyspace.Condemnation {
@@ -76,11 +76,11 @@ func (rs *resolver) orderDeletion(c *change, order *pb.DeletionStep) Result {
 // told that it was accepted, so it comes after that, and takes the tenant as it is now.
 func (c *change) withRemake(name string, d keyspace.Condemnation) keyspace.Condemnation {
 	t := c.current(name)
-	remade := t.Identity() == d.Tenant && !d.Reaches(t.FirstEpoch)
+	remade := t.Identity() == d.Tenant && !d.Reaches(t.OriginalEpoch())
 	if remade && c.shardState.LedgerComplete() && !c.isCondemned(name, d.Tenant, d.FirstEpoch) {
 		c.creationsOf(name, func(creation *shardpb.Item) {
-			if keyspace.IdentityOf(creation.Write) == d.Tenant && beganAt(creation) == d.FirstEpoch {
-				d.FirstEpoch = t.FirstEpoch
+			if keyspace.IdentityOf(creation.Write) == d.Tenant && originalEpoch(creation) == d.FirstEpoch {
+				d.FirstEpoch = t.OriginalEpoch()
 			}
 		})
 	}
@@ -109,7 +109,7 @@ func (rs *resolver) condemn(c *change, name string, d keyspace.Condemnation) {
 // deleteIfCondemned reports whether it has appended a deletion.
 func (o *outboxWriter) deleteIfCondemned(c *change, name string) bool {
 	t := c.current(name)
-	if !t.Live() || t.Owner != c.here || !c.isCondemned(name, t.Identity(), t.FirstEpoch) {
+	if !t.Live() || t.Owner != c.here || !c.isCondemned(name, t.Identity(), t.OriginalEpoch()) {
 		return false
 	}
 	was := c.DeletionOf(name)
@@ -169,7 +169,7 @@ func (c *change) succeedDeleted(t *keyspace.Row, creation *shardpb.Handover) {
 	}
 	t.Predecessor = keyspace.LogEndsOf(c.DeletionOf(creation.Tenant).GetThrough())
 	tenant := keyspace.Identity{FirstHome: creation.Home, Creation: creation.Creation}
-	if c.isCondemned(creation.Tenant, tenant, creation.Epoch) {
+	if c.isCondemned(creation.Tenant, tenant, cmp.Or(creation.ReplayedEpoch, creation.Epoch)) {
 		c.purgeOf(creation.Tenant).Stage = stageCondemned
 	}
 }

@@ -195,6 +195,7 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 		t.LastOffset = offset
 		t.Creation = h.Creation
 		t.FirstEpoch = h.Epoch
+		t.ReplayedEpoch = h.ReplayedEpoch
 		t.FirstEpochBumps = e.EpochBumps
 		c.handoverBytes += HandoverBytes(h.Tenant)
 		ef.ledger.watchCreated(c, h.Tenant, c.shardState.Position(origin, offset).Term)

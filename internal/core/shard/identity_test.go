@@ -90,7 +90,8 @@ func TestALateOrderDeletesATenantThatHasBeenUndoneAndMadeAgain(t *testing.T) {
 	again := &shardpb.Create{Tenant: "newco", Home: pb.East, Creation: 1}
 	west.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: again}})
 	west.do(&shardpb.Command{Body: &shardpb.Command_Condemn{Condemn: order}})
-	if row := west.rowOf("newco"); !row.Deleted {
+	row := west.rowOf("newco")
+	if !west.source(west.group.Store()).isCondemned("newco", row.Identity(), row.OriginalEpoch()) {
 		t.Errorf("the tenant is %+v", row)
 	}
 }

@@ -64,7 +64,7 @@ func (c *change) noteCondemned(name string, d keyspace.Condemnation) {
 	if (first || len(p.Only) > 0) && !c.beforeThirdRelease {
 		p.Only = append(p.Only, &shardpb.Identity{FirstHome: tenant.FirstHome, Creation: tenant.Creation})
 	}
-	if t := c.current(name); t.Live() && t.Identity() == tenant && d.Reaches(t.FirstEpoch) {
+	if t := c.current(name); t.Live() && t.Identity() == tenant && d.Reaches(t.OriginalEpoch()) {
 		p.Stage = stageCondemned
 	}
 }

@@ -63,7 +63,7 @@ func (r *reading) deletionProgress(q *pb.DeletionQuery) *pb.Response {
 		r.Load(r.StateKey(), state)
 		name, d := step.GetTenant(), condemnationOf(step)
 		p, row := findPurge(state, name), r.storedRow(name)
-		hasRow := p != nil && row.Exists() && row.Identity() == d.Tenant && d.Reaches(row.FirstEpoch)
+		hasRow := p != nil && row.Exists() && row.Identity() == d.Tenant && d.Reaches(row.OriginalEpoch())
 		progress.Condemned = r.isCondemned(name, d.Tenant, d.FirstEpoch)
 		progress.Deleted = progress.Condemned && !hasRow && !mayConcern(p, d.Tenant)
 	})

@@ -299,9 +299,8 @@ func (r *reading) storedRow(tenant string) *keyspace.Row {
 func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {
 	present := r.presentTenant(q)
 	missing := present.GetError().GetCode() == pb.Code_CODE_TENANT_NOT_FOUND
-	if q.Latest && missing && !r.storedRow(q.Tenant).Exists() {
-		_, uncreated := r.shard.tenants.Load().fetch(&r.Source, keyspace.Uncreated)
-		present.GetError().Owner = r.view.trueOwner(uncreated.Owner)
+	if q.Latest && q.After == "" && missing {
+		r.describeMissing(q.Tenant, present.GetError())
 	}
 	if q.DeletedBy == 0 {
 		return present
@@ -318,7 +317,7 @@ func (r *reading) presentTenant(q *pb.GetTenantRequest) *pb.Response {
 	t := r.shard.describeTenant(q.Tenant, reached)
 	t.History = r.history(q.Tenant)
 	if q.Latest {
-		t.FirstEpoch = reached.FirstEpoch
+		t.FirstEpoch = reached.OriginalEpoch()
 		t.Token = r.token(q.Tenant, reached)
 	}
 	return &pb.Response{Body: &pb.Response_Tenant{Tenant: t}}

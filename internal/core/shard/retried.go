@@ -12,7 +12,7 @@ import (
 // tell a retry from a new write when it makes it, and keeps in marks (marks.go) what it takes to tell later:
 //
 //   - A mark lists the first edits that it has had since the takeover.
-//   - A commit that may replace several writes gets a mark of its own, which lists them.
+//   - A commit that replaces writes from after the takeover gets a mark of its own, which lists them.
 //
 // Past these bounds a write counts as no retry, which can only bring a conflict about.
 const (
@@ -76,9 +76,7 @@ func (c *change) markReplaced(e *shardpb.Entry, records [][]byte) {
 	}
 	mark.Bases = latestListed(mark, mark.Bases)
 	mark.ClientsBefore = latestListed(mark, mark.ClientsBefore)
-	if len(e.Ops) > 1 || len(mark.ClientsBefore) > 0 {
-		e.Marks = append(e.Marks, &shardpb.MarkChange{Name: commitsMark(e.Tenant, e.Seq), Now: mark})
-	}
+	e.Marks = append(e.Marks, &shardpb.MarkChange{Name: commitsMark(e.Tenant, e.Seq), Now: mark})
 }
 
 // markOfRetry returns that of the commit which has superseded an item, if the commit replaced that write last. A rescued

@@ -39,15 +39,15 @@ func (s *source) doomedUnder(name string, tenant *keyspace.Row) func(*shardpb.It
 // firstEpochFor returns the last epoch at which an item's tenant may have begun, or zero if no creation of it is known.
 func firstEpochFor(item *shardpb.Item, of keyspace.Identity, creations []*shardpb.Item, row *keyspace.Row) uint64 {
 	if ledger.IsCreation(item) {
-		return beganAt(item)
+		return originalEpoch(item)
 	}
 	var epoch uint64
 	if row.Identity() == of && (madeUnder(item) == 0 || row.FirstEpoch <= madeUnder(item)) {
-		epoch = row.FirstEpoch
+		epoch = row.OriginalEpoch()
 	}
 	for _, creation := range creations {
 		if keyspace.IdentityOf(creation.Write) == of && mayPrecede(creation, item) {
-			epoch = max(epoch, beganAt(creation))
+			epoch = max(epoch, originalEpoch(creation))
 		}
 	}
 	return epoch
@@ -113,7 +113,7 @@ func (rs *resolver) sweep(c *change, p *shardpb.Purge, room page) {
 		if tenant.Deleted && creation.State == ledger.Replayed { // To force it was to say that the two tenants are one.
 			d := keyspace.Condemnation{Tenant: keyspace.IdentityOf(creation.Write)}
 			if !c.beforeThirdRelease {
-				d.FirstEpoch = beganAt(creation)
+				d.FirstEpoch = originalEpoch(creation)
 			}
 			rs.condemn(c, p.Tenant, d)
 		}

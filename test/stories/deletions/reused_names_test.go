@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -93,4 +94,39 @@ func TestTheOtherRegionTellsAnOldTokenNothingOfTheNextTenant(t *testing.T) {
 	c.Cut()
 	c.Run(5 * time.Second)
 	c.Expect(pb.Code_CODE_FORBIDDEN, West, asFirst(Put("acme", "a", "1", "")))
+}
+
+func TestAStrandedDeletionTakesItsTenantThoughThatWasReplayedAgain(t *testing.T) {
+	c := withAcme(t)
+	c.Strand("acme", CreationUnder("shop", "shop", East), secretPut("shop", "old"))
+	c.BringBack(East)
+	c.StrandInWest(Resolve(c.ItemsOfShop()[0].Id, false), deletion("shop", ""))
+	Equal(c, "the replays that are refused", c.ReplayAll(East), "")
+	c.BringBack(West)
+	c.Run(5 * time.Second)
+	c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, East, Get("shop", "old", ""))
+}
+
+func TestADeletionOfATombstoneJoinsThatOfItsOwnTenant(t *testing.T) {
+	c := withAcme(t)
+	c.Begin(East, deletion("acme", ""))
+	c.Run(2 * time.Second)
+	c.Cut()
+	c.Must(East, Creation("acme", East))
+	c.Run(5 * time.Second)
+	second := c.Begin(East, deletion("acme", ""))
+	Equal(c, "the operation that is joined", c.Begin(East, deletion("acme", "")).Id, second.Id)
+}
+
+func TestATenantThatASurvivorCreatesAgainTakesNoCredentialOfTheDeletedOne(t *testing.T) {
+	knownissue.Expect(t, 955, "want CODE_FORBIDDEN")
+	c := withAcme(t)
+	c.Cut()
+	first := c.Must(East, CreationUnder("shop", "shop", East)).GetCreateTenant().Tenant
+	c.Strand("acme", deletion("shop", "once"))
+	c.Must(West, CreationUnder("shop", "shop", East))
+	c.BringBack(East)
+	write := Put("shop", "a", "1", "")
+	write.Scope = &pb.TenantScope{FirstHome: first.FirstHome, Creation: first.Creation}
+	c.Expect(pb.Code_CODE_FORBIDDEN, West, write)
 }

@@ -23,7 +23,7 @@ func spelled(n int, letters string) *pb.Request {
 func TestRetriesOfEarlierWritesAreNoConflictAndHideNone(t *testing.T) {
 	t.Parallel()
 	const nobody = -1
-	for _, run := range []string{"A A A A", "A A a", "A a a", "A A a A", "ab ab ab", "ab ac ad", "a b ab a"} {
+	for _, run := range []string{"A A A A", "A A a", "A a a", "A A a A", "ab ab ab", "ab ac ad", "a b ab a", "aB a a"} {
 		for _, other := range []int{nobody, 0, 1} {
 			t.Run(fmt.Sprint(run, " ", other), func(t *testing.T) {
 				c := NewCluster(t, WithOneLog)

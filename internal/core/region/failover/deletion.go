@@ -62,7 +62,7 @@ func (l *leadership) deleteTenant(actor string, r *pb.DeleteTenantRequest, reply
 			reply(err.Response())
 			return
 		}
-		j := l.runningDeletion(r.Tenant, tenant)
+		j := l.runningDeletion(r.Tenant, tenant, cmp.Or(tenant.GetFirstEpoch(), err.GetEpoch()))
 		if j == nil {
 			refusal := cmp.Or(err, l.refusalToDelete(tenant))
 			if refusal != nil {
@@ -174,12 +174,13 @@ func (l *leadership) storedDeletion(r *pb.DeleteTenantRequest) *failoverpb.Recor
 	return nil
 }
 
-// runningDeletion returns that of a tenant or, if the tenant is nil, of any that had its name.
-func (l *leadership) runningDeletion(name string, tenant *pb.Tenant) *job {
-	for _, j := range l.jobs {
+// runningDeletion returns that of a tenant or, if the tenant is nil, of the last that had its name. It takes the
+// epoch that the tenant or its tombstone began at, or zero.
+func (l *leadership) runningDeletion(name string, tenant *pb.Tenant, firstEpoch uint64) *job {
+	for _, j := range slices.Backward(l.jobs) {
 		of := j.record.Deletion
-		same := tenant == nil || of.GetFirstHome() == tenant.FirstHome && of.GetCreation() == tenant.Creation &&
-			cmp.Or(of.GetFirstEpoch(), tenant.FirstEpoch) == tenant.FirstEpoch
+		same := tenant == nil || of.GetFirstHome() == tenant.FirstHome && of.GetCreation() == tenant.Creation
+		same = same && (firstEpoch == 0 || cmp.Or(of.GetFirstEpoch(), firstEpoch) == firstEpoch)
 		if j.isDeletion() && j.running() && of.Tenant == name && same {
 			return j
 		}

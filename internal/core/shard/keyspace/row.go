@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"tidewell.dev/homeport/internal/core/shard/schema"
@@ -20,6 +21,8 @@ type Row struct {
 	Epoch, Seq  uint64
 	// The epoch that it was created with, and its creator's count of epoch bumps at the time.
 	FirstEpoch, FirstEpochBumps uint64
+	// ReplayedEpoch is its OriginalEpoch if a replay of its stranded creation made it, and otherwise zero.
+	ReplayedEpoch uint64
 	// ImportedEpochs is how far it has been raised since, only to pass where a stranded import began.
 	ImportedEpochs uint64
 	// Its last write, or its creation.
@@ -40,6 +43,9 @@ type Row struct {
 
 func (r *Row) Exists() bool { return r.Epoch != 0 }
 
+// OriginalEpoch is the one that its client created it with.
+func (r *Row) OriginalEpoch() uint64 { return cmp.Or(r.ReplayedEpoch, r.FirstEpoch) }
+
 // Live reports whether clients have the tenant.
 func (r *Row) Live() bool { return r.Exists() && !r.Deleted }
 
@@ -48,7 +54,7 @@ func (r *Row) AppendTo(b []byte) []byte {
 	for _, n := range [...]uint64{r.Epoch, r.Seq, r.LastOffset, r.FirstEpoch, r.FirstEpochBumps, uint64(r.Size.Records), uint64(r.Size.Bytes), uint64(r.Quota), r.Largest} {
 		b = binary.AppendUvarint(b, n)
 	}
-	tellsOfDeletion := r.Deleted || r.Predecessor != LogEnds{}
+	tellsOfDeletion := r.Deleted || r.Predecessor != LogEnds{} || r.ReplayedEpoch != 0
 	hasDictionary := r.Dictionary.count != 0 || tellsOfDeletion
 	if r.Creation != 0 || r.ImportedEpochs != 0 || hasDictionary {
 		b = binary.AppendUvarint(b, r.Creation)
@@ -64,6 +70,11 @@ func (r *Row) AppendTo(b []byte) []byte {
 	}
 	if r.Deleted {
 		b = append(b, 1)
+	} else if r.ReplayedEpoch != 0 {
+		b = append(b, 0)
+	}
+	if r.ReplayedEpoch != 0 {
+		b = binary.AppendUvarint(b, r.ReplayedEpoch)
 	}
 	return b
 }
@@ -76,11 +87,12 @@ func ParseRow(b []byte) *Row {
 		r.Owner = pb.Region(b[1])
 		r.FirstHome = pb.Region(b[2])
 		r.LastOrigin = pb.Region(b[3])
-		var records, bytes uint64
+		var records, bytes, deleted uint64
 		rest := Uvarints(b[4:], &r.Epoch, &r.Seq, &r.LastOffset, &r.FirstEpoch, &r.FirstEpochBumps, &records, &bytes,
 			(*uint64)(&r.Quota), &r.Largest, &r.Creation, &r.ImportedEpochs)
 		r.Dictionary, rest = parseTenantDictionary(rest)
-		r.Deleted = len(Uvarints(rest, &r.Predecessor.East, &r.Predecessor.West)) > 0
+		Uvarints(rest, &r.Predecessor.East, &r.Predecessor.West, &deleted, &r.ReplayedEpoch)
+		r.Deleted = deleted != 0
 		r.Size = Size{int64(records), int64(bytes)}
 	}
 	return r

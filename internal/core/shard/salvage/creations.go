@@ -19,6 +19,8 @@ func CreationOf(h *shardpb.Handover) Creation {
 // setAsideTenant leaves out one whose entry was read, since an election may have overruled that.
 func (a *Audit) setAsideTenant(name string, t *keyspace.Row) {
 	h := &shardpb.Handover{
+		ReplayedEpoch: t.ReplayedEpoch,
+
 		Tenant: name, Home: t.FirstHome, Epoch: t.FirstEpoch, Creation: t.Creation, ImportedEpochs: t.ImportedEpochs,
 	}
 	if name != keyspace.Uncreated && t.Exists() && !a.created[CreationOf(h)] {

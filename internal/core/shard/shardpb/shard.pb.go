@@ -4825,8 +4825,10 @@ type Handover struct {
 	Creation uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
 	// How much of the rise only passes where a stranded import began, and so stands for no epoch bump. See raise.go.
 	ImportedEpochs uint64 `protobuf:"varint,196,opt,name=imported_epochs,json=importedEpochs,proto3" json:"imported_epochs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of a creation: as in its tenant's row.
+	ReplayedEpoch uint64 `protobuf:"varint,950,opt,name=replayed_epoch,json=replayedEpoch,proto3" json:"replayed_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Handover) Reset() {
@@ -4918,6 +4920,13 @@ func (x *Handover) GetCreation() uint64 {
 func (x *Handover) GetImportedEpochs() uint64 {
 	if x != nil {
 		return x.ImportedEpochs
+	}
+	return 0
+}
+
+func (x *Handover) GetReplayedEpoch() uint64 {
+	if x != nil {
+		return x.ReplayedEpoch
 	}
 	return 0
 }
@@ -7828,7 +7837,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"lastOrigin\x12\x1f\n" +
 	"\vlast_offset\x18\x03 \x01(\x04R\n" +
 	"lastOffset\x12'\n" +
-	"\x0fdocument_hashes\x18\x04 \x03(\x06R\x0edocumentHashes\"\xd2\x02\n" +
+	"\x0fdocument_hashes\x18\x04 \x03(\x06R\x0edocumentHashes\"\xfa\x02\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -7838,7 +7847,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\twas_owner\x18\x06 \x01(\x0e2\x13.homeport.v1.RegionR\bwasOwner\x12\x1b\n" +
 	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\x12\x1b\n" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12(\n" +
-	"\x0fimported_epochs\x18\xc4\x01 \x01(\x04R\x0eimportedEpochs\"\x89\x02\n" +
+	"\x0fimported_epochs\x18\xc4\x01 \x01(\x04R\x0eimportedEpochs\x12&\n" +
+	"\x0ereplayed_epoch\x18\xb6\a \x01(\x04R\rreplayedEpoch\"\x89\x02\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x120\n" +

@@ -1725,6 +1725,7 @@ func (m *Handover) CloneVT() *Handover {
 	r.WasEpoch = m.WasEpoch
 	r.Creation = m.Creation
 	r.ImportedEpochs = m.ImportedEpochs
+	r.ReplayedEpoch = m.ReplayedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -7288,6 +7289,13 @@ func (m *Handover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplayedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplayedEpoch))
+		i--
+		dAtA[i] = 0x3b
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ImportedEpochs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedEpochs))
 		i--
@@ -11694,6 +11702,9 @@ func (m *Handover) SizeVT() (n int) {
 	}
 	if m.ImportedEpochs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedEpochs))
+	}
+	if m.ReplayedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplayedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23429,6 +23440,25 @@ func (m *Handover) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImportedEpochs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 950:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplayedEpoch", wireType)
+			}
+			m.ReplayedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplayedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -39939,6 +39969,25 @@ func (m *Handover) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImportedEpochs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 950:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplayedEpoch", wireType)
+			}
+			m.ReplayedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplayedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
