@@ -57,6 +57,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Packages out of `replica` and `shard`](decisions/packages-out-of-replica-and-shard.md): the log, the keys and salvage moved, and why conflicts and replays did not
 - [Entries that leave a log](decisions/entries-that-leave-a-log.md): one rule for keeping them, and a way from a damaged Raft log to the ledger
 - [Which directory a node obeys](decisions/which-directory-a-node-obeys.md)
+- [Replicas compare checksums](decisions/replicas-compare-checksums.md)
 
 ### Speed and size
 
@@ -500,44 +501,90 @@ what that cost, which test shows it and who found it.
 - [704. A rehearsal wrote to the real cluster](bugs/704-a-rehearsal-wrote-to-the-real-cluster.md)
 - [705. A restore overwrote a deleted tenant's successor](bugs/705-a-restore-overwrote-a-successor.md)
 - [706. Another tenant's write closed a stranded one](bugs/706-another-tenants-write-closed-a-stranded-one.md)
+- [707. `recover` took a region that it had not asked for dead](bugs/707-recover-took-an-unasked-region-for-dead.md)
+- [708. A word let an empty region serve](bugs/708-a-word-let-an-empty-region-serve.md)
 - [709. An incomplete backup replaced another](bugs/709-an-incomplete-backup-replaced-another.md)
+- [711. `vouch-after` hid a loss](bugs/711-vouch-after-hid-a-loss.md)
 - [713. A deletion took another tenant's stranded writes](bugs/713-a-deletion-took-another-tenants-stranded-writes.md)
 - [714. The ledger said `complete` while writes lay in kept files](bugs/714-the-ledger-was-complete-beside-kept-files.md)
+- [716. A `both` repeat was acknowledged with one copy](bugs/716-a-both-repeat-was-acknowledged-with-one-copy.md)
+- [717. `vouch disks` ignored its histories](bugs/717-vouch-disks-ignored-its-histories.md)
 - [720. A deposed region was read with no warning](bugs/720-a-deposed-region-was-read-with-no-warning.md)
 - [721. A feed stayed in a deposed region](bugs/721-a-feed-stayed-in-a-deposed-region.md)
 - [722. A takeover stranded what the feed had shown](bugs/722-a-takeover-stranded-what-the-feed-had-shown.md)
 - [723. A resolved write was resolved again](bugs/723-a-resolved-write-was-resolved-again.md)
+- [724. A range lost its bounds between releases](bugs/724-a-range-lost-its-bounds-between-releases.md)
+- [725. A restore revived a tenant that was deleted meanwhile](bugs/725-a-restore-revived-a-tenant-deleted-meanwhile.md)
 - [726. A purge dropped the order of another tenant's stranded writes](bugs/726-a-purge-dropped-another-tenants-order.md)
+- [727. A backup mixed two tenants of one name](bugs/727-a-backup-mixed-two-tenants-of-one-name.md)
 - [728. An old token learnt of the name's next tenant](bugs/728-an-old-token-learnt-of-the-next-tenant.md)
+- [729. A restore succeeded though its quota was undone](bugs/729-a-restore-succeeded-though-its-quota-was-undone.md)
+- [730. A refusal outgrew its trailers](bugs/730-a-refusal-outgrew-its-trailers.md)
 - [731. A reused key passed a false check](bugs/731-a-reused-key-passed-a-false-check.md)
+- [732. An empty or repeated guard was dropped](bugs/732-an-empty-or-repeated-guard-was-dropped.md)
+- [733. Words were taken for more than they were](bugs/733-words-were-taken-for-more-than-they-were.md)
 - [734. A condensed commit named the wrong operation](bugs/734-a-condensed-commit-named-the-wrong-operation.md)
 - [735. Retries made a false conflict](bugs/735-retries-made-a-false-conflict.md)
 - [736. The changes command hid undone](bugs/736-the-changes-command-hid-undone.md)
+- [737. The feed said `undone` after a plain takeover](bugs/737-the-feed-said-undone-after-a-plain-takeover.md)
 - [738. The shop refused an order that was later placed](bugs/738-the-shop-refused-an-order-that-was-later-placed.md)
 - [739. The consumer stuck on a valid document](bugs/739-the-consumer-stuck-on-a-valid-document.md)
 - [740. Operation ids were given out twice](bugs/740-operation-ids-were-given-out-twice.md)
 - [741. A creation succeeded during a deletion](bugs/741-a-creation-succeeded-during-a-deletion.md)
+- [746. A creation could not be repeated from Go](bugs/746-a-creation-could-not-be-repeated-from-go.md)
+- [747. A pinned call left its region behind a gateway](bugs/747-a-pinned-call-left-its-region-behind-a-gateway.md)
 - [750. An estimate refused deletes](bugs/750-an-estimate-refused-deletes.md)
 - [751. A change of leader voided an accepted vouch](bugs/751-a-change-of-leader-voided-a-vouch.md)
 - [752. A vouch that was heard late was ignored](bugs/752-a-vouch-that-was-heard-late-was-ignored.md)
 - [753. The systemd unit killed a node at its first cold read](bugs/753-the-unit-killed-a-node.md)
+- [754. Adds behind a large put exhausted memory](bugs/754-adds-behind-a-put-exhausted-memory.md)
+- [755. Catching up doubled the memory budget](bugs/755-catching-up-doubled-the-budget.md)
+- [756. Wide damage was hardly repaired](bugs/756-wide-damage-was-hardly-repaired.md)
 - [757. A frozen file system hung the whole process](bugs/757-a-frozen-file-system-hung-the-process.md)
+- [758. No takeover worked after a drain that the witness missed](bugs/758-no-takeover-worked-after-an-unseen-drain.md)
+- [759. `recover` never ended for a lone region at new addresses](bugs/759-recover-never-ended-for-a-moved-region.md)
 - [760. A drained member kept empty disks from being refilled](bugs/760-a-drained-member-blocked-a-refill.md)
+- [761. `recover` failed though every tenant was writable](bugs/761-recover-failed-though-all-was-writable.md)
 - [762. A feed cursor stuck for ever](bugs/762-a-feed-cursor-stuck-for-ever.md)
+- [763. A cursor stuck at a name that was deleted twice](bugs/763-a-cursor-stuck-at-a-name-deleted-twice.md)
+- [764. A lost record stopped the feed, and its own restore](bugs/764-a-lost-record-stopped-the-feed-and-its-restore.md)
+- [765. A silent shard blanked the feed](bugs/765-a-silent-shard-blanked-the-feed.md)
+- [766. A narrow line passed for a silent node](bugs/766-a-narrow-line-passed-for-a-silent-node.md)
+- [767. One leaderless shard stopped the whole backup](bugs/767-one-leaderless-shard-stopped-the-backup.md)
+- [768. A client clung to a gateway without nodes](bugs/768-a-client-clung-to-a-gateway-without-nodes.md)
+- [769. The summary died with the local region](bugs/769-the-summary-died-with-the-local-region.md)
+- [770. A read failed at once in a drain](bugs/770-a-read-failed-at-once-in-a-drain.md)
 - [771. A bad certificate replaced a good one](bugs/771-a-bad-certificate-replaced-a-good-one.md)
 - [772. A spare certificate made every node unready](bugs/772-a-spare-certificate-made-nodes-unready.md)
+- [773. A silent nameserver stopped every command](bugs/773-a-silent-nameserver-stopped-every-command.md)
 - [774. The chart's update stopped a second pod](bugs/774-the-chart-stopped-a-second-pod.md)
+- [780. A planned handover left `both` writes unknown](bugs/780-a-planned-handover-left-both-writes-unknown.md)
+- [781. A planned stop cut a large write](bugs/781-a-planned-stop-cut-a-large-write.md)
+- [782. Merges outran the link](bugs/782-merges-outran-the-link.md)
 - [783. A burst of 16 s moved shards](bugs/783-a-burst-moved-shards.md)
+- [784. The console hid an alarm](bugs/784-the-console-hid-an-alarm.md)
+- [785. A discard in a cut seemed not to have happened](bugs/785-a-discard-in-a-cut-looked-undone.md)
+- [786. The console drew an add as a put](bugs/786-an-add-was-drawn-as-a-put.md)
+- [787. A force overwrote what the console had folded away](bugs/787-a-force-overwrote-what-was-folded-away.md)
+- [788. The console stated what it did not know](bugs/788-the-console-stated-what-it-did-not-know.md)
+- [789. A refusal signed a reader out](bugs/789-a-refusal-signed-a-reader-out.md)
+- [791. Checks used up the room for deletes](bugs/791-checks-used-up-the-room-for-deletes.md)
+- [793. Keys and tokens were exposed](bugs/793-keys-and-tokens-were-exposed.md)
 - [796. A clean stop of the whole cluster lists a loss](bugs/796-a-clean-stop-lists-a-loss.md)
+- [797. A tenant at the highest epoch could not be restored](bugs/797-a-tenant-at-the-highest-epoch-could-not-be-restored.md)
 - [799. A leader without a grant kept leading](bugs/799-a-leader-without-a-grant-kept-leading.md)
 - [901. A log of 0.2.0 applied differently](bugs/901-an-old-log-applies-differently.md)
+- [902. Nothing compared a shard's replicas](bugs/902-nothing-compared-a-shards-replicas.md)
 - [910. A second directory drew the other region's mirror away](bugs/910-a-stranger-drew-the-mirror-away.md)
 - [920. A stale verdict voided a vouch](bugs/920-a-stale-verdict-voided-a-vouch.md)
+- [940. A restore took another cluster's tenant for its own](bugs/940-a-restore-took-another-clusters-tenant-for-its-own.md)
+- [941. A backup across a takeover left tenants out silently](bugs/941-a-backup-across-a-takeover-left-tenants-out-silently.md)
 - [950. A stranded deletion destroyed the next tenant](bugs/950-a-stranded-deletion-destroyed-the-next-tenant.md)
 - [951. A deletion in a cut missed the other region's new tenant](bugs/951-a-deletion-in-a-cut-missed-the-other-regions-tenant.md)
 - [952. A stranded token passed for a deleted tenant's](bugs/952-a-stranded-token-passed-for-a-deleted-tenants.md)
 - [953. A reused name kept its deletions running](bugs/953-a-reused-name-kept-deletions-running.md)
 - [954. A deletion that was repeated across the upgrade destroyed the next tenant](bugs/954-a-deletion-repeated-across-the-upgrade.md)
+- [955. A tenant that a survivor creates again inherits from the deleted one](bugs/955-a-tenant-created-again-inherits.md)
 
 ## Old words and new
 
