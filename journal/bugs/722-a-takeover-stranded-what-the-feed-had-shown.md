@@ -11,6 +11,9 @@ Three places had only half of the rule:
 - A quota was answered at once after the rejoin, for as long as the region was deposed.
 - So was the order to delete a tenant.
 
+A reinstatement still goes on without a shard that has had no leader for 30 s, or [the other region's sound copy](57-no-true-word-ended-two-waits.md) could never be used. Nobody can say what that shard has shown.
+So the reinstated region then takes over only on an order, and raises an alarm, until all its shards have caught up (`lease/catch_up.go`).
+
 A bulk replay already waits for delivery whenever the link is up. In a cut its replays are plain writes, and a takeover that strands one opens its item again.
 
 **What the fix made worse.** If the region died again before its reinstatement, the survivor's forks stayed closed. Its feed and deletions waited, and it could not abandon its log. That window used to be seconds, and is now the whole drain.

@@ -142,6 +142,11 @@ var feedMutants = []mutant{
 		[]edit{{"frontdoor/router/delivery.go", "entry, d.Afresh,", "entry, false,"}},
 		catcher{"test/stories/retries", "TestARepeatForBothRegionsWaitsUntilAnEmptiedRegionHasTheWriteAgain"},
 	},
+	{
+		"feed: take over without what a leaderless shard had shown",
+		[]edit{{"region/lease/takeover.go", "case k.mayLackOutage():", "case false:"}},
+		feedStory("TestARegionThatWasReinstatedPastALeaderlessShardTakesOverOnlyOnceItHasCaughtUp"),
+	},
 }
 
 func init() { mutants = append(mutants, feedMutants...) }

@@ -97,3 +97,30 @@ func TestTheFeedWaitsWhileAShardOfAServingRegionIsReseeded(t *testing.T) {
 	c.Heal()
 	k.equalsStore(West)
 }
+
+func TestARegionThatWasReinstatedPastALeaderlessShardTakesOverOnlyOnceItHasCaughtUp(t *testing.T) {
+	c := NewShardApart(t)
+	k := followAll(c.Cluster)
+	c.Freeze(East)
+	c.AwaitOwner(c.TenantName, West)
+	seq := c.Must(West, Put(c.TenantName, "shown", "1", "")).GetCommit().Seq
+	k.gets(West, fmt.Sprint(c.TenantName, " ", seq))
+	for _, n := range c.Machines[West] {
+		n.Crash()
+	}
+	c.Thaw(East)
+	c.Run(time.Minute)
+	Equal(c.Cluster, "that East says so", c.HasAlarm(East, "will not take over by itself"), true)
+	c.Stall(West)
+	c.Run(10 * time.Second)
+	Equal(c.Cluster, "the term", c.Status(East).Term, 2)
+
+	for _, n := range c.Machines[West] {
+		c.StartNode(West, n, n.Disk)
+	}
+	c.Converge()
+	c.Run(5 * time.Second)
+	c.Kill(West)
+	c.AwaitOwner(c.TenantName, East)
+	Equal(c.Cluster, "the last write that survives", c.Tenant(East, c.TenantName).Seq, seq)
+}

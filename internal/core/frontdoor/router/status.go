@@ -158,6 +158,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(alarm.RivalMachines, standing.HasMoved && !standing.LinkUp, "%[1]s once ran on other machines, and now renews its own lease; if those and %[2]s have been started on old or empty disks, "+
 		"they may be writing the same tenants. Start no such disks while %[1]s runs here", here, other)
 	raise(alarm.TakenOver, standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
+	raise(alarm.TakenOver, standing.MayLackOutage, "%[1]s may lack what some shards of %[2]s wrote after taking over, "+
+		"so it will not take over by itself; start the missing nodes of %[2]s, or run `homeport recover`", here, other)
 	raise(alarm.WordUnverified, standing.Deposed == r.region.Other() && !standing.Elected && !standing.LinkUp,
 		"%s took over on an operator's word, without the witness's vote; if %s has in fact kept running, "+
 			"both regions may write the same tenants until they meet. If %[2]s has taken over too, even on a true word, only one of the two takeovers will stand: "+

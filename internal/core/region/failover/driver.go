@@ -131,6 +131,7 @@ func (d *Driver) tick() {
 		return
 	}
 	l.watchTakeover()
+	l.watchCatchUp()
 	for _, j := range l.jobs {
 		l.advance(j)
 	}

@@ -27,6 +27,8 @@ type wishes struct {
 	// settled is a term under which every shard has settled, except those that had no leader, if leaderless is set.
 	settled    uint64
 	leaderless bool
+	// caughtUp is a term under which every shard of this reinstated region has settled.
+	caughtUp uint64
 	// outranked is a term in which some shard cannot take over, and outrankedSince is when that was first reported.
 	outranked      uint64
 	outrankedSince machine.Instant
@@ -130,11 +132,15 @@ func (k *keeper) nextAmendment(now machine.Instant) *amendment {
 	case k.isSurvivor() && k.settled == c.GetFailoverTerm().GetTerm():
 		c.FailoverTerm.Reinstated, c.Voted, c.Alone = true, false, false
 		c.FailoverTerm.Unchecked = k.leaderless && c.GetFailoverTerm().GetSkipped() > 0
+		c.FailoverTerm.Undelivered = k.leaderless
 		c.Attempt++
 		c.FailoverTerm.NextAttempt, c.FailoverTerm.Incarnation = c.GetAttempt(), c.GetIncarnation()
 		c.FailoverTerm.RemoteFounding = c.GetRemoteFounding()
 		c.FailoverTerm.ReplacedFoundings, c.FailoverTerm.Replacements = c.GetReplacedFoundings(), c.GetReplacements()
 		return &amendment{leaseRecord: c, what: "reinstated the other region"}
+	case k.mayLackOutage() && k.caughtUp == c.GetFailoverTerm().GetTerm():
+		c.CaughtUpIn = k.caughtUp
+		return &amendment{leaseRecord: c, what: "has all that was written while it was deposed"}
 	case k.mustRetake(now):
 		k.retake(c)
 		return &amendment{leaseRecord: c, what: "took over again, in a term above the shards'", takesOver: true}

@@ -299,6 +299,7 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		RemoteUp:         k.remoteHeard != 0 && now.Sub(k.remoteHeard) < contactTimeout,
 		Absent:           !k.share.present(now),
 		LinkCut:          k.linkCut(now),
+		MayLackOutage:    k.mayLackOutage(),
 		EpochBumpOwed:    k.leaseRecord.GetEpochBumpOwed(),
 		Recovery:         k.leaseRecord.GetRecovery(),
 		AgreedEpochBumps: k.leaseRecord.GetReservation().GetAgreed(),

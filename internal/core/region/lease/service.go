@@ -129,6 +129,7 @@ func (s *Service) Standing() Standing {
 		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(), RestartEpochBumps: min(v.share.restartEpochBumps, failoverTerm.GetEpochBumps()),
 		NamesakeMayRun: bulletin.GetNamesakeMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
 
+		MayLackOutage:      bulletin.GetMayLackOutage(),
 		WitnessKeepsNoFile: bulletin.GetWitnessKeepsNoFile(),
 
 		DisksVouched: bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),

@@ -78,6 +78,9 @@ type Standing struct {
 	AfterBlackout bool
 	// HasMoved says that the region grants its own lease, and that such a start on its former machines would not stop it.
 	HasMoved bool
+	// MayLackOutage says that the region takes over only on an order, since it may lack what was written while it was
+	// deposed. See catch_up.go.
+	MayLackOutage bool
 	// NamesakeMayRun says that a directory was replaced on machines that nobody has seen stop. See credentials.go.
 	NamesakeMayRun bool
 	// Overlapped says that the region has lately found that it held a lease after the other had taken over.

@@ -33,6 +33,8 @@ func (k *keeper) voteRequest(now machine.Instant) leasepb.VoteRequest {
 		return leasepb.VoteRequest_VOTE_REQUEST_ORDERED
 	case k.leaseRecord.GetSettings().GetManualFailover() || k.leaseRecord.GetFailoverTerm().Deposed() == k.region:
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE
+	case k.mayLackOutage():
+		return leasepb.VoteRequest_VOTE_REQUEST_NONE
 	case k.remoteLength.Lost(now.Sub(max(k.awake, k.remoteHeard)), now.Sub(k.link.probed)):
 		return leasepb.VoteRequest_VOTE_REQUEST_SILENT
 	default:

@@ -107,7 +107,9 @@ type FailoverTerm struct {
 	// The term whose takeover took a new generation from the date of its order, if this one or one that it repeats did.
 	RecoveredIn uint64 `protobuf:"varint,540,opt,name=recovered_in,json=recoveredIn,proto3" json:"recovered_in,omitempty"`
 	// Set with reinstated: terms were left out, and some shard of the survivor had no leader to check that. See skip.go.
-	Unchecked     bool `protobuf:"varint,42,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Unchecked bool `protobuf:"varint,42,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// Set with reinstated: some shard of the survivor had no leader, and may have writes to deliver. See catch_up.go.
+	Undelivered   bool `protobuf:"varint,940,opt,name=undelivered,proto3" json:"undelivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *FailoverTerm) GetUnchecked() bool {
 	return false
 }
 
+func (x *FailoverTerm) GetUndelivered() bool {
+	if x != nil {
+		return x.Undelivered
+	}
+	return false
+}
+
 // LeaseRecord is the one document in which a directory keeps its region's right to write. It is
 // replaced whole, by compare-and-swap, so a change is judged against every field.
 type LeaseRecord struct {
@@ -289,6 +298,8 @@ type LeaseRecord struct {
 	EpochBumpOwed bool `protobuf:"varint,11,opt,name=epoch_bump_owed,json=epochBumpOwed,proto3" json:"epoch_bump_owed,omitempty"`
 	// The highest term that a shard of either region was known to have while the failover term's was lower.
 	ShardsTerm uint64 `protobuf:"varint,12,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
+	// The last term in which this region was reinstated with undelivered set, and has since got those writes.
+	CaughtUpIn uint64 `protobuf:"varint,940,opt,name=caught_up_in,json=caughtUpIn,proto3" json:"caught_up_in,omitempty"`
 	// Unset until a leader has heard its region's nodes.
 	Settings *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The other region's directory, which alone is confirmed and granted leases. Unset until one has answered. See founding.go.
@@ -460,6 +471,13 @@ func (x *LeaseRecord) GetEpochBumpOwed() bool {
 func (x *LeaseRecord) GetShardsTerm() uint64 {
 	if x != nil {
 		return x.ShardsTerm
+	}
+	return 0
+}
+
+func (x *LeaseRecord) GetCaughtUpIn() uint64 {
+	if x != nil {
+		return x.CaughtUpIn
 	}
 	return 0
 }
@@ -2511,6 +2529,8 @@ type Bulletin struct {
 	AwaitsWitness bool `protobuf:"varint,70,opt,name=awaits_witness,json=awaitsWitness,proto3" json:"awaits_witness,omitempty"`
 	AfterBlackout bool `protobuf:"varint,71,opt,name=after_blackout,json=afterBlackout,proto3" json:"after_blackout,omitempty"`
 	HasMoved      bool `protobuf:"varint,72,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
+	// As in Standing.
+	MayLackOutage bool `protobuf:"varint,940,opt,name=may_lack_outage,json=mayLackOutage,proto3" json:"may_lack_outage,omitempty"`
 	// From the lease record.
 	DisksVouchedIn   uint64    `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
 	NamesakeMayRun   bool      `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
@@ -2702,6 +2722,13 @@ func (x *Bulletin) GetHasMoved() bool {
 	return false
 }
 
+func (x *Bulletin) GetMayLackOutage() bool {
+	if x != nil {
+		return x.MayLackOutage
+	}
+	return false
+}
+
 func (x *Bulletin) GetDisksVouchedIn() uint64 {
 	if x != nil {
 		return x.DisksVouchedIn
@@ -2810,7 +2837,7 @@ var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescrip
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a/internal/core/region/lease/leasepb/grants.proto\x1a\x1bproto/homeportv1/data.proto\"\xe9\x04\n" +
+	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a/internal/core/region/lease/leasepb/grants.proto\x1a\x1bproto/homeportv1/data.proto\"\x8c\x05\n" +
 	"\fFailoverTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12/\n" +
 	"\bsurvivor\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\bsurvivor\x12\x16\n" +
@@ -2832,7 +2859,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\"\n" +
 	"\frecovered_in\x18\x9c\x04 \x01(\x04R\vrecoveredIn\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xec\f\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\x12!\n" +
+	"\vundelivered\x18\xac\a \x01(\bR\vundelivered\"\x8f\r\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12!\n" +
 	"\vinitialized\x18\xc4\x04 \x03(\x06R\vinitialized\x12\x14\n" +
@@ -2848,7 +2876,9 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	" \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\x12&\n" +
 	"\x0fepoch_bump_owed\x18\v \x01(\bR\repochBumpOwed\x12\x1f\n" +
 	"\vshards_term\x18\f \x01(\x04R\n" +
-	"shardsTerm\x124\n" +
+	"shardsTerm\x12!\n" +
+	"\fcaught_up_in\x18\xac\a \x01(\x04R\n" +
+	"caughtUpIn\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12A\n" +
 	"\x0fremote_founding\x182 \x01(\v2\x18.homeport.lease.FoundingR\x0eremoteFounding\x12-\n" +
 	"\x12replaced_foundings\x183 \x03(\x06R\x11replacedFoundings\x12\"\n" +
@@ -3057,7 +3087,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12+\n" +
 	"\x05asked\x18\x03 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12*\n" +
 	"\x03ask\x18\x04 \x01(\v2\x18.homeport.lease.GrantAskR\x03ask\x12.\n" +
-	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\xef\b\n" +
+	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\x98\t\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -3084,7 +3114,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"overlapped\x12%\n" +
 	"\x0eawaits_witness\x18F \x01(\bR\rawaitsWitness\x12%\n" +
 	"\x0eafter_blackout\x18G \x01(\bR\rafterBlackout\x12\x1b\n" +
-	"\thas_moved\x18H \x01(\bR\bhasMoved\x12)\n" +
+	"\thas_moved\x18H \x01(\bR\bhasMoved\x12'\n" +
+	"\x0fmay_lack_outage\x18\xac\a \x01(\bR\rmayLackOutage\x12)\n" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12(\n" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x12-\n" +
 	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\x125\n" +

@@ -42,6 +42,7 @@ func (m *FailoverTerm) CloneVT() *FailoverTerm {
 	r.Dated = m.Dated
 	r.RecoveredIn = m.RecoveredIn
 	r.Unchecked = m.Unchecked
+	r.Undelivered = m.Undelivered
 	if rhs := m.ReplacedFoundings; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -75,6 +76,7 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.Reservation = m.Reservation.CloneVT()
 	r.EpochBumpOwed = m.EpochBumpOwed
 	r.ShardsTerm = m.ShardsTerm
+	r.CaughtUpIn = m.CaughtUpIn
 	r.Settings = m.Settings.CloneVT()
 	r.RemoteFounding = m.RemoteFounding.CloneVT()
 	r.Replacements = m.Replacements
@@ -701,6 +703,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.AwaitsWitness = m.AwaitsWitness
 	r.AfterBlackout = m.AfterBlackout
 	r.HasMoved = m.HasMoved
+	r.MayLackOutage = m.MayLackOutage
 	r.DisksVouchedIn = m.DisksVouchedIn
 	r.NamesakeMayRun = m.NamesakeMayRun
 	r.AgreedEpochBumps = m.AgreedEpochBumps
@@ -775,6 +778,18 @@ func (m *FailoverTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Undelivered {
+		i--
+		if m.Undelivered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RecoveredIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredIn))
@@ -941,6 +956,13 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CaughtUpIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CaughtUpIn))
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Vouches != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Vouches))
@@ -3200,6 +3222,18 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayLackOutage {
+		i--
+		if m.MayLackOutage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Recovery != nil {
 		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3620,6 +3654,9 @@ func (m *FailoverTerm) SizeVT() (n int) {
 	if m.RecoveredIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredIn))
 	}
+	if m.Undelivered {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3765,6 +3802,9 @@ func (m *LeaseRecord) SizeVT() (n int) {
 	}
 	if m.Vouches != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Vouches))
+	}
+	if m.CaughtUpIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CaughtUpIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4585,6 +4625,9 @@ func (m *Bulletin) SizeVT() (n int) {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MayLackOutage {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5017,6 +5060,26 @@ func (m *FailoverTerm) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undelivered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Undelivered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6114,6 +6177,25 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Vouches |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CaughtUpIn", wireType)
+			}
+			m.CaughtUpIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CaughtUpIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11061,6 +11143,26 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackOutage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackOutage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
