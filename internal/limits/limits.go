@@ -17,9 +17,11 @@ const (
 	OverwrittenBytes    = 24 << 20 // of the records that one commit replaces, which its undo must hold
 	NamedTenants        = 20       // of those in transit, in a status
 	MoveTenants         = 100_000
-	AfterEpoch          = 1 << 62            // that a new tenant is to begin above; HTTP has 63 bits for an epoch, and half are left for its raises
-	RestoredEpoch       = AfterEpoch + 1<<61 // the same in a restore, whose tenant may have begun at that limit
-	OpaqueBytes         = 1024               // of a token, an ETag, a cursor or an id
+	AfterEpoch          = 1 << 62 // that a new tenant is to begin above; HTTP has 63 bits for an epoch, and half are left for its raises
+
+	RestoredEpoch = AfterEpoch + 1<<61 // the same in a restore, whose tenant may have begun at that limit
+
+	OpaqueBytes = 1024 // of a token, an ETag, a cursor or an id
 )
 
 // What a commit may ask its tenant's owner to work out. The documents that result are bounded as those of puts are.

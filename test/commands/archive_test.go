@@ -102,7 +102,8 @@ func TestATenantWithTheHighestEpochsIsRestoredOrNamedByADryRun(t *testing.T) {
 	homeport(t, c, "backup", file)
 	homeport(t, c, "restore", file, "--dry-run")
 	homeport(t, c, "restore", file, "--yes", "--tenant", "shop", "--as", "copy")
-	output, err := harness.Run(t, "restore", file, "--dry-run", "--tenant", "beyond", "--as", "x", "--cluster", c.LayoutPath())
+	output, err := harness.Run(t, "restore", file, "--dry-run", "--tenant", "beyond", "--as", "x",
+		"--cluster", c.LayoutPath())
 	if err == nil {
 		t.Errorf("no tenant can be created above the backup's epoch, and the dry run said:\n%s", output)
 	}

@@ -45,7 +45,7 @@ func (f *feeding) skipUnreadable(tenant, start string) bool {
 	return f.skip(tenant, key)
 }
 
-// tryRecords reads over so many bytes of records from a key on. If that fails, it returns a key that leads to the cause.
+// tryRecords reads over so many bytes of records from a key on. If that fails, it returns the key to try again.
 func (f *feeding) tryRecords(tenant, start string, bytes int) (reached string) {
 	prefix, reached := len(f.Record(tenant, "")), start
 	f.Scan(f.Record(tenant, start), f.Record(tenant, pastEveryKey), func(key, stored []byte) bool {

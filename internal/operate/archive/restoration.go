@@ -11,7 +11,6 @@ import (
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -85,17 +84,10 @@ func (t *restoration) begin(ctx context.Context) error {
 	if slices.Contains(t.Regions, present.Owner) {
 		t.reader = t.Client.In(present.Owner)
 	}
-	reached, err := snapshot.Reach(present, func() (snapshot.Point, error) {
-		page, err := t.list(ctx, &pb.ListRequest{Tenant: present.Name, Limit: 1})
-		if errors.Is(err, client.ErrTenantNotFound) { // The other region has just created it.
-			err = nil
-		}
-		return snapshot.Point{Epoch: page.GetEpoch(), Seq: page.GetSeq(), Token: page.GetToken()}, err
-	})
-	if err != nil {
-		return err
+	if present.Token == "" {
+		return errors.New("the cluster runs an earlier release; restore with that release's program")
 	}
-	t.token = reached.Token
+	t.token = present.Token
 	return t.widenQuota(ctx, &t.own)
 }
 

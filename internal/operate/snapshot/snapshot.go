@@ -101,7 +101,7 @@ func (r *Reader) Take(ctx context.Context, tenant, after string) (*Snapshot, err
 
 // Including begins a snapshot that has every write that the tenant had when it was described.
 func (r *Reader) Including(ctx context.Context, t *pb.Tenant) (s *Snapshot, err error) {
-	_, err = Reach(t, func() (Point, error) {
+	_, err = reach(t, func() (Point, error) {
 		s, err = r.Take(ctx, t.Name, t.Token)
 		if err != nil {
 			return Point{}, err
@@ -111,9 +111,9 @@ func (r *Reader) Including(ctx context.Context, t *pb.Tenant) (s *Snapshot, err 
 	return s, err
 }
 
-// Reach repeats a read until it shows every write that the tenant had when it was described. The replica that answers
+// reach repeats a read until it shows every write that the tenant had when it was described. The replica that answers
 // may be a moment behind.
-func Reach(t *pb.Tenant, read func() (Point, error)) (Point, error) {
+func reach(t *pb.Tenant, read func() (Point, error)) (Point, error) {
 	for pause := 10 * time.Millisecond; pause < 10*time.Second; pause *= 2 {
 		p, err := read()
 		if err != nil || p.Epoch > t.Epoch || p.Epoch == t.Epoch && p.Seq >= t.Seq {
