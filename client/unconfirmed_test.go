@@ -52,21 +52,24 @@ func expectOfEveryRead(t *testing.T, c *client.Client, want error) {
 	t.Helper()
 	ctx := t.Context()
 	_, takeovers := c.Takeovers(ctx)
+	_, losses := c.Losses(ctx)
 	got := map[string]error{
-		"Get":            marked(c.Get(ctx, "acme", "k")),
-		"Get of nothing": marked(c.Get(ctx, "acme", "absent")),
-		"GetMany":        marked(c.GetMany(ctx, "acme", []string{"k"})),
-		"List":           marked(c.List(ctx, &pb.ListRequest{Tenant: "acme"})),
-		"Tenant":         marked(c.Tenant(ctx, "acme")),
-		"Changes":        marked(c.Changes(ctx, &pb.ChangesRequest{})),
-		"Records":        ending(c.Records(ctx, "acme", "")),
-		"Tenants":        ending(c.Tenants(ctx, 0)),
-		"Takeovers":      takeovers,
-		"ReadLog":        marked(c.ReadLog(ctx, &pb.ReadLogRequest{Origin: pb.East})),
-		"DeletedTenants": ending(c.DeletedTenants(ctx)),
-		"Stranded":       ending(c.Stranded(ctx, "", 0)),
-		"Ledger":         ending(c.Ledger(ctx, "", 0)),
-		"Do":             marked(c.Do(ctx, read("k"))),
+		"Get":             marked(c.Get(ctx, "acme", "k")),
+		"Get of nothing":  marked(c.Get(ctx, "acme", "absent")),
+		"GetMany":         marked(c.GetMany(ctx, "acme", []string{"k"})),
+		"List":            marked(c.List(ctx, &pb.ListRequest{Tenant: "acme"})),
+		"Tenant":          marked(c.Tenant(ctx, "acme")),
+		"Changes":         marked(c.Changes(ctx, &pb.ChangesRequest{})),
+		"Records":         ending(c.Records(ctx, "acme", "")),
+		"Tenants":         ending(c.Tenants(ctx, 0)),
+		"Takeovers":       takeovers,
+		"Losses":          losses,
+		"StrandedSummary": ending(c.StrandedSummary(ctx, "")),
+		"ReadLog":         marked(c.ReadLog(ctx, &pb.ReadLogRequest{Origin: pb.East})),
+		"DeletedTenants":  ending(c.DeletedTenants(ctx)),
+		"Stranded":        ending(c.Stranded(ctx, "", 0)),
+		"Ledger":          ending(c.Ledger(ctx, "", 0)),
+		"Do":              marked(c.Do(ctx, read("k"))),
 	}
 	for page, err := range c.Follow(ctx, nil) {
 		got["Follow"] = marked(page, err)

@@ -14,8 +14,7 @@ left behind.
 **Cost.** Programs that send empty filters must leave them out; `consumer.py --tenant ''` of 0.2.0 is one. The
 contract tests that sent them now do. A commit with no key of its own is copied once more.
 
-**Not done.** Most protobuf libraries do not send an empty string, so a node cannot see an empty guard over gRPC.
-Marking those fields `optional` would turn them into pointers in Go, and break every program that sets one.
+**Not done.** An empty guard over gRPC is [bug 930](930-an-empty-guard-over-grpc-passes-for-none.md).
 
 **Test.** `TestNoOptionIsDroppedForAnother` and `TestNothingEmptyIsTakenForAbsentOverHTTP`.
 

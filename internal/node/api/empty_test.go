@@ -6,7 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestNothingEmptyIsTakenForAbsentOverHTTP(t *testing.T) {
@@ -32,4 +36,16 @@ func TestNothingEmptyIsTakenForAbsentOverHTTP(t *testing.T) {
 		"GET /v1/changes?cursor=", "GET /v1/tenants/acme/records?prefix=&cursor=",
 		`POST /v1/tenants/acme/commits {"ops":[{"put":"k","value":null}]}`,
 		`PUT /v1/tenants/acme/quota {"max_bytes":null}`)
+}
+
+func TestAnEmptyGuardFromAStockProtobufLibraryIsRefused(t *testing.T) {
+	knownissue.Expect(t, 930, "was admitted")
+	s, _ := start(t, &script{})
+	request := &pb.Request{}
+	if err := prototext.Unmarshal([]byte(`commit {tenant: "acme" ops {key: "k" if_match: ""}}`), request); err != nil {
+		t.Fatal(err)
+	}
+	if _, refusal := s.admitEncoded(&pb.Credential{Role: auth.Admin}, must(request.MarshalVT())); refusal == nil {
+		t.Error("a delete with an empty ETag was admitted")
+	}
 }
