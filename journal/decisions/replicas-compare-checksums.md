@@ -21,6 +21,6 @@ The odd replica keeps a copy of its files, and takes a snapshot.
 **Limits.**
 
 - The odd replica's writes do not go to the ledger. They have the same offsets as the group's, and the ledger knows a write by its offset. That matters only if it led after it diverged, as one under 0.2.0 may have.
-- An odd leader answers until the comparison ends. After an upgrade that takes a scan of the shard, and it needs all three nodes.
+- An odd leader answers until the comparison ends. So does an odd follower just after an upgrade. That needs all three nodes, and a whole scan unless their logs end differently.
 - The running checksum leaves out the tenants' rows, the undos and the shard's state. A scan has the rows and the ends of the logs. The simulator compares the whole state.
 - The directory is not compared. Its commands read nothing but its own state, all of which it loads at a start.

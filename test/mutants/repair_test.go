@@ -12,7 +12,7 @@ var repairMutants = []mutant{
 		"raft/replica/turn.go", " && !pl.checker.disputed()", "",
 		catcher{"internal/core/raft/replica", "TestTwoThatDifferWaitForTheThird"}),
 	oneEdit("divergence: trust the keys of an earlier release",
-		"raft/replica/divergence.go", "ck.log.head.Uncompared = true", "",
+		"raft/replica/divergence.go", "if can && ck.applied.Index != 0", "if false && can && ck.applied.Index != 0",
 		catcher{"internal/core/raft/replica", "TestKeysOfAnEarlierReleaseAreComparedUnasked"}),
 	oneEdit("divergence: keep no files",
 		"raft/replica/unfiled.go", "false, diverged", "false, false",

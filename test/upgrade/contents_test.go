@@ -115,6 +115,9 @@ func (s *site) expectWhatWasStored() {
 		s.insist("east-0", "GET", s.stranded[len(s.stranded)-1].path(), "")
 	}
 	s.run("verify")
+	if rebuilt, _ := filepath.Glob(filepath.Join(s.Dir, "data/*/copies/unfiled/*diverged*")); len(rebuilt) > 0 {
+		s.t.Errorf("replicas differed after the upgrade: %v", rebuilt)
+	}
 }
 
 func (s *site) compareTenant(node, name string) error {

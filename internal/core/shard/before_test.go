@@ -62,3 +62,14 @@ func TestAnAddIsWeighedByAPutThatIsNotYetApplied(t *testing.T) {
 		t.Errorf("once the put is refused it needs %+v", need)
 	}
 }
+
+func TestAReplayAmongLargeRecordsFollowsANotice(t *testing.T) {
+	east, _ := peerShards(t)
+	east.put("a", largestDocument)
+	east.put("b", largestDocument)
+	before := east.AppliedIndex()
+	east.replayStepOf(1)
+	if entries := east.AppliedIndex() - before; entries != 2 {
+		t.Errorf("a step took %d entries", entries)
+	}
+}

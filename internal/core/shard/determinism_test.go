@@ -95,7 +95,8 @@ func TestARestartsEntryIsTheSameInAnyBatch(t *testing.T) {
 	_, apart := peerShards(t)
 	_, together := peerShards(t)
 	body := &shardpb.Command_NoteDelivery{NoteDelivery: &shardpb.Step{}}
-	entries := []replica.Entry{{Data: codec.Encode(&shardpb.Command{AfterFirstRelease: true, Body: body})}, {Branch: 7}}
+	command := &shardpb.Command{AfterFirstRelease: true, UnixMs: 5, Body: body}
+	entries := []replica.Entry{{Data: codec.Encode(command)}, {Branch: 7}}
 	for _, e := range entries {
 		apart.apply(e)
 	}

@@ -2,11 +2,12 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// What a write may read and make is bounded by its tenant's largest document, as that will be when the write is applied.
+// What a write may read and make is bounded by its tenant's largest document, as that will be when it is applied.
 // So a leader also counts the commits that it has proposed and not yet applied.
 
 // unapplied is what one tenant's may do to its documents.
@@ -55,6 +56,14 @@ func (s *Shard) NeedOf(commit *pb.CommitRequest) (need replica.Need) {
 	}
 	need.Memory = min(len(commit.GetOps())*largest, limits.OverwrittenBytes)
 	return need
+}
+
+// needOfCommand is for any but a commit. Only the ledger knows what a replay will read, which may be every record.
+func (s *Shard) needOfCommand(c *shardpb.Command) replica.Need {
+	if c.GetResolve() == nil && c.GetReplayClean() == nil {
+		return replica.Need{}
+	}
+	return replica.Need{Memory: int(min(s.census.bytes, limits.OverwrittenBytes))}
 }
 
 // MayRead returns the most bytes of records that applying a write can read.

@@ -140,11 +140,12 @@ func (ck *checker) takePart(nonce uint64) {
 		return
 	}
 	ck.endScan()
+	memory := state.ChecksumOfMemory()
 	ck.compared = &replicapb.Comparison{
-		Nonce: nonce, Running: max(1, ck.applied.Checksum), Scanning: true,
+		Nonce: nonce, Running: max(1, ck.applied.Checksum+memory), Scanning: true,
 		Proposed: ck.lead != nil && ck.lead.comparisons.nonce == nonce, Agreed: ck.agreedIn == ck.applied.Term,
 	}
-	ck.scan = &keyScan{view: ck.keys.Snapshot(), next: ck.id.Prefix(), checksum: state.ChecksumOfMemory()}
+	ck.scan = &keyScan{view: ck.keys.Snapshot(), next: ck.id.Prefix(), checksum: memory}
 	ck.continueScan(state, ck.scan)
 }
 

@@ -80,6 +80,10 @@ func (ck *checker) followLeader() {
 	if theirs := ck.partIn(leader); theirs.GetKeys() != 0 && ck.compared.Keys != 0 {
 		ck.keysDiffer = theirs.Keys != ck.compared.Keys
 	}
+	if ck.keysDiffer && !ck.log.head.Uncompared { // Nothing else would show it again, after a restart or an election.
+		ck.log.head.Uncompared = true
+		ck.syncHead()
+	}
 	ck.followChecksums(leader)
 }
 
@@ -148,9 +152,7 @@ func hasDiverged(own *replicapb.Comparison, others []*replicapb.Comparison) bool
 func (ck *checker) diverge() {
 	ck.logger().Error("the replica differs from the others, and will be rebuilt; see docs/runbooks/damaged-data.md")
 	ck.log.head.Diverged = true
-	ck.log.saveHead()
-	ck.host.syncer.request()
-	ck.host.turnSoon()
+	ck.syncHead()
 	ck.publish()
 	ck.checkpointer.seal()
 	ck.host.awaitSaved([]*Group{ck.Group}, ck.holdIfDiverged)
@@ -161,4 +163,10 @@ func (ck *checker) holdIfDiverged() {
 		ck.holder.hold(errDiffers)
 		ck.holder.held, ck.holder.stateless = errDiffers, true // even if damage held it first
 	}
+}
+
+func (ck *checker) syncHead() {
+	ck.log.saveHead()
+	ck.host.syncer.request()
+	ck.host.turnSoon()
 }

@@ -22,8 +22,8 @@ func (l *summedList) TakeEffects() (checksum uint64, counted bool) {
 	return checksum, true
 }
 
-func (l *summedList) ChecksumOf(_, value []byte) uint64 { return xxh3.Hash(value) }
-func (l *summedList) ChecksumOfMemory() uint64          { return l.different }
+func (l *summedList) ChecksumOf(_, value []byte) uint64 { return xxh3.Hash(value) + l.different }
+func (l *summedList) ChecksumOfMemory() uint64          { return uint64(l.length) }
 func (l *summedList) Loaded()                           { l.different = 0 }
 
 func (c *cluster) summed(node string) *summedList {
@@ -45,7 +45,7 @@ func compared(t *testing.T) *cluster {
 func (c *cluster) wantRebuilt(want ...string) {
 	c.t.Helper()
 	var diverged []string
-	for range 5000 {
+	for range 15_000 {
 		c.Run(2 * time.Millisecond)
 		for _, n := range c.nodes {
 			g := n.lists[0].group
@@ -117,6 +117,21 @@ func TestTwoThatDifferWaitForTheThird(t *testing.T) {
 	}
 	c.write(1)
 	c.start(c.node("c"))
+	c.wantRebuilt("b")
+}
+
+func TestAReplicaThatDifferedIsComparedAgainIfItComesToLead(t *testing.T) {
+	c := compared(t)
+	c.summed("b").different = 1
+	c.isolate(c.node("c"))
+	c.compare()
+	c.write(1)
+	c.heal()
+	c.isolate(c.node("a"))
+	c.await("b's lead", 10*time.Second, func() bool { return c.summed("b").status.Leading })
+	c.kill(c.node("a"))
+	c.heal()
+	c.start(c.node("a"))
 	c.wantRebuilt("b")
 }
 

@@ -510,7 +510,7 @@ type Head struct {
 	// The replica gave up a rival history, and the group has yet to report that loss. See rival.go.
 	Forked bool    `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
 	Kept   []*Kept `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
-	// The keys are not the group's, or are an earlier release's and have yet to be compared. See divergence.go.
+	// The keys are not the group's, or are in doubt until they are compared. See divergence.go.
 	Diverged   bool `protobuf:"varint,80,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	Uncompared bool `protobuf:"varint,81,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	// That of the last Restart in the log, or else the last of that lineage. Every head has it.
