@@ -3501,7 +3501,7 @@ type FailoverRequest struct {
 	// With confirm_down, the operator's word that the witness is dead, or was restarted after that region went down.
 	// One that is only frozen or out of reach is not stopped. It is needed if the witness cannot record the order.
 	WitnessStopped bool `protobuf:"varint,4,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
-	// When the order was given. A region that had been down counts its epochs from this. With zero they may fall.
+	// When the order was given. A region that had been down counts its epochs from this, and refuses zero.
 	// If each region takes over from the other, and both had been down, the later order gets the higher term and epochs.
 	UnixMs        int64 `protobuf:"varint,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields

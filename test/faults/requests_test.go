@@ -1,6 +1,10 @@
 package faults
 
-import pb "tidewell.dev/homeport/proto/homeportv1"
+import (
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
 
 func put(key, document string) *pb.Op { return &pb.Op{Key: key, Value: []byte(document)} }
 
@@ -29,6 +33,7 @@ func failover(from pb.Region) *pb.Request {
 func confirmDown(from pb.Region) *pb.Request {
 	request := failover(from)
 	request.GetFailover().ConfirmDown = true
+	request.GetFailover().UnixMs = time.Now().UnixMilli()
 	return request
 }
 

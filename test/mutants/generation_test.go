@@ -18,9 +18,9 @@ var generationMutants = []mutant{
 		catcher{"test/stories/olddisks", "TestEpochBumpsDoNotOutrunTheCalendar"},
 	},
 	{
-		"generation: say nothing of a recovery that had no date",
+		"generation: say nothing of a recovery's date",
 		[]edit{{"region/lease/recovery.go", "k.noteRecovery(c, unixMs)\n", "\n"}},
-		catcher{"test/stories/olddisks", "TestARecoveryOnAWrongDateOrNoneSaysThatEpochsMayFall"},
+		catcher{"test/stories/olddisks", "TestARecoveryOnAWrongDateSaysThatEpochsMayFall"},
 	},
 	{
 		"generation: leave the wide scale by one step",
@@ -60,7 +60,12 @@ var generationMutants = []mutant{
 	{
 		"generation: forget the date of a vouch",
 		[]edit{{"region/lease/recovery.go", "generation.OfDate(k.vouchUnixMs)", "0"}},
-		catcher{"test/stories/olddisks", "TestWithDates"},
+		catcher{"test/stories/olddisks", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches"},
+	},
+	{
+		"generation: recover on an order with no date",
+		[]edit{{"region/failover/takeover.go", "r.GetUnixMs() == 0", "false"}},
+		catcher{"test/stories/olddisks", "TestOnlyAnOrderThatNeedsADateIsRefusedWithoutOne"},
 	},
 }
 

@@ -39,6 +39,8 @@ type Cluster struct {
 	witnessDisk *memfs.FS
 	// stoppedDate, unless zero, is what the operator's calendar always says.
 	StoppedDate time.Time
+	// Undated says that the operator leaves dates out.
+	Undated bool
 }
 
 type Node struct {

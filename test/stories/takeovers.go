@@ -2,7 +2,6 @@ package stories
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
@@ -24,11 +23,10 @@ func (c *Cluster) TakeOverOnADate(survivor pb.Region, began time.Time, than map[
 	return c.DemandHigherEpochs(survivor, than)
 }
 
-// asGiven dates the words and orders of a story that runs under TestWithDates. Other stories send what they have made,
-// which unless they say otherwise has no date, as from a caller of release 0.1.0.
+// asGiven dates the words and orders that have no date, as the commands do.
 func (c *Cluster) asGiven(request *pb.Request) *pb.Request {
 	isWord := request.GetFailover() != nil || request.GetVouch() != nil
-	if !isWord || *dateOf(request) != 0 || !strings.HasPrefix(c.Name(), "TestWithDates/") {
+	if !isWord || *dateOf(request) != 0 || c.Undated {
 		return request
 	}
 	return c.Dated(request.CloneVT())

@@ -77,30 +77,44 @@ func TestARegionPassesItsOwnForgottenTakeover(t *testing.T) {
 
 // Nothing that is left can show such a date to be wrong, so epochs may fall. The operator is told before any write,
 // and for as long as the loss is open. The nodes' calendars are right, and must not stand in.
-func TestARecoveryOnAWrongDateOrNoneSaysThatEpochsMayFall(t *testing.T) {
-	t.Parallel()
-	for says, date := range map[string]int64{
-		"dated 2026-01-01 00:00:00Z; if that date": NewYear(2026).UnixMilli(),
-		"that had no date; if its disks were old":  0,
-	} {
-		t.Run(says, func(t *testing.T) {
-			c, forgotten := takeOverTwiceFromTheSameDisks(t, func(c *Cluster) int64 {
-				for _, n := range c.Nodes[West] {
-					n.Machine.WallError += c.Today().Sub(n.Machine.Wall())
-				}
-				return date
-			})
-			alarm := "west last recovered on a word " + says
-			Equal(c, "that the operator is told before any write", c.HasAlarm(West, alarm), true)
-			c.Expect(pb.Code_CODE_FENCED, West, Put("acme", "a", "1", ""))
-			c.Must(West, Vouch("disks"))
-			recovered := c.DemandHigherEpochs(West, nil)
-			Equal(c, "that a node's calendar stood in", recovered["acme"] > forgotten["acme"], false)
+func TestARecoveryOnAWrongDateSaysThatEpochsMayFall(t *testing.T) {
+	c, forgotten := takeOverTwiceFromTheSameDisks(t, func(c *Cluster) int64 {
+		for _, n := range c.Nodes[West] {
+			n.Machine.WallError += c.Today().Sub(n.Machine.Wall())
+		}
+		return NewYear(2026).UnixMilli()
+	})
+	alarm := "west last recovered on a word dated 2026-01-01 00:00:00Z; if that date"
+	Equal(c, "that the operator is told before any write", c.HasAlarm(West, alarm), true)
+	c.Expect(pb.Code_CODE_FENCED, West, Put("acme", "a", "1", ""))
+	c.Must(West, OnDate(NewYear(2026).UnixMilli(), Vouch("disks")))
+	recovered := c.DemandHigherEpochs(West, nil)
+	Equal(c, "that a node's calendar stood in", recovered["acme"] > forgotten["acme"], false)
 
-			c.StartRegion(East)
-			c.Converge()
-			c.DemandHigherEpochs(West, recovered)
-			Equal(c, "that the operator is still told", c.HasAlarm(West, alarm), true)
+	c.StartRegion(East)
+	c.Converge()
+	c.DemandHigherEpochs(West, recovered)
+	Equal(c, "that the operator is still told", c.HasAlarm(West, alarm), true)
+}
+
+// Bug 742.
+func TestOnlyAnOrderThatNeedsADateIsRefusedWithoutOne(t *testing.T) {
+	for name, story := range map[string]struct {
+		meanwhile func(*Cluster)
+		want      pb.Code
+	}{
+		"it has run on": {func(*Cluster) {}, pb.Code_CODE_UNSPECIFIED},
+		"it stalled":    {func(c *Cluster) { c.Stall(West) }, pb.Code_CODE_INVALID},
+		"it lost power": {func(c *Cluster) { c.RestartWith(West, c.Disks(West)) }, pb.Code_CODE_INVALID},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := NewCluster(t, TwoSites)
+			c.Undated = true
+			c.Kill(East)
+			story.meanwhile(c)
+			c.Run(3 * time.Second)
+			c.Must(West, Vouch("disks"))
+			c.Expect(story.want, West, ConfirmDown(East))
 		})
 	}
 }

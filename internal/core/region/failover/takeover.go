@@ -70,10 +70,16 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 				return
 			}
 			standing := l.lease.Standing()
-			if l.gaveTenantsBack(standing, shards) ||
+			again := l.gaveTenantsBack(standing, shards) ||
 				word != lease.NoWord && l.mayHaveForgottenItsWrites(standing, shards) ||
 				word != lease.NoWord && l.leftAgain(standing, shards) ||
-				l.vouchIsSpent(standing, word, shards) {
+				l.vouchIsSpent(standing, word, shards)
+			if word != lease.NoWord && r.GetUnixMs() == 0 && (again || l.lease.OrderWouldRecover()) {
+				reply(pb.Errorf(pb.Code_CODE_INVALID, "%s may have forgotten which epochs were used, and counts them "+
+					"from the order's date; repeat with the present time as unix_ms", l.region.Name()).Response())
+				return
+			}
+			if again {
 				l.lease.Miscounted(standing.Term)
 			}
 			l.lease.TakeOver(reason, word, lease.DateOf(r.GetUnixMs()), func(err *pb.Error) {

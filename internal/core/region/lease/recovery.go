@@ -25,7 +25,7 @@ import (
 //  2. East loses its disks. West, which has its lease, confirms it with the generation after its own.
 //
 // So the date of a vouch for the region, which says that the disks are current, counts only for the next epoch bump.
-// An order with no date sets no generation. To add one would put it above a later rival that has no date either.
+// An order with no date is refused. One that comes to need a date only after it was taken sets no generation.
 
 // dateSlack is how many generations a true date may be behind: those of a word that waits, and of calendars that
 // differ.
@@ -49,6 +49,13 @@ func unixMsOf(date time.Time) int64 {
 // highestEpochBumps returns the highest count that the region has heard of, even as a proposal.
 func (k *keeper) highestEpochBumps() uint64 {
 	return max(k.leaseRecord.GetReservation().GetProposed(), k.knownEpochBumps())
+}
+
+// OrderWouldRecover reports whether a takeover on an operator's word would be a recovery, and so needs a date. Call it
+// at the directory's leader.
+func (s *Service) OrderWouldRecover() bool {
+	l := s.leadership()
+	return l != nil && (l.keeper.waiting() || l.keeper.owesEpochBump() || !s.view.share.present(s.m.Now()))
 }
 
 // recoverByOrder makes the takeover that is being decided a recovery, if its order has a date.

@@ -117,7 +117,7 @@ type failover struct {
 	ConfirmDown    flag   `json:"confirm_down,omitempty" doc:"The operator's word that the region is down. Needed without the witness's vote."`
 	WitnessStopped flag   `json:"witness_stopped,omitempty" doc:"With confirm_down, the operator's word that the witness is dead, or was restarted after the region went down. Needed if the witness cannot record the order."`
 	DryRun         flag   `json:"dry_run,omitempty" doc:"Say what is at risk, and change nothing."`
-	UnixMs         int64  `json:"unix_ms,omitempty" doc:"When the order was given. A region that was down counts its epochs from this. With none, they may fall."`
+	UnixMs         int64  `json:"unix_ms,omitempty" doc:"When the order was given. A region that was down counts its epochs from this. It refuses confirm_down with none."`
 }
 
 func postFailover(in *input) *pb.Request {
