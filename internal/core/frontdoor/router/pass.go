@@ -83,9 +83,9 @@ func (r *relay) ask(j *job, local *shard.Shard, to machine.Peer) {
 	deadline, grace := j.hopDeadline(now)
 	if j.out = j.changes(); j.out {
 		switch {
-		case j.isOrder() && j.repeatable():
+		case j.isOrder():
 			passed = r.leaderWatch.watchDirectoryLeader(to, passed)
-		case !j.isOrder() && local == nil:
+		case local == nil:
 			passed = r.leaderWatch.watchDelegate(to, j.Group, passed)
 		}
 		r.peers.askInTime(to, j.Question, deadline, j.expiry, grace, passed)
