@@ -1,6 +1,6 @@
 # 110. A move that a cut had caught was not finished if its shard changed leader
 
-Still open in two cases, in which the tenants wait: see below.
+Still open in one case, in which the tenants wait: see below.
 
 **How it showed.** In an earlier [check of the promises](../../docs/promise-verdicts.md). A cut caught a move, the shard changed leader, and the tenants had no writer until the heal, though both regions reached the witness. Nothing was lost, and the status named them.
 
@@ -19,10 +19,11 @@ Disks from the moment when the shard formed list none. But they are confirmed on
 
 **What was rejected.** A receipt could tell the inbox key. But that key is drawn anew to [shut out the sender's earlier runs](27-a-shard-was-confirmed-by-a-peer-that-had-more-to-come.md), and one that still ran could then ask for it, and hand over a tenant that its successor writes.
 So a move still waits for the heal or a failover if the sender's shard restarts as a whole, and a cut begins after the receiver has drawn the new key and before the sender is confirmed.
-A receiver that restarts in the cut on disks that may be old gets no parcel either, even if it is vouched for. To open parcels under its old seal it would have to know that it had not since shut their sender out, which is just what old disks forget.
-A false vouch would then let a held parcel make a second writer, though no region had taken over. To give the sender a new seal takes the link, or a witness that is trusted with keys. The status names the tenants. Between two sites [no design avoids the wait](../decisions/what-no-design-can-do.md).
+The status names the tenants. Between two sites [no design avoids the wait](../decisions/what-no-design-can-do.md).
 
-**Tests.** `test/stories/moves/parcel_test.go`, and two planted bugs. `TestAMoveThatACutCaughtOutlivesAPowerLossOfItsReceiver` is expected to fail.
+**A receiver that restarts in the cut** on disks that may be old must not open parcels under its old seal, since it may have shut their sender out and forgotten that. So a search, which carries no entries, has a seal of its own, and its receipt tells the sender the new one.
+
+**Tests.** `test/stories/moves/parcel_test.go`, and two planted bugs. `TestAMoveOutlivesACutThatCatchesItsSendersConfirmation` is expected to fail.
 
 **Cost.** A new leader waits its own 10 s before it sends. The witness sees which shard a parcel is for. A hello no longer carries a key, and a move's command and record each have a new field.
 

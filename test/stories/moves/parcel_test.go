@@ -219,9 +219,33 @@ func TestAMoveThatACutCaughtOutlivesARestartAndANewLeader(t *testing.T) {
 	}
 }
 
-// West loses power in the cut, and is vouched for. It has listed a loss that East has not heard of, so it cannot open East's parcels.
-func TestAMoveThatACutCaughtOutlivesAPowerLossOfItsReceiver(t *testing.T) {
+// West draws an inbox key for East's new run, and the cut begins before East has heard it.
+func TestAMoveOutlivesACutThatCatchesItsSendersConfirmation(t *testing.T) {
 	knownissue.Expect(t, 110, "the tenant has no writer")
+	c := NewCluster(t, ManualFailover, WithOneLog)
+	c.Create("acme", East)
+	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.Begin(East, Move(West, "acme"))
+	c.Eventually("East gives acme up", func() bool { return c.Tenant(East, "acme").GetOwner() == West })
+	leader, _ := c.LeaderOf(West, "acme")
+	inboxKey := func() (key uint64) {
+		for s := range leader.Core.Replicas {
+			key = s.ShardState().InboxKey
+		}
+		return key
+	}
+	before := inboxKey()
+	c.StopFor(0, c.Crash, East)
+	c.RunUntil(time.Minute, func() bool { return inboxKey() != before })
+	c.Sever()
+	c.Run(time.Minute)
+	if c.Do(West, Put("acme", "a", "1", "")).GetCommit() == nil {
+		t.Error("a minute into the cut, the tenant has no writer")
+	}
+}
+
+// West loses power in the cut, and is vouched for. It has listed a loss that East has not heard of, and has a new seal.
+func TestAMoveThatACutCaughtOutlivesAPowerLossOfItsReceiver(t *testing.T) {
 	c := NewCluster(t, ManualFailover, func(config *core.Config) { config.Shards = 1 })
 	c.Create("acme", East)
 	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })

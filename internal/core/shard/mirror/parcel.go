@@ -31,6 +31,9 @@ import (
 // Either shard may change its leader in the cut, so all that the sender needs is in its shard's state. The seal's key derives from the
 // receiver's token key and possible losses, which came over the link. The inbox key was recorded with the move, and again with each confirmation. No receipt tells a newer one, since
 // that is drawn to shut out an earlier run of the sender (shard/takeover.go).
+//
+// A receiver that restarts in the cut on disks that may be old has a new seal, so that no held parcel opens. Searches
+// carry no entries, and have a seal that outlasts that. Their receipts tell the new one.
 
 // parcelsAfter is how long the peer shard must have been silent. A shorter cut is left to heal.
 const parcelsAfter = 10 * time.Second
@@ -48,6 +51,8 @@ type parcels struct {
 	// receipted is how far a receipt has shown the peer shard's inbox to reach.
 	receipted uint64
 	posted    machine.Instant
+	// seal is the peer shard's key, if a receipt has told it in this cut.
+	seal []byte
 	// unpacking says that a parcel's batch is being proposed.
 	unpacking bool
 }
@@ -68,6 +73,7 @@ func (s *stream) postMove() {
 	mr, now := s.mirror, s.m.Now()
 	if s.heardWithin(parcelsAfter) {
 		s.receipted, s.addressee = 0, s.peer.address.Address
+		s.seal = nil
 		return
 	}
 	move := s.shard.LastMove()
@@ -109,7 +115,22 @@ func (s *stream) seekAddressee() {
 func (s *stream) postBatch(to string, batch *shardpb.Batch) {
 	contents := &mirrorpb.ParcelContents{Batch: batch, Founding: s.mirror.lease.Founding(), ParcelKey: s.ownParcelKey()}
 	a := s.shard.ShardState()
-	s.post(to, parcelKey(a.Inbox.Head().TokenKey, s.shard.LossyRestarts(a.Region.Other())), contents)
+	switch tokenKey := a.Inbox.Head().TokenKey; {
+	case len(batch.Entries) == 0:
+		s.post(to, searchKey(tokenKey), contents)
+	case s.seal != nil:
+		s.post(to, s.seal, contents)
+	default:
+		s.post(to, parcelKey(tokenKey, s.shard.LossyRestarts(a.Region.Other())), contents)
+	}
+}
+
+// open returns nil unless a parcel has the present seal, or is a search.
+func (s *stream) open(sealed []byte) *mirrorpb.ParcelContents {
+	if search := openParcel(searchKey(s.shard.State().TokenKey), sealed); search != nil {
+		return search
+	}
+	return openParcel(s.ownParcelKey(), sealed)
 }
 
 func (mr *Mirror) receiveParcel(_ machine.Sender, p *leasepb.Parcel) {
@@ -121,7 +142,7 @@ func (mr *Mirror) receiveParcel(_ machine.Sender, p *leasepb.Parcel) {
 	if s == nil || !s.granted() {
 		return
 	}
-	switch contents := openParcel(s.ownParcelKey(), sealed[shardBytes:]); {
+	switch contents := s.open(sealed[shardBytes:]); {
 	case contents == nil:
 	case contents.Batch == nil:
 		s.hearReceipt(p.GetAddress(), contents)
@@ -135,6 +156,7 @@ func (s *stream) takeParcel(from string, contents *mirrorpb.ParcelContents) {
 	receipt := func() {
 		if a := s.shard.ShardState(); !s.ended && a.Readable() && s.granted() {
 			r := &mirrorpb.ParcelContents{Term: a.Term, InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation}
+			r.ParcelKey = s.ownParcelKey()
 			s.post(from, contents.ParcelKey, r)
 		}
 	}
@@ -156,6 +178,7 @@ func (s *stream) takeParcel(from string, contents *mirrorpb.ParcelContents) {
 func (s *stream) hearReceipt(from string, r *mirrorpb.ParcelContents) {
 	if a := s.shard.ShardState(); r.Term == a.Term && (s.sought || r.InboxEnd > s.arrived()) && a.Outbox.Has(r.InboxIncarnation, r.InboxEnd) {
 		s.receipted, s.addressee, s.sought, s.posted = max(s.receipted, r.InboxEnd), from, false, 0
+		s.seal = slices.Clone(r.ParcelKey)
 	}
 }
 
@@ -180,6 +203,8 @@ func parcelKey(tokenKey []byte, lossyRestarts []string) []byte {
 	sum := sha256.Sum256(slices.Concat([]byte("parcel"), tokenKey, []byte(strings.Join(lossyRestarts, " "))))
 	return sum[:parcelKeyBytes]
 }
+
+func searchKey(tokenKey []byte) []byte { return parcelKey(tokenKey, []string{"search"}) }
 
 // openParcel returns nil unless the parcel was sealed with the key, and is unchanged.
 func openParcel(key, sealed []byte) *mirrorpb.ParcelContents {

@@ -389,7 +389,7 @@ type ParcelContents struct {
 	Batch *shardpb.Batch         `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
 	// With a batch, as in Hello.
 	Founding uint64 `protobuf:"fixed64,3,opt,name=founding,proto3" json:"founding,omitempty"`
-	// With a batch: what to seal the receipt with.
+	// What to seal the answer with: the receipt, or the next batch.
 	ParcelKey []byte `protobuf:"bytes,4,opt,name=parcel_key,json=parcelKey,proto3" json:"parcel_key,omitempty"`
 	// In a receipt, as in Beat.
 	Term             uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
