@@ -113,7 +113,9 @@ func restartWestInDoubt(c *Cluster) {
 func bumpOnceInWest(c *Cluster) {
 	restartWestInDoubt(c)
 	end := c.Now() + lease.Longest.WaitOut() + 5*time.Second
+	c.Undated = true
 	c.Eventually("the word is taken", func() bool { return c.Do(West, Vouch("recovery")).GetError() == nil })
+	c.Undated = false
 	c.Run(end - c.Now())
 }
 
@@ -141,7 +143,7 @@ func TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay(t *testing.T) 
 	bumpOnceInWest(c)
 	c.Freeze(West)
 	earlier := c.TakeOverAfterAStall(East)
-	Equal(c, "the epoch bumps in acme's epoch", earlier["acme"]/EpochsPerBump, 1)
+	Equal(c, "that acme's epoch includes the bump", earlier["acme"] > EpochsPerBump, true)
 	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
 	c.Thaw(West)
 	c.Run(2 * time.Second) // West learns of the failover term, but not of its epochs

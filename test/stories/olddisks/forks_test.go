@@ -24,6 +24,7 @@ func TestTheSideOfAForkThatServesGoesOnUntilAnOperatorChooses(t *testing.T) {
 	for keep, writes := range map[pb.Region][2]string{East: {"former", "later"}, West: {"later", "former"}} {
 		t.Run("keep "+keep.Name(), func(t *testing.T) {
 			c := WithAShardApart(NewClusterOf(t, 6))
+			c.Undated = true
 			formerEpoch, putEastBack := c.Fork(func() {
 				c.LosePower(East, West)
 				c.Run(15 * time.Second)

@@ -55,7 +55,8 @@ func TestEpochBumpsDoNotOutrunTheCalendar(t *testing.T) {
 	c.Converge()
 }
 
-// Orders with no date leave out a hundred terms each, until their margins would come near the next generation.
+// Recoveries by a calendar that has stopped leave out a hundred terms each. The margin of the next takeover that is
+// no recovery would come near the next generation.
 func TestAShardThatIsOutOfEpochsWaitsForANewGeneration(t *testing.T) {
 	t.Parallel()
 	for name, end := range map[string]func(*Cluster){
@@ -63,18 +64,24 @@ func TestAShardThatIsOutOfEpochsWaitsForANewGeneration(t *testing.T) {
 		"by an epoch bump": func(c *Cluster) { c.Thaw(West) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := TwoSitesWithATenantEach(t)
+			c := NewCluster(t, ManualFailover)
+			c.Create("acme", East)
+			c.Create("bolt", West)
+			c.StoppedDate = c.Today()
+			c.Witness.Kill()
 			c.Freeze(West)
-			epochs := c.TakeOverOnADate(East, RightCalendar, nil)
-			next := epochs["acme"] + generation.Step
-			for !c.WaitsFor(East, pb.WaitShardUnconfirmed) {
-				epochs = c.DemandHigherEpochs(East, nil)
-				Equal(c, "that the epoch is still in its generation", epochs["acme"] < next, true)
+			for range 20 {
 				c.Stall(East)
 				c.Run(3 * time.Second)
-				c.Must(East, ConfirmDown(West))
+				c.Must(East, ConfirmWitnessStoppedToo(West))
 				c.Run(10 * time.Second)
 			}
+			c.Thaw(West)
+			c.Converge()
+			epochs := c.DemandHigherEpochs(East, nil)
+			c.Freeze(West)
+			c.Must(East, ConfirmWitnessStoppedToo(West))
+			c.Eventually("the shards wait", func() bool { return c.WaitsFor(East, pb.WaitShardUnconfirmed) })
 			c.Expect(pb.Code_CODE_FENCED, East, Put("acme", "a", "1", ""))
 			end(c)
 			c.DemandHigherEpochs(East, epochs)

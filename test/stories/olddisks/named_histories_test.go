@@ -36,7 +36,7 @@ func TestAWordForDisksHoldsOnlyForItsHistories(t *testing.T) {
 		return histories
 	}
 	all := missing()
-	Equal(c, "the groups that wait", len(all), int(c.Config.Shards)+1)
+	Equal(c, "the groups that wait", len(all), c.Config.Shards+1)
 
 	word.GetVouch().Histories = all[:len(all)-1]
 	Equal(c, "the error", c.DoAt(c.Nodes[East][0], word).GetError(), nil)

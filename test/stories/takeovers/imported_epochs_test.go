@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/generation"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -50,7 +51,8 @@ func TestARaisePastAnImportIsNotTakenForEpochBumps(t *testing.T) {
 			c.RestartWith(raiser, old)
 			c.Heal()
 			c.Converge()
-			Equal(c, "the epoch after a bump", c.EpochOfAWrite(raiser, tenant), first.Epoch+EpochsPerBump)
+			bump := map[pb.Region]uint64{East: generation.Step, West: EpochsPerBump}[raiser] // East's order made the first.
+			Equal(c, "the epoch after a bump", c.EpochOfAWrite(raiser, tenant), first.Epoch+bump)
 		})
 	}
 }

@@ -158,9 +158,11 @@ func TestAShardDoesNotMistakeAForgottenTakeoverForANewOneOfTheSameTerm(t *testin
 	c.DemandHigherEpochs(East, earlier)
 }
 
-// East was down, so it leaves out a hundred terms. Its shards are already in the second of them, and would raise their epochs only for the rest.
+// East was down, so it leaves out many terms. Its shards are already in the second of them, and would raise their epochs only for the rest.
 func TestAShardDoesNotCarryOutATakeoverThatWasCountedFromTooLowATerm(t *testing.T) {
 	c, _ := newWithUnreportedTerm(t)
+	c.StoppedDate = NewYear(2025)
+	const termOfThatDate = 1_400_000_003
 	c.Freeze(East)
 	c.Witness.Kill()
 	c.Run(6 * time.Second)
@@ -171,10 +173,10 @@ func TestAShardDoesNotCarryOutATakeoverThatWasCountedFromTooLowATerm(t *testing.
 	c.Thaw(East)
 	c.Run(3 * time.Second)
 	c.Must(East, ConfirmWitnessStoppedToo(West))
-	demandDecided(c, East, 102)
+	demandDecided(c, East, termOfThatDate)
 	c.Heal()
 	later := c.DemandHigherEpochs(East, earlier)
-	Equal(c, "whether East had to take over again", c.Nodes[East][0].Core.Vitals().Standing.Term > 102, true)
+	Equal(c, "whether East had to take over again", c.Nodes[East][0].Core.Vitals().Standing.Term > termOfThatDate, true)
 	c.StartRegion(West)
 	c.Converge()
 	Equal(c, "the epoch once West is back", c.EpochOfAWrite(East, "acme"), later["acme"]+generation.Step) // it had lost power
@@ -285,7 +287,7 @@ func TestAReplayedCreationPassesTheTermsThatALoserLeftOut(t *testing.T) {
 	Equal(c, "that the epoch has risen", c.EpochOfAWrite(East, "cogs") > undone, true)
 }
 
-// Neither can tell which took over first, so an epoch may fall until they meet. Each must say so, and no write may go missing.
+// Only the dates tell which took over first, so an epoch may fall if one is wrong. Each must say so, and no write may go missing.
 func TestRivalsThatHadBothBeenDownWarnOfLowerEpochsAndLoseNothing(t *testing.T) {
 	for _, first := range []pb.Region{East, West} {
 		t.Run(first.Name()+" first", func(t *testing.T) {
@@ -299,9 +301,9 @@ func TestRivalsThatHadBothBeenDownWarnOfLowerEpochsAndLoseNothing(t *testing.T) 
 			}
 			c.Thaw(first)
 			c.Reunite()
-			c.DemandHigherEpochs(East, epochs[West])
+			c.DemandHigherEpochs(first.Other(), epochs[first])
 			Equal(c, "the loser's writes in the ledger", len(c.Ledger(East)), 2)
-			Equal(c, "that the winner still warns", c.HasAlarm(East, "lower epochs"), false)
+			Equal(c, "that the winner still warns", c.HasAlarm(first.Other(), "lower epochs"), false)
 		})
 	}
 }
