@@ -123,6 +123,7 @@ func operatorRoute(request *pb.Request) *route {
 		}
 		return post("/failovers", answer, object{
 			"from": f.From.Name(), "confirm_down": f.ConfirmDown, "witness_stopped": f.WitnessStopped, "dry_run": f.DryRun,
+			"unix_ms": f.UnixMs,
 		})
 	case *pb.Request_Failback:
 		return post("/failbacks", "operation", object{"to": body.Failback.To.Name()})

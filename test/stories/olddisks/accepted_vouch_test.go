@@ -20,9 +20,10 @@ func TestAVouchOutlastsAStallInTheFirstElection(t *testing.T) {
 	c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(c.Machines[East], leadsAShard) })
 	leader := c.ShardLeader()
 	followers := Without(c.Machines[East], []*Node{leader})
-	c.Blocked = func(from, to machine.Peer) bool { return from == leader.Peer && IsAt(followers, to) }
+	c.Blocked = func(from, to machine.Peer) bool { return IsAt(c.Machines[East], from) && IsAt(followers, to) }
 	Equal(c.Cluster, "the vouch's error", c.DoAt(c.DirectoryLeader(), Vouch("region")).GetError(), nil)
-	c.Run(time.Second)
+	c.Blocked = func(from, to machine.Peer) bool { return from == leader.Peer && IsAt(followers, to) }
+	c.Run(3 * time.Second)
 	c.Heal()
 	c.Run(20 * time.Second)
 	c.Must(East, Put(c.TenantName, "a", "1", ""))
