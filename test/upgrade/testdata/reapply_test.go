@@ -64,7 +64,12 @@ func reapply(t *testing.T, path string) {
 	entries := json.NewDecoder(bytes.NewReader(log))
 	for n := 1; entries.More(); n++ {
 		var e replica.Entry
-		check(entries.Decode(&e))
+		var line json.RawMessage
+		check(entries.Decode(&line))
+		check(json.Unmarshal(line, &e))
+		if bytes.Contains(line, []byte(`"Presumed":true`)) && !bytes.Contains(line, []byte(`"Partial":true`)) {
+			check(json.Unmarshal([]byte(`{"Unlisted": true}`), e.Restart)) // as restartIn reads those flags
+		}
 		if e.Reassembled != 0 || e.Superseded { // These are for a state with holes.
 			return
 		}
