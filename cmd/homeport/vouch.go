@@ -18,9 +18,10 @@ nodes also runs on another machine. Their shards will go on without the absent n
 If one of those disks is an old copy, the writes that it shared only with an absent node will be
 lost. If %[1]s has taken over from %[2]s while %[2]s was re-seeding it, those shards
 will go on with what they had before, and report a loss window. If %[1]s restarted and has not caught up
-with %[2]s, it may then take over without what only %[2]s has, even writes that were acknowledged as both.
-Once it has taken over, it judges tokens by its own list. A secret whose revocation only %[2]s has will
-then work again, until you revoke it in %[1]s or %[2]s returns.`,
+with %[2]s, it may then take over without what only %[2]s has, even writes that were acknowledged as both.`,
+	"credentials": `You are saying that every secret which was ever revoked or rotated is so in %[1]s's list. Check that
+with "homeport credential list", and first revoke or rotate again any that is not. %[1]s will judge
+tokens by that list, so a secret whose revocation only %[2]s has would work again until %[2]s returns.`,
 	"replaced": `You are saying that every machine on which %[1]s or %[2]s ran before it was founded or restored elsewhere
 is stopped, or has joined the new ones. If one still runs, it will go on honouring secrets that you revoke.`,
 	"damage": `You are saying that neither region has sounder disks for the shards that %[1]s's status names as damaged
@@ -36,7 +37,7 @@ will be out of force, and go to the ledger.`,
 
 func vouchCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "vouch region|disks|replaced|damage|recovery|fork --region REGION",
+		Use:   "vouch region|disks|replaced|damage|recovery|fork|credentials --region REGION",
 		Short: "Let a waiting region or waiting shards go on, on your word",
 		Long: `Gives one word. It says what is risked, and asks first. Prefer "homeport recover", which works out
 the words that are needed, and their order.
@@ -50,9 +51,11 @@ the words that are needed, and their order.
            while its former ones may run
   damage   a shard is damaged on all three replicas, and the other region lacks some of its writes
   recovery both regions restarted on disks that may be old
-  fork     a shard has writes in each region that the other lacks, and this region's are to stay`,
+  fork     a shard has writes in each region that the other lacks, and this region's are to stay
+  credentials
+           a region took over on disks that may be old, and refuses every token but the bootstrap one`,
 		Example:   "  homeport vouch region --region east\n  homeport vouch disks --region west",
-		ValidArgs: []string{"region", "disks", "replaced", "damage", "recovery", "fork"},
+		ValidArgs: []string{"region", "disks", "replaced", "damage", "recovery", "fork", "credentials"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}
 	// Off, since a false word gives two writers. Give it only once you have seen those machines off. Gain not measured.

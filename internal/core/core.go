@@ -168,11 +168,11 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 
 // alone reports whether a region that was away may judge callers without asking the other. Unless it has a lease or an operator's
 // word, the other may have gone on without it, and have been the only place where a secret could be revoked. A word says nothing of a later absence.
-// A survivor needs only a word for its disks, since one for the region would be false if the other had taken over before it.
+// A word for the disks does not count, since it is true of old ones that are all that is left.
 func (c *Core) alone() (alone, vouched bool) {
 	standing := c.lease.Standing()
 	inCharge := c.lease.Holds(standing.Term) || standing.Vouched && !standing.Absent && standing.Deposed != c.region
-	return inCharge && !standing.Waiting && !standing.RemoteDirectoryUp, standing.Vouched || c.lease.SurvivesOnVouchedDisks()
+	return inCharge && !standing.Waiting && !standing.RemoteDirectoryUp, standing.Vouched
 }
 
 // Submit answers requests that are valid and authorized; see router.Router.Submit. Safe from any goroutine.

@@ -3831,7 +3831,8 @@ func (x *InitResponse) GetFounded() bool {
 
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "region", "disks", "replaced", "damage", "recovery" or "fork".
+	// "region", "disks", "replaced", "damage", "recovery", "fork" or "credentials".
+	// "credentials" says that this region's list lacks no revocation or rotation.
 	// "recovery" says that what the running nodes of both regions have is all that is left, though it may be old.
 	// "fork" keeps this region's side of each shard that has forked. What only the other side has goes to the ledger.
 	For        string `protobuf:"bytes,1,opt,name=for,proto3" json:"for,omitempty"`

@@ -63,9 +63,9 @@ var toolMutants = []mutant{
 		catcher{"internal/core/shard", "TestACreationIsForcedOnItsNamesakeOnlyAlone"},
 	},
 	{
-		"credentials: take a word for the disks from before a restart",
-		[]edit{{"region/lease/takeover_on_old_disks.go", "GetDisksVouchedFor() == l.keeper.incarnation", "GetDisksVouchedFor() != 0"}},
-		catcher{"test/stories/credentials", "TestOnlyAWordSinceItsRestartLetsASurvivorJudgeSecrets"},
+		"credentials: let any survivor judge tokens, whatever its disks",
+		[]edit{{"core.go", "Up, standing.Vouched\n", "Up, standing.Vouched || standing.Deposed == c.region.Other()\n"}},
+		catcher{"test/stories/credentials", "TestATakeoverOnOldDisksRevivesNoSecret"},
 	},
 	{
 		"tools: force an item over the replay of a later one",

@@ -32,6 +32,9 @@ func (r *run) canHold(a recovery.Assumption) bool {
 		return r.disksCurrent(a.Region)
 	case recovery.NothingElseLeft:
 		return r.disksCurrent(a.Region) && !r.mayHaveRuinedAWrite(a.Region) || r.allPresent(a.Region)
+	case recovery.RevocationsKnown:
+		mayLack := func(v revocation) bool { return v.region != a.Region || r.mayHaveForgotten(a.Region) }
+		return !slices.ContainsFunc(r.revocations, mayLack)
 	case recovery.DamageLasts:
 		return false // no fault damages the last sound copy of anything
 	}

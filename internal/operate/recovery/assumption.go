@@ -26,6 +26,8 @@ const (
 	FormerMachinesOff
 	// DamageLasts says that neither region has sounder disks for the shards that it lists as damaged.
 	DamageLasts
+	// RevocationsKnown says that its directory lacks no revocation or rotation that either region has acknowledged.
+	RevocationsKnown
 )
 
 var sentences = map[Fact]string{
@@ -36,6 +38,7 @@ var sentences = map[Fact]string{
 	NothingElseLeft:   "what REGION's running nodes have is all that is left of it: no later disk will come back",
 	FormerMachinesOff: "every machine that REGION has left is powered off; a stopped process or a deleted pod is not enough",
 	DamageLasts:       "there are no sounder disks for REGION's damaged shards",
+	RevocationsKnown:  "every secret that was ever revoked or rotated is so in REGION's `homeport credential list`",
 }
 
 // Assumption is a fact that a step rests on.

@@ -126,6 +126,7 @@ func foresee(now Statuses) Statuses {
 		add(now.lists(region, restarted...) && !linked, pb.WaitRegionUnconfirmed)
 		add(len(now.listing(forgot...)) == 2 && linked, pb.WaitBothForgot)
 		add(now.alone(region) && (now.lists(region, forgot...) || isBehind(now[region])), pb.WaitTakeoverHeldBack)
+		add(now.alone(region) && now.lists(region, restarted...), pb.WaitTokensRefused)
 	}
 	return later
 }

@@ -27,6 +27,7 @@ func (p planner) steps() []Step {
 		each(p.where(p.mustGoOnUnconfirmed), p.goOnUnconfirmed),
 		each(p.where(p.mustRelieve), p.takeOverByVote),
 		each(p.listing(pb.WaitCredentialsFrozen), p.thawCredentials),
+		each(p.where(p.mustJudgeTokensAlone), p.judgeTokensAlone),
 	)
 }
 
@@ -197,9 +198,7 @@ func (p planner) peerIsComing(region pb.Region) bool {
 }
 
 func (p planner) isHeldBack(region pb.Region) bool {
-	survivor := p.Statuses[region].Deposed == region.Other()
-	held := p.lists(region, pb.WaitTakeoverHeldBack) || survivor && p.lists(region, pb.WaitTokensRefused)
-	return held && !p.deposed(region) && !p.peerIsComing(region)
+	return p.lists(region, pb.WaitTakeoverHeldBack) && !p.deposed(region) && !p.peerIsComing(region)
 }
 
 func (p planner) takeOverWithWhatIsLeft(region pb.Region) Step {
@@ -207,7 +206,7 @@ func (p planner) takeOverWithWhatIsLeft(region pb.Region) Step {
 		Does:    about(region, "let %[1]s's shards take over with the records that they have"),
 		Orders:  p.words("disks", region),
 		Assumes: []Assumption{{NothingElseLeft, region}},
-		Loses:   about(region, "if %[1]s's disks are old, even `both` writes and revocations, until %[2]s's disks come back"),
+		Loses:   about(region, "if %[1]s's disks are old, even `both` writes, until %[2]s's disks come back"),
 	}
 }
 
@@ -258,5 +257,20 @@ func (p planner) thawCredentials(region pb.Region) Step {
 		Does:    about(region, "let %[1]s change credentials again"),
 		Orders:  p.words("replaced", region),
 		Assumes: ofBoth(FormerMachinesOff),
+	}
+}
+
+// mustJudgeTokensAlone reports whether the region has taken over, or is about to, and cannot ask the other what was
+// revoked. That its disks are all that is left does not say that they have every revocation.
+func (p planner) mustJudgeTokensAlone(region pb.Region) bool {
+	survives := p.Statuses[region].Deposed == region.Other() || p.alone(region)
+	return survives && p.lists(region, pb.WaitTokensRefused) && !p.deposed(region) && !p.peerIsComing(region)
+}
+
+func (p planner) judgeTokensAlone(region pb.Region) Step {
+	return Step{
+		Does:    about(region, "let %[1]s judge tokens without asking %[2]s what it has revoked"),
+		Orders:  p.words("credentials", region),
+		Assumes: []Assumption{{RevocationsKnown, region}},
 	}
 }

@@ -1,11 +1,13 @@
 package credentials
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/operate/recovery"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -31,6 +33,7 @@ func TestATakeoverOnVouchedDisksLetsApplicationsIn(t *testing.T) {
 		t.Error("the failover does not say what it waits for")
 	}
 	c.Must(East, Vouch("disks"))
+	c.Must(East, Vouch("credentials"))
 	c.Run(10 * time.Second)
 	c.ExpectVerdict(c.Nodes[East], "good", "honoured")
 	Equal(c, "that the finished failover asks for a word", namesTheWord(), false)
@@ -42,7 +45,7 @@ func TestOnlyAWordSinceItsRestartLetsASurvivorJudgeSecrets(t *testing.T) {
 	c := WithCredentials(t, 3)
 	c.Kill(West)
 	c.Eventually("east takes over", func() bool { return c.Status(East).Deposed == West })
-	c.Must(East, Vouch("disks"))
+	c.Must(East, Vouch("credentials"))
 	c.Run(time.Second)
 	old := c.Disks(East)
 	c.StartRegion(West)
@@ -58,7 +61,33 @@ func TestOnlyAWordSinceItsRestartLetsASurvivorJudgeSecrets(t *testing.T) {
 	Equal(c, "the deposed region", c.Status(East).Deposed, West)
 	Equal(c, "that East has its lease", c.Nodes[East][0].Core.Vitals().HoldsLease, true)
 
-	c.Must(East, Vouch("disks"))
+	c.Must(East, Vouch("credentials"))
 	c.Run(5 * time.Second)
+	c.ExpectVerdict(c.Nodes[East], "good", "honoured")
+}
+
+// Bug 792. Every word here is true.
+func TestATakeoverOnOldDisksRevivesNoSecret(t *testing.T) {
+	c := WithCredentials(t, 3)
+	old := c.Disks(East)
+	c.Must(East, RevokeCredential("stolen"))
+	c.Kill(West)
+	c.Witness.Kill()
+	c.RestartWith(East, old)
+	c.WatchCredentials(c.Nodes[East], 20*time.Second)
+	allThatIsLeft := Vouch("disks")
+	allThatIsLeft.GetVouch().FormerMachinesOff = true
+	for _, order := range []*pb.Request{allThatIsLeft, ConfirmWitnessStoppedToo(West), Vouch("disks")} {
+		c.Must(East, order)
+		c.WatchCredentials(c.Nodes[East], 10*time.Second)
+	}
+	Equal(c, "East's state", c.Status(East).State, "serving")
+
+	c.Must(East, RevokeCredential("stolen"))
+	assumed, err := c.RunRecover(0)
+	Equal(c, "the error", err, nil)
+	known := recovery.Assumption{Fact: recovery.RevocationsKnown, Region: East}
+	Equal(c, "that the operator is asked about revocations", slices.Contains(assumed, known), true)
+	c.WatchCredentials(c.Nodes[East], 5*time.Second)
 	c.ExpectVerdict(c.Nodes[East], "good", "honoured")
 }

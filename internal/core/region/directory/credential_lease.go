@@ -73,7 +73,7 @@ type spreading struct {
 }
 
 // SetAlone names the source of whether the region may go on with the credentials that it has, as it must in a cut,
-// and of whether an operator has vouched for its disks.
+// and of whether an operator has vouched that its disks are current.
 func (s *Service) SetAlone(alone func() (alone, vouched bool)) { s.alone = alone }
 
 // AwaitsCredentials reports whether this node leads the directory, and has waited for some seconds to learn what the
@@ -178,10 +178,15 @@ func (st *controller) mayHaveForgotten() bool {
 func (st *controller) recordCaughtUp() {
 	if g := &st.grantor; !g.recording {
 		g.recording = true
-		_, version := st.Document(caughtUpName)
-		// After a failure, the next tick tries again.
-		st.Swap(caughtUpName, version, binary.AppendUvarint(nil, st.Restart().Nonce), func(error) { g.recording = false })
+		st.RecordCredentialsWhole(func(error) { g.recording = false }) // After a failure, the next tick tries again.
 	}
+}
+
+// RecordCredentialsWhole records that the directory's last restart has cost it no revocation. Only the other region's
+// list or an operator's word can show that. Call it at the directory's leader.
+func (s *Service) RecordCredentialsWhole(done func(error)) {
+	_, version := s.Document(caughtUpName)
+	s.Swap(caughtUpName, version, binary.AppendUvarint(nil, s.Restart().Nonce), done)
 }
 
 func revokedIn(change *clusterMap) []*credential {

@@ -172,6 +172,8 @@ func describeWord(region pb.Region, word *pb.VouchRequest) string {
 	switch word.GetFor() {
 	case "replaced":
 		what = "that the machines which were replaced are stopped"
+	case "credentials":
+		what = "that the list of credentials lacks no revocation"
 	case "recovery":
 		what = "that what the running nodes have is all that is left"
 	}

@@ -22,8 +22,6 @@ type wishes struct {
 	followsDisksVouch bool
 	// disksVouchedIn is the term in which that word last came to a survivor. See takeover_on_old_disks.go.
 	disksVouchedIn uint64
-	// disksVouchedFor is the incarnation in which it did.
-	disksVouchedFor uint64
 	// settled is a term under which every shard has settled, except those that had no leader, if leaderless is set.
 	settled    uint64
 	leaderless bool
@@ -156,9 +154,6 @@ func (k *keeper) nextAmendment(now machine.Instant) *amendment {
 	case k.mustNoteDisksVouch(c):
 		c.DisksVouchedIn = k.disksVouchedIn
 		return &amendment{leaseRecord: c, what: "an operator vouched for the survivor's disks", notesDisksVouch: true}
-	case k.disksVouchedFor == k.incarnation && c.GetDisksVouchedFor() != k.incarnation:
-		c.DisksVouchedFor = k.incarnation
-		return &amendment{leaseRecord: c, what: "an operator vouched for the disks that the survivor's directory restarted on"}
 	default:
 		return k.tidy(now, c)
 	}

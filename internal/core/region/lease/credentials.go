@@ -67,11 +67,15 @@ func (s *Service) VouchReplaced(done func(*pb.Error)) {
 	}
 	c := l.keeper.leaseRecord.CloneVT()
 	c.NamesakeMayRun = false
-	s.directory.Swap(leaseRecordName, l.version, codec.Encode(c), func(err error) {
+	s.directory.Swap(leaseRecordName, l.version, codec.Encode(c), answerOnceRecorded(done))
+}
+
+func answerOnceRecorded(done func(*pb.Error)) func(error) {
+	return func(err error) {
 		if err != nil {
 			done(pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "%v: send the request again", err))
 			return
 		}
 		done(nil)
-	})
+	}
 }

@@ -28,17 +28,9 @@ func (s *Service) VouchDisks() {
 		l.keeper.disksVouched = true
 		if l.keeper.current() && l.keeper.isSurvivor() {
 			l.keeper.disksVouchedIn = l.keeper.leaseRecord.GetFailoverTerm().GetTerm()
-			l.keeper.disksVouchedFor = l.keeper.incarnation
 			l.advance()
 		}
 	}
-}
-
-// SurvivesOnVouchedDisks reports whether this node leads the directory of a survivor, and an operator has spoken for the disks
-// that it last restarted on. Such disks may hold an earlier word, which says nothing of what they have missed since. Call it on the loop.
-func (s *Service) SurvivesOnVouchedDisks() bool {
-	l := s.leadership()
-	return l != nil && l.keeper.current() && l.keeper.isSurvivor() && l.keeper.leaseRecord.GetDisksVouchedFor() == l.keeper.incarnation
 }
 
 func (k *keeper) mustNoteDisksVouch(c *leasepb.LeaseRecord) bool {

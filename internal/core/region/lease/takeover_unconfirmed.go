@@ -62,7 +62,7 @@ func (k *keeper) witnessMissedOrder(now machine.Instant) bool {
 // takeOverUnconfirmed ends the wait and begins a failover term, in one amendment, so that nothing is written in between.
 func (k *keeper) takeOverUnconfirmed(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	k.confirm(c)
-	c.EpochBumpOwed, c.Alone, c.DisksVouchedFor = true, true, k.incarnation
+	c.EpochBumpOwed, c.Alone = true, true
 	k.decide(now, c)
 	k.supposeDeposed(now, c)
 	return &amendment{leaseRecord: c, what: "took over unconfirmed, on an operator's word", takesOver: true, word: true, decides: k.order}

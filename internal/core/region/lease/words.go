@@ -76,8 +76,8 @@ func (k *keeper) hasRecoveryWord(now machine.Instant) bool {
 	return k.recoveryAt != 0 && now.Sub(k.recoveryAt) < recoveryLasts
 }
 
-// Hear takes an operator's word for the "region", for the machines that were "replaced", or for a "recovery".
-// Call it at the directory's leader.
+// Hear takes an operator's word for the "region", for the machines that were "replaced", for the "credentials",
+// or for a "recovery". Call it at the directory's leader.
 func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
 	l, word := s.leadership(), wordOf(r)
 	if l == nil {
@@ -103,6 +103,8 @@ func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
 		s.Vouch(done)
 	case "replaced":
 		s.VouchReplaced(done)
+	case "credentials":
+		s.directory.RecordCredentialsWhole(answerOnceRecorded(done))
 	default:
 		l.beat()
 		done(nil)
@@ -111,7 +113,7 @@ func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
 
 // refuseWordForOthers answers a word that does not name this history. Most kinds may be for shards alone.
 func (k *keeper) refuseWordForOthers(kind string) *pb.Error {
-	if kind != "region" && kind != "replaced" {
+	if kind != "region" && kind != "replaced" && kind != "credentials" {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_CONFLICT, "the word does not name the present history of %s's directory, "+

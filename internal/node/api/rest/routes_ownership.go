@@ -155,7 +155,7 @@ func postInit(*input) *pb.Request {
 const vouchBody = 4 * smallBody
 
 type vouch struct {
-	For        string `json:"for" enum:"region,disks,replaced,damage,recovery,fork"`
+	For        string `json:"for" enum:"region,disks,replaced,damage,recovery,fork,credentials"`
 	AcceptRisk flag   `json:"accept_risk" enum:"true" doc:"A false word can strand or lose acknowledged writes."`
 
 	Histories         []string `json:"histories,omitempty" doc:"The word holds only for these, which the status's waits name."`

@@ -340,8 +340,6 @@ type LeaseRecord struct {
 	RemoteNamesakeMayRun bool `protobuf:"varint,81,opt,name=remote_namesake_may_run,json=remoteNamesakeMayRun,proto3" json:"remote_namesake_may_run,omitempty"`
 	// The last term in which this region, as the survivor, was given an operator's word for its disks. See takeover_on_old_disks.go.
 	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
-	// The incarnation in which such a word last came, or one that let a waiting directory take over.
-	DisksVouchedFor uint64 `protobuf:"varint,211,opt,name=disks_vouched_for,json=disksVouchedFor,proto3" json:"disks_vouched_for,omitempty"`
 	// A choice of the other region's that the witness has found to be earlier than an operator's word for this incarnation. See word_age.go.
 	WordOverrules *Choice `protobuf:"bytes,73,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
 	// The count of epoch bumps with which this incarnation was confirmed, or that its vouch owed.
@@ -625,13 +623,6 @@ func (x *LeaseRecord) GetRemoteNamesakeMayRun() bool {
 func (x *LeaseRecord) GetDisksVouchedIn() uint64 {
 	if x != nil {
 		return x.DisksVouchedIn
-	}
-	return 0
-}
-
-func (x *LeaseRecord) GetDisksVouchedFor() uint64 {
-	if x != nil {
-		return x.DisksVouchedFor
 	}
 	return 0
 }
@@ -2860,7 +2851,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\"\n" +
 	"\frecovered_in\x18\x9c\x04 \x01(\x04R\vrecoveredIn\x12\x1c\n" +
 	"\tunchecked\x18* \x01(\bR\tunchecked\x12!\n" +
-	"\vundelivered\x18\xac\a \x01(\bR\vundelivered\"\x8f\r\n" +
+	"\vundelivered\x18\xac\a \x01(\bR\vundelivered\"\xea\f\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12!\n" +
 	"\vinitialized\x18\xc4\x04 \x03(\x06R\vinitialized\x12\x14\n" +
@@ -2904,12 +2895,11 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eafter_blackout\x18H \x01(\bR\rafterBlackout\x12(\n" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x125\n" +
 	"\x17remote_namesake_may_run\x18Q \x01(\bR\x14remoteNamesakeMayRun\x12)\n" +
-	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12+\n" +
-	"\x11disks_vouched_for\x18\xd3\x01 \x01(\x04R\x0fdisksVouchedFor\x12=\n" +
+	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12=\n" +
 	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\x12/\n" +
 	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x125\n" +
 	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12$\n" +
-	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\"x\n" +
+	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShardsJ\x06\b\xd3\x01\x10\xd4\x01\"x\n" +
 	"\bDowntime\x12\x18\n" +
 	"\arestart\x18\x01 \x01(\x06R\arestart\x12 \n" +
 	"\ffrom_unix_ms\x18\x02 \x01(\x03R\n" +

@@ -93,7 +93,6 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.NamesakeMayRun = m.NamesakeMayRun
 	r.RemoteNamesakeMayRun = m.RemoteNamesakeMayRun
 	r.DisksVouchedIn = m.DisksVouchedIn
-	r.DisksVouchedFor = m.DisksVouchedFor
 	r.WordOverrules = m.WordOverrules.CloneVT()
 	r.RestartEpochBumps = m.RestartEpochBumps
 	r.Recovery = m.Recovery.CloneVT()
@@ -1069,13 +1068,6 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1d
 		i--
 		dAtA[i] = 0xb2
-	}
-	if m.DisksVouchedFor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisksVouchedFor))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0x98
 	}
 	if m.DisksVouchedIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisksVouchedIn))
@@ -3766,9 +3758,6 @@ func (m *LeaseRecord) SizeVT() (n int) {
 	if m.DisksVouchedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
 	}
-	if m.DisksVouchedFor != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedFor))
-	}
 	l = len(m.ServedShards)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5843,25 +5832,6 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DisksVouchedIn |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 211:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedFor", wireType)
-			}
-			m.DisksVouchedFor = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DisksVouchedFor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
