@@ -117,6 +117,12 @@ func TestAQuotaIsAcknowledgedOnlyOnceItsDeliveryIsDurable(t *testing.T) {
 	c.Create("acme", East)
 	oldWest := c.Disks(West)
 	c.Must(East, SetQuota("acme", new(uint64(1<<30))))
+	leader, _ := c.LeaderOf(East, "acme")
+	for s := range leader.Core.Replicas {
+		if s.ID == pb.ShardOf("acme", c.Config.Shards) {
+			Equal(c, "the delivery that is on record", s.KnownDelivered(), s.ShardState().Outbox.End)
+		}
+	}
 	c.Kill(East)
 	c.RestartWith(West, oldWest)
 	c.Run(15 * time.Second)
