@@ -123,9 +123,10 @@ type failover struct {
 func postFailover(in *input) *pb.Request {
 	var body failover
 	in.decode(smallBody, &body)
+	dryRun := bool(body.DryRun) || in.refusal == errNotRead // One that is yet to be read may be a reader's dry run.
 	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{
 		From: in.region("from", body.From), ConfirmDown: bool(body.ConfirmDown),
-		WitnessStopped: bool(body.WitnessStopped), DryRun: bool(body.DryRun),
+		WitnessStopped: bool(body.WitnessStopped), DryRun: dryRun,
 		UnixMs: body.UnixMs}}}
 }
 
