@@ -4,7 +4,7 @@
 
 **Cause.** The leader still had the dictionary in memory, and went on compressing with it.
 
-**Fix.** A replica does without a dictionary once it knows both its copies to be lost (`onlyInMemory` in `shard/lost.go`). The copy in memory could also mend them; that is not built.
+**Fix.** A replica does without a dictionary once it knows both its copies to be lost (`onlyInMemory` in `shard/lost.go`). The copy in memory now mends them instead ([715](715-damage-costs-more-than-it-hit.md)).
 
 **The test** is `TestNoNewWriteDependsOnALostDictionary` in `test/stories/damage`.
 

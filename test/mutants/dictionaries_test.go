@@ -8,8 +8,8 @@ var dictionaryMutants = []mutant{
 		catcher{"test/stories/damage", "TestAWriteNeedsNoDictionaryThatOnlyItsOwnRegionHas"},
 	},
 	{
-		"dictionaries: compress with one that is only in memory",
-		[]edit{{"shard/compress.go", "if current != nil && s.onlyInMemory(", "if false && s.onlyInMemory("}},
+		"dictionaries: mend none from memory",
+		[]edit{{"shard/lost.go", "return d.Bytes()", "return nil"}},
 		catcher{"test/stories/damage", "TestNoNewWriteDependsOnALostDictionary"},
 	},
 	{

@@ -59,9 +59,6 @@ func (s *Shard) CompressAtOnce(r *pb.CommitRequest) *CompressedCommit {
 
 // compressFor takes the tenant's dictionary, or nil.
 func (s *Shard) compressFor(t *keyspace.Row, current *compression.Dictionary, r *pb.CommitRequest) *CompressedCommit {
-	if current != nil && s.onlyInMemory(r.Tenant, current.ID()) {
-		current = nil
-	}
 	var shared *compression.Dictionary
 	if t.Dictionary.Shared(s.region, s.behind.Load().delivered) {
 		shared = current

@@ -61,11 +61,18 @@ func (s *Shard) lostDictionary(tenant string) bool {
 	})
 }
 
-// onlyInMemory reports whether both copies of a cached dictionary are lost. No document that it compressed could be
-// read after a restart. Safe from any goroutine.
-func (s *Shard) onlyInMemory(tenant string, id compression.ID) bool {
-	mayBeSound := func(key []byte) bool { return !s.group.IsLost(&engine.Damage{Key: key}) }
-	return s.group.MayHaveLostValues() && !slices.ContainsFunc(s.shownBank().DictionaryKeys(tenant, id), mayBeSound)
+// Remembered implements replica.Rememberer, for the dictionaries that are cached.
+func (s *Shard) Remembered(key []byte) []byte {
+	v, keys := s.behind.Load(), keyspace.Keys{Prefix: s.prefix}
+	const idBytes = 8
+	if v == nil || len(key) <= len(s.prefix)+idBytes || !keyspace.HasTenantDictionaries(keys.TableOf(key)) {
+		return nil
+	}
+	name := keyspace.DictionaryAt(keys.Portable(key))
+	if d := v.dictionaries.Cached(name.Tenant, name.Id); d != nil {
+		return d.Bytes()
+	}
+	return nil
 }
 
 // documentBytes returns the length of a record's document, given its start and its stored size, or zero if too little

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -20,20 +21,34 @@ func loseDictionary(c *Cluster, region pb.Region, nodes []*Node) {
 	for _, n := range nodes {
 		c.SpoilText(n, "oldwarehouse")
 	}
+	if region == East {
+		c.RestartInTurn(East) // Its nodes have it in memory too.
+	}
 	c.RestartInTurn(West)
 	c.Do(West, Get("acme", "old7", ""))
 	c.Eventually("an alarm names it", func() bool { return c.HasAlarm(region, "a dictionary of tenant acme") })
 	c.Run(5 * time.Second)
 }
 
-// East's nodes still have it in memory.
+// East's nodes still have it in memory, which mends the disks.
 func TestNoNewWriteDependsOnALostDictionary(t *testing.T) {
 	c := Stocked(t)
 	storeDictionary(c)
-	loseDictionary(c, East, c.EveryNode())
+	earlier := c.Document("acme", "old7")
+	for _, n := range c.EveryNode() {
+		c.SpoilText(n, "oldwarehouse")
+	}
+	c.RestartInTurn(West)
+	c.Do(West, Get("acme", "old7", ""))
+	c.Run(10 * time.Second)
 	c.Must(East, Put("acme", "later", Shaped("old", 1000), ""))
 	c.RestartInTurn(East)
-	c.ReadsEverywhere(East, "later", Shaped("old", 1000))
+	c.RestartInTurn(West)
+	for _, region := range []pb.Region{East, West} {
+		c.ReadsEverywhere(region, "later", Shaped("old", 1000))
+		c.ReadsEverywhere(region, "old7", earlier)
+	}
+	c.Eventually("every copy is mended", c.Undamaged)
 }
 
 func TestALostDictionaryHidesNoStrandedWrite(t *testing.T) {
@@ -78,4 +93,15 @@ func TestADictionaryThatAReseedWentWithoutHidesNoStrandedWrite(t *testing.T) {
 		Equal(c, "that the unreadable write is incomplete", items[0].Incomplete && len(items[0].Ops) == 0, true)
 		Equal(c, "what the other wrote", string(items[1].Ops[0].Value), "2")
 	}
+}
+
+func TestAMergeNeedsOnlyItsOwnRecordsDictionary(t *testing.T) {
+	knownissue.Expect(t, 715, "a dictionary of tenant")
+	c := Stocked(t)
+	storeDictionary(c)
+	loseDictionary(c, East, c.EveryNode())
+	c.Must(East, Put("acme", "later", `{"paid":false}`, ""))
+	merge := Put("acme", "later", `{"paid":true}`, "")
+	merge.GetCommit().Ops[0].Merge = true
+	c.Must(East, merge)
 }

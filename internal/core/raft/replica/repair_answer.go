@@ -66,7 +66,18 @@ func (rr *repairer) recall(key []byte, sum engine.Checksum) []byte {
 	if value, _ := rr.keys.Get(rr.id.lastCopyKey(sum)); engine.ChecksumOf(value) == sum {
 		return value
 	}
+	if state, can := rr.state.(Rememberer); can {
+		if value := state.Remembered(key); engine.ChecksumOf(value) == sum {
+			return value
+		}
+	}
 	return nil
+}
+
+// Rememberer is a state machine that keeps some of its values in memory, where no damage to a disk reaches them.
+type Rememberer interface {
+	// Remembered returns what a replica of either region may have under a key, or nil. Safe from any goroutine.
+	Remembered(key []byte) []byte
 }
 
 func (rr *repairer) recallFrom(keys storage.Reader, key []byte, sum engine.Checksum) []byte {
