@@ -27,4 +27,4 @@ The alternatives were judged by these stories and were not built, except as the 
 - A chosen shard takes no writes until an epoch bump, which is at least 5 s after the last.
 - A plain write or read costs nothing more. An idle shard no longer logs a command every ten minutes.
 
-**A limit.** A shard in which one region has merely more than the other has not forked, and the other takes what it lacks. If that came from a rehearsal whose copies were not renamed, its writes come into force. `homeport rehearse` prevents that.
+**A limit.** A shard in which one region has merely more than the other has not forked, and the other takes what it lacks. If that came from a rehearsal whose copies were not renamed, its writes come into force. `homeport rehearse` prevents that, and so does the fix of [743](../bugs/743-a-rehearsals-writes-came-into-force.md) if the other has not restarted.

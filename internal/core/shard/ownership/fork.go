@@ -35,7 +35,18 @@ func (a Side) ForkedFrom(b Side) bool {
 	if a.beyondUse() || b.beyondUse() {
 		return false // there is nothing to choose
 	}
-	return a.forgot(b) && b.forgot(a) || a.tookOverUnawares(b) || b.tookOverUnawares(a)
+	return a.forgot(b) && b.forgot(a) || a.tookOverUnawares(b) || b.tookOverUnawares(a) ||
+		a.missedRecovery(b) || b.missedRecovery(a)
+}
+
+// missedRecovery reports whether a has served all along, and b has turned up with entries from behind a recovery that a
+// never saw. If a has had no write since the disks were copied, it seems only to have forgotten those. But it has not
+// restarted, so they were made by copies of both regions, which may have been a rehearsal.
+func (a Side) missedRecovery(b Side) bool {
+	turnedUp := b.Forked || (b.Waiting || b.PresumedCurrent) && !a.MayHaveForgotten()
+	// The choice of a's side is itself a later recovery, and must not end the fork before b has given way.
+	missed := turnedUp && b.Recovery.laterThan(a.Recovery) || a.WasKeptOver(b.ShardState)
+	return missed && a.forgot(b) && !a.BeforeThirdRelease
 }
 
 func (a Side) beyondUse() bool { return a.unfit() && a.Phase != Phase_PHASE_UNDOING }

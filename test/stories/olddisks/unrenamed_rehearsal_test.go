@@ -1,0 +1,38 @@
+package olddisks
+
+import (
+	"testing"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+// Nobody has written since the copy, so the rehearsal's disks lack nothing that West has.
+func TestTheWritesOfARehearsalComeIntoForceOnlyIfItsSideIsChosen(t *testing.T) {
+	for name, story := range map[string]struct {
+		keep         pb.Region
+		westRestarts bool
+	}{
+		"West is kept":                 {keep: West},
+		"West is kept after a restart": {keep: West, westRestarts: true},
+		"East is kept":                 {keep: East},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := NewCluster(t, TwoSites)
+			c.RestartWith(East, c.Rehearse(func(*Cluster) {}))
+			c.Attend()
+			c.Run(30 * time.Second)
+			Equal(c, "that the rehearsal's write is in force", c.InForce(West, "zenith", "rehearsed"), false)
+			if story.westRestarts {
+				c.RestartWith(West, c.Disks(West))
+				c.Run(30 * time.Second)
+			}
+			Equal(c, "that a choice is asked for", c.WaitsFor(East, pb.WaitForked), true)
+			c.RecoverKeeping(story.keep)
+			c.DemandEveryTenantWritable()
+			Equal(c, "that it is in force afterwards", c.InForce(West, "zenith", "rehearsed"), story.keep == East)
+			Equal(c, "that it is in the ledger", len(c.ItemsFor("rehearsed")) == 1, story.keep == West)
+		})
+	}
+}
