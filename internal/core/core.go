@@ -138,7 +138,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		RemoteReplicas: link.RemoteReplicas, Recall: rebuild.Recall, Unsent: link.Unsent,
 		Rebuild: rebuild.FromProposals, Scavenge: rebuild.Scavenge, Splice: rebuild.Splice, Adjoins: rebuild.Adjoins,
 		Labelled: salvage.NeedsLabel, Isolated: l.Isolated, HasWitness: c.Witness != "",
-		NoSuccessorIsHidden: l.NoSuccessorIsHidden,
+		NoSuccessorIsHidden: l.NoSuccessorIsHidden, DirectoryInForce: d.InForce,
 		CanReseed: func(id replica.GroupID, summary []byte) bool {
 			if id == replica.DirectoryGroup {
 				return d.RemoteIsLed()

@@ -60,6 +60,9 @@ type survey struct {
 // askAll puts a question to every node, or to those that are not known to be down.
 func (v *surveys) askAll(q *routerpb.Question, evenDown bool, done func([]*routerpb.Answer)) {
 	_, peers := v.nodes(evenDown)
+	if leader, ignored := v.directory.IgnoredLeader(); ignored && !slices.Contains(peers, leader) {
+		peers = append(peers, leader) // This node's map is not that directory's.
+	}
 	v.askEach(peers, q, done)
 }
 

@@ -101,6 +101,9 @@ func (vf *verifier) compare() {
 	}
 	present, enough := vf.quorumOf(p.voters)
 	if !vf.historian.holdsRestartID(p.restartID) && vf.log.last().index != 0 && (enough || p.running && !vf.renamed) {
+		if vf.historian.awaitsDirectory(p.main) {
+			return
+		}
 		vf.historian.noteFork(p.main)
 		vf.eraser.eraseOutdated("the group has restarted since this disk was part of it")
 		return

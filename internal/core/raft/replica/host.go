@@ -71,6 +71,8 @@ type Config struct {
 	NoSuccessorIsHidden func() bool
 	// HasWitness says that a witness may yet do that.
 	HasWitness bool
+	// DirectoryInForce, if set, reports whether the node follows a directory that the lease has confirmed. See lineage.go.
+	DirectoryInForce func() bool
 }
 
 // Host holds all of a node's replicas. Its methods run on the loop unless they say otherwise.

@@ -143,6 +143,20 @@ func mainLine(replicas []*replicapb.Report) (main *replicapb.Report) {
 	return main
 }
 
+// awaitsDirectory reports whether a shard's replica must not yet give way to a group that has formed from nothing:
+//
+//  1. A region is started with its volumes not mounted, and its shards form again. Nobody confirms its directory.
+//  2. The real disks are put back, one node at a time. Each finds two replicas running in the new history.
+//  3. If each gave way, the region would end up empty, though that history never served.
+//
+// The directory's own replica does give way, since a directory must have a leader before it can come into force.
+func (hs *historian) awaitsDirectory(main *replicapb.Report) bool {
+	own, _ := hs.lineage()
+	inForce := hs.host.config.DirectoryInForce
+	formedApart := len(own) > 0 && !holdsRestartID(main, own[0])
+	return formedApart && hs.id != DirectoryGroup && inForce != nil && !inForce()
+}
+
 // mayBeRival reports whether a node may have a history that lacks this replica's last Restart, and that Raft would
 // prefer. Such a node must not lead, however high its term. It can still follow: its answers raise the group's term
 // past its own, and the next leader's first entry then makes it the worse log.

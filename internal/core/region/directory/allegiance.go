@@ -43,6 +43,9 @@ func (a *agent) mayFollow(u *directorypb.Update) bool {
 
 func (a *agent) followsOneInForce() bool { return a.connected() && a.inForce }
 
+// InForce reports whether this node is in session with a directory that is in force. Call it on the loop.
+func (s *Service) InForce() bool { return s.agent.followsOneInForce() }
+
 // mayPlace reports whether the host may be told of a placement.
 func (a *agent) mayPlace(g *group) bool {
 	if a.inForce || slices.Contains(g.Nodes, a.name) {
@@ -60,10 +63,25 @@ func (a *agent) ignore(from machine.Sender) {
 	}
 }
 
+func (a *agent) ignoresOne() bool {
+	return a.ignored != "" && a.m.Now().Sub(a.ignoredAt) <= a.patience()
+}
+
+// hearsOnlyAnother reports whether the directory that this node ignores has long been the only one to answer. The node
+// then tells of its waits, and passes it orders. Otherwise `homeport recover` would do nothing at this node.
+func (a *agent) hearsOnlyAnother() bool {
+	return a.ignoresOne() && a.m.Now().Sub(max(a.updated, a.started)) > a.patience()
+}
+
+// IgnoredLeader returns the controller of such a directory. Call it on the loop.
+func (s *Service) IgnoredLeader() (machine.Peer, bool) {
+	return s.peer(s.agent.ignored), s.agent.hearsOnlyAnother()
+}
+
 // Alarms tells of nodes and directories that run twice. Call it on the loop.
 func (s *Service) Alarms() []string {
 	a, alarms := &s.agent, s.duplicateAlarms()
-	if a.ignored == "" || s.m.Now().Sub(a.ignoredAt) > s.patience() {
+	if !a.ignoresOne() {
 		return alarms
 	}
 	return append(alarms, alarm.DirectoryIgnored.Sayf("%s ignores the directory at %s, which is not the one that "+

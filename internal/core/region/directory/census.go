@@ -22,6 +22,8 @@ type census struct {
 	reminding    cooldown
 	// over says that the latest plan found nothing left to count.
 	over bool
+	// predated says that a member has called with the map of another directory.
+	predated bool
 }
 
 // placementUnsure reports whether the directory has yet to confirm a placement.
@@ -114,6 +116,12 @@ func (st *controller) restore(later *clusterMap) *clusterMap {
 		}
 	}
 	return change
+}
+
+// noteRefounding records that. The member ignores this directory until it is in force, so `homeport init` cannot find
+// every founder. The region must therefore count as one that has existed, and that `homeport recover` can speak for.
+func (st *controller) noteRefounding() *clusterMap {
+	return &clusterMap{Refounded: st.census.predated && !st.clusterMap().Refounded}
 }
 
 // found makes the first cluster map. Even its groups are unsure: nodes may have replicas and no cluster map.

@@ -130,6 +130,9 @@ func (st *controller) hello(from machine.Sender, h *directorypb.Hello) {
 		st.refuseDuplicate(c, from)
 		return
 	}
+	if unrelated(h, st.clusterMap()) && findMember(st.clusterMap(), from.Name) != nil {
+		st.census.predated = true
+	}
 	if st.outrun(from, h) {
 		return
 	}

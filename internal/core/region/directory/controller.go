@@ -103,7 +103,10 @@ func (st *controller) plan() (*clusterMap, error) {
 	if st.census.over = !counting; counting {
 		return change, nil
 	}
-	for _, planner := range []func() *clusterMap{st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.raiseLevels, st.move} {
+	planners := []func() *clusterMap{
+		st.noteRefounding, st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.raiseLevels, st.move,
+	}
+	for _, planner := range planners {
 		if change := planner(); !isEmpty(change) {
 			return change, nil
 		}

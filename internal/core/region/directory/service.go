@@ -154,6 +154,8 @@ func (s *Service) Leader() (machine.Peer, bool) {
 		return s.m.Self().Peer, true
 	case s.status.Leader != "":
 		return s.Resolve(s.status.Leader)
+	case s.agent.hearsOnlyAnother():
+		return s.IgnoredLeader()
 	}
 	return s.agent.leader, s.agent.informed()
 }
