@@ -28,6 +28,31 @@ var erasingMutants = []mutant{
 		selfFounded,
 	},
 	{
+		"erasing: erase a drained replica that alone can tell a paused voter of its successor",
+		[]edit{{"raft/replica/report.go", " && !r.VoterUninformed", ""}},
+		catcher{"test/stories/olddisks", "TestAShardWaitsForANewVoterThatAloneHasAWrite"},
+	},
+	{
+		"erasing: give way to a group that formed from nothing, under a directory that is not in force",
+		[]edit{{"raft/replica/compare.go", "if vf.historian.awaitsDirectory(p.main) {", "if false {"}},
+		catcher{"test/stories/olddisks", "TestRealDisksAreNotErasedForEmptyOnesThatNeverServed"},
+	},
+	{
+		"erasing: leave a directory unfounded that a member ignores",
+		[]edit{{"region/directory/contacts.go", "st.census.predated = true", ""}},
+		catcher{"test/stories/olddisks", "TestRecoverEndsTheWaitOfOneRealDiskAmongEmptyOnes"},
+	},
+	{
+		"erasing: pass no order to the only directory that answers",
+		[]edit{{"region/directory/allegiance.go", "return a.ignoresOne() && ", "return false && "}},
+		catcher{"test/stories/olddisks", "TestRecoverWorksAtANodeThatIgnoresTheOnlyDirectory"},
+	},
+	{
+		"erasing: give way to disks from behind a recovery that the serving side never saw",
+		[]edit{{"shard/ownership/fork.go", "return missed && ", "return false && missed && "}},
+		catcher{"test/stories/olddisks", "TestTheWritesOfARehearsalComeIntoForceOnlyIfItsSideIsChosen"},
+	},
+	{
 		"erasing: await no drained member, however many are silent",
 		[]edit{{"region/directory/census.go", "len(silent) >= placement.Replicas", "false"}},
 		catcher{"test/stories/olddisks", "TestTheWaitForADrainedCellIsListedAndRecoverEndsIt"},

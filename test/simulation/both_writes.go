@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -39,9 +40,27 @@ func (r *run) checkBothWrites() {
 		east, west := r.keptIn(pb.East, call), r.keptIn(pb.West, call)
 		fate := fates[call.Response.GetCommit().GetToken()]
 		lost, stranded := fate == pb.Code_CODE_LOST, fate == pb.Code_CODE_STRANDED
-		if (lost || stranded) && east && west || lost && (east || west) && keepsLogs {
+		if (lost || stranded) && east && west || lost && (east || west) && keepsLogs && !r.isRescued(call) {
 			r.failf("a both write ends as %v, though East kept it: %t, and West: %t: %v", fate, east, west, call)
 			return
 		}
 	}
+}
+
+// isRescued reports whether the ledger has all of a write, from a Raft log. Such an item has no token, so the write's
+// token says `lost`.
+func (r *run) isRescued(write *history.Call) bool {
+	commit := write.Request.GetCommit()
+	changes := slices.DeleteFunc(slices.Clone(commit.Ops), (*pb.Op).GetCheck)
+	same := func(op *pb.Op, filed *pb.StrandedOp) bool {
+		return op.Key == filed.Key && (commit.WorkedOut() || bytes.Equal(op.Value, filed.Value))
+	}
+	isIt := func(item *pb.StrandedWrite) bool {
+		named := item.Tenant == commit.Tenant && item.IdempotencyKey == commit.IdempotencyKey
+		whole := item.OutcomeUnknown && !item.Incomplete
+		return named && whole && (commit.IdempotencyKey != "" || slices.EqualFunc(changes, item.Ops, same))
+	}
+	return slices.ContainsFunc(r.history.Calls, func(call *history.Call) bool {
+		return call.Final && slices.ContainsFunc(call.Response.GetListStranded().GetItems(), isIt)
+	})
 }

@@ -103,6 +103,9 @@ func (m *Market) Learn(call *history.Call) {
 		m.admit(call.Tenant())
 	}
 	here, t := m.sides[call.Region], m.byName[call.Tenant()]
+	if t == nil { // The ledger can name a tenant whose creation got no answer.
+		t = &tenant{name: call.Tenant(), etags: map[string]string{}}
+	}
 	if commit := call.Request.GetCommit(); commit != nil {
 		m.learnCommit(call, commit, t)
 	}
