@@ -8,7 +8,8 @@ West gave way, and served the rehearsal's writes.
 **Fix.** It is a fork too if a shard has served all along, and its peer turns up with entries from behind a later recovery (`missedRecovery`). An operator chooses, as for any other.
 Commands of earlier releases are judged as before.
 
-**An attempt that failed.** The choice of West is itself a later recovery. That ended the fork, and West gave way after all. The choice now keeps the fork until the other side is re-seeded.
+**Attempts that failed.** The choice of West is itself a later recovery. That ended the fork, and West gave way after all. The choice now keeps the fork until the other side is re-seeded.
+And a side on old disks that served on a false vouch passed for current, so the operator was offered a choice that undid `both` writes (seed 6126064). A word no longer counts for that.
 
 **Cost.** Former machines that were left running, and meet the other region just after it has restarted, need `recover --keep` too.
 

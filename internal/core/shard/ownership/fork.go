@@ -43,10 +43,15 @@ func (a Side) ForkedFrom(b Side) bool {
 // never saw. If a has had no write since the disks were copied, it seems only to have forgotten those. But it has not
 // restarted, so they were made by copies of both regions, which may have been a rehearsal.
 func (a Side) missedRecovery(b Side) bool {
-	turnedUp := b.Forked || (b.Waiting || b.PresumedCurrent) && !a.MayHaveForgotten()
+	turnedUp := b.Forked || (b.Waiting || b.PresumedCurrent) && a.stayedCurrent()
 	// The choice of a's side is itself a later recovery, and must not end the fork before b has given way.
 	missed := turnedUp && b.Recovery.laterThan(a.Recovery) || a.WasKeptOver(b.ShardState)
 	return missed && a.forgot(b) && !a.BeforeThirdRelease
+}
+
+// stayedCurrent reports whether the shard is known to have forgotten nothing, on nobody's word.
+func (a Side) stayedCurrent() bool {
+	return !a.MayHaveForgotten() && !a.PresumedCurrent && !a.PresumedIntact
 }
 
 func (a Side) beyondUse() bool { return a.unfit() && a.Phase != Phase_PHASE_UNDOING }
@@ -85,7 +90,7 @@ func (a Side) prevails(b Side) bool {
 	if a.WasKeptOver(b.ShardState) || b.WasKeptOver(a.ShardState) {
 		return a.WasKeptOver(b.ShardState)
 	}
-	current := !a.MayHaveForgotten() && !a.PresumedCurrent && !a.PresumedIntact && !a.Forked
+	current := a.stayedCurrent() && !a.Forked
 	restarted := b.Waiting && !b.Forked
 	return current && restarted && a.Recovery.laterThan(b.Recovery)
 }
