@@ -7,6 +7,7 @@ The region ended up empty, and `homeport recover` could not make it writable whi
 This is [702](702-nodes-erased-themselves-for-a-stranger.md) without a placement.
 
 **Fix.** A shard's replica gives way to a group that formed from nothing only while its node follows a directory that is in force (`awaitsDirectory`).
+Meanwhile it raises `only_copy`, and the ledger is not called complete.
 
 Two waits needed an end. A directory that a member ignores for an unrelated one counts as refounded, so that `recover` speaks for it where `init` cannot.
 And a node that has heard no other directory for 10 s shows the waits of the one that it ignores, and passes orders to it (seed 3920000399).

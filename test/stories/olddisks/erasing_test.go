@@ -232,6 +232,11 @@ func TestWritesThatWereSetAsideOutlastAPowerLoss(t *testing.T) {
 	c.Run(20 * time.Second)
 	Equal(c, "that an alarm says so", c.HasAlarm(East, "east-0 may have the only copy of writes to shard 0"), true)
 	Equal(c, "that the ledger is called complete", c.Status(East).StrandedComplete, false)
+	c.Must(East, Vouch("region")) // The replica gives way only under a directory that is in force.
+	c.Eventually("the writes are set aside", func() bool {
+		names, _ := c.Nodes[East][0].Disk.List(UnfiledFolder)
+		return len(names) > 0 && c.Nodes[East][0].Core.Ready()
+	})
 	c.RestartWith(East, c.Disks(East))
 	c.Heal()
 	wantUnsentWritesFiled(c)

@@ -25,6 +25,8 @@ type comparison struct {
 	bestLog       position      // the best log that any voter reported
 	suspectedLoss suspectedLoss // its own
 	sound         bool
+	// holdsOut says that it has not given way to its group, and so may have the only copy of some writes (lineage.go).
+	holdsOut bool
 	// suspectedRestartID is the group's last restart ID when the replica began to suspect a loss. See rival.go.
 	suspectedRestartID uint64
 
@@ -102,12 +104,14 @@ func (vf *verifier) compare() {
 	present, enough := vf.quorumOf(p.voters)
 	if !vf.historian.holdsRestartID(p.restartID) && vf.log.last().index != 0 && (enough || p.running && !vf.renamed) {
 		if vf.historian.awaitsDirectory(p.main) {
+			vf.holdsOut = true
 			return
 		}
 		vf.historian.noteFork(p.main)
 		vf.eraser.eraseOutdated("the group has restarted since this disk was part of it")
 		return
 	}
+	vf.holdsOut = false
 	voter := slices.Contains(p.voters, vf.host.name)
 	if !vf.compared {
 		vf.outsider = len(p.voters) > 0 && !voter

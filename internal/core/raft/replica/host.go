@@ -225,7 +225,7 @@ type ReplicaReport struct {
 	Awaited []string
 	// Lost are the values that no replica within reach has supplied.
 	Lost []*engine.Damage
-	// Unfiled says that the node has set aside writes of the group which are not yet known to be in force or in the ledger.
+	// Unfiled says that the node has writes of the group which are not yet known to be in force or in the ledger.
 	Unfiled bool
 	// Stuck is why it cannot set such writes aside, or read them back.
 	Stuck error
@@ -257,14 +257,16 @@ func (g *Group) describe() ReplicaReport {
 		Voters: slices.Clone(membership.GetVoters()), Settled: g.replicator.settled(),
 		Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned() && !g.log.head.Diverged,
 		Differs: g.Differs(), Awaited: g.repairer.awaited(), Lost: g.LostValues(),
-		Unfiled: len(g.host.unfiled[g.id]) > 0, Stuck: cmp.Or(g.eraser.failure, g.logMender.filing.failure),
+		Unfiled: g.hasUnfiled(), Stuck: cmp.Or(g.eraser.failure, g.logMender.filing.failure),
 	}
 }
+
+func (g *Group) hasUnfiled() bool { return len(g.host.unfiled[g.id]) > 0 || g.verifier.holdsOut }
 
 // Rescuing returns the groups whose replicas here may have writes that they have yet to hand to the leader (rescue.go).
 func (h *Host) Rescuing() (ids []GroupID) {
 	for _, g := range h.sorted {
-		if len(keptFor(g.log.head.Kept, needRescue...)) > 0 || len(h.unfiled[g.id]) > 0 || g.eraser.mayOwe(nil) && !g.eraser.setAside {
+		if len(keptFor(g.log.head.Kept, needRescue...)) > 0 || g.hasUnfiled() || g.eraser.mayOwe(nil) && !g.eraser.setAside {
 			ids = append(ids, g.id)
 		}
 	}
