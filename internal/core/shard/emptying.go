@@ -117,8 +117,9 @@ func (l *ledgerWriter) emptyItem(c *change, name []byte) {
 func (c *change) deleteParts(name []byte) {
 	for _, part := range []keyspace.ItemPart{keyspace.PartOps, keyspace.PartUndo} {
 		c.delete(c.ItemPart(name, part))
-		if c.state.MayHaveStandIns {
-			c.delete(c.NoteOf(c.ItemPart(name, part)))
+		if note := c.NoteOf(c.ItemPart(name, part)); c.state.MayHaveStandIns && c.Get(note) != nil {
+			c.delete(note)
+			c.reviewKeptDictionaries(tenantOfItem(name))
 		}
 	}
 }

@@ -73,6 +73,9 @@ func (c *change) noteCondemned(name string, d keyspace.Condemnation) {
 func (l *ledgerWriter) erase(c *change, name []byte) {
 	item := &shardpb.Item{}
 	found := c.Load(c.Item(name), item)
+	if !found && c.state.MayHaveStandIns && !c.beforeThirdRelease {
+		l.eraseLost(c, name)
+	}
 	if !found || c.Err != nil {
 		return
 	}
@@ -92,6 +95,44 @@ func (l *ledgerWriter) erase(c *change, name []byte) {
 		c.deleteParts(name)
 	}
 	c.delete(c.Item(name))
+}
+
+// eraseLost is erase for a write that has a note. Nothing says whether it was open, so once the last such write of a
+// name has gone, the name's open items are counted again.
+func (l *ledgerWriter) eraseLost(c *change, name []byte) {
+	tenant, note := tenantOfItem(name), c.NoteOf(c.Item(name))
+	isIt := func(creation []byte) bool { return slices.Equal(creation, name) }
+	if c.Get(note) == nil || slices.ContainsFunc(c.WatchOf(tenant).Creations, isIt) {
+		return
+	}
+	p := c.purgeOf(tenant)
+	p.Removes = true
+	c.deleteParts(name)
+	c.delete(c.Item(name))
+	c.delete(note)
+	if c.lacksItems(tenant) {
+		return
+	}
+	open := c.openItemsOf(tenant)
+	l.editWatch(c, tenant, func(w *shardpb.Watch) {
+		erased := w.Open - min(open, w.Open)
+		c.state.StrandedOpen -= erased
+		p.UnauditedWrites += erased
+		w.Open -= erased
+	})
+}
+
+func (s *source) openItemsOf(tenant string) (open uint64) {
+	start, end := s.LedgerOf(tenant)
+	s.Scan(start, end, func(_, value []byte) bool {
+		var outline shardpb.ItemOutline
+		s.Check(outline.UnmarshalVTUnsafe(value))
+		if outline.State == ledger.Open {
+			open++
+		}
+		return s.Err == nil
+	})
+	return open
 }
 
 func (erasureKind) misfit(*change, pb.Region, *shardpb.Entry) error        { return nil }

@@ -40,6 +40,7 @@ func (o *outboxWriter) appendPurge(c *change, p *shardpb.Purge) {
 		EpochBumps: max(a.Outbox.EpochBumps, a.Inbox.EpochBumps), Through: c.logEnds(),
 	}
 	removal := &shardpb.Removal{Was: was, Now: now, Row: t.AppendTo(nil), KeptDictionaries: p.KeptDictionaries}
+	removal.KeepsAllDictionaries = p.KeepsAllDictionaries
 	removal.SparesNotes = !c.beforeThirdRelease
 	o.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_PURGE, Tenant: p.Tenant, Epoch: t.Epoch, Removal: removal})
 }
@@ -60,7 +61,9 @@ func (purgeKind) enact(c *change, l *ledgerWriter, origin pb.Region, offset uint
 			c.dropWithNotes(c.purgedPart(t, e))
 		}
 	}
-	c.dropDictionaries(name, e.Removal.KeptDictionaries)
+	if !e.Removal.KeepsAllDictionaries {
+		c.dropDictionaries(name, e.Removal.KeptDictionaries)
+	}
 	l.editWatch(c, name, func(w *shardpb.Watch) {
 		w.Periods, w.Marks = nil, 0
 		if w.Open == 0 {

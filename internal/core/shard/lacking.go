@@ -73,6 +73,9 @@ func (bs *banks) restoreLacking(c *change, portable, value []byte) {
 	if d := note.Decided; d != nil {
 		bs.ledger.enactResolution(c, d, note.UnixMs)
 	}
+	if name := c.ItemNamedBy(c.Local(portable)); name != nil {
+		c.reviewKeptDictionaries(tenantOfItem(name))
+	}
 	if keyspace.TableOf(portable) != schema.Ledger {
 		return
 	}
@@ -135,13 +138,15 @@ func (l *ledgerWriter) editNote(c *change, name []byte, edit func(*shardpb.Lacki
 }
 
 // lacksItems reports whether a re-seed has gone without some item of a tenant, or of any tenant for "".
-func (s *source) lacksItems(tenant string) (lacks bool) {
-	start, end := s.Table(schema.Ledger)
-	if tenant != "" {
-		start, end = s.OfTenant(schema.Ledger, tenant)
-	}
-	s.ScanNotes(start, end, func([]byte) bool { lacks = true; return false })
-	return lacks
+func (s *source) lacksItems(tenant string) bool { return s.hasNotes(s.LedgerOf(tenant)) }
+
+// hasNotes reports whether any key of a range has a note.
+func (s *source) hasNotes(start, end []byte) (has bool) {
+	s.ScanNotes(start, end, func([]byte) bool {
+		has = true
+		return false
+	})
+	return has
 }
 
 // IsItem reports whether a lost value is an item of the ledger.

@@ -16,7 +16,7 @@ import (
 
 // No replica can apply a command that reads a lost item of the ledger. A client's would be made void and cost only
 // itself, but the shard would never get past a batch that closes the item, or a step that goes through the ledger. So
-// the leader has the item set aside.
+// the leader has the item set aside. So it does with a lost part of a large item (items.go).
 //
 // It is given a note, as if a re-seed had gone without it (lacking.go). Commands then take it for missing on every
 // replica, whether or not that can read it, and the note keeps what is decided about it. The item itself is not
@@ -26,26 +26,26 @@ import (
 // Missing is not always a harmless answer, whichever way the item got its note. So get and scan record that they have
 // met one, and whatever would replay or close another item on that answer refuses, or leaves the item open.
 
-// LostItems names the items of the ledger that are written off. It runs on the loop.
+// LostItems names the items of the ledger, and their parts, that are written off. It runs on the loop.
 func (s *Shard) LostItems() (items []*shardpb.LostValue) {
 	if !s.group.HasLostValues() {
 		return nil
 	}
 	for _, l := range s.Named(s.WrittenOff()) {
-		if d, _ := s.group.LostValue(s.keys.Local(l.Key)); d != nil && IsItem(l) &&
-			d.Checksum == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
+		d, _ := s.group.LostValue(s.keys.Local(l.Key))
+		if d != nil && s.keys.ItemNamedBy(d.Key) != nil && d.Checksum == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
 			items = append(items, l) // and not one of the spare bank
 		}
 	}
 	return items
 }
 
-// AwaitsItem reports whether an item of the ledger is lost and not yet written off. A step that goes through the ledger
-// would stop every replica.
+// AwaitsItem reports whether an item or a part of one is lost and not yet written off. A step that goes through the
+// ledger would stop every replica.
 func (s *Shard) AwaitsItem() bool {
 	return s.group.HasLostValues() && slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool {
 		_, writtenOff := s.group.LostValue(d.Key)
-		return bytes.HasPrefix(d.Key, s.keys.Item(nil)) && (!writtenOff || !d.Lasting())
+		return s.keys.ItemNamedBy(d.Key) != nil && (!writtenOff || !d.Lasting())
 	})
 }
 
@@ -56,7 +56,18 @@ func (s *Shard) decidesOnLostItem(r *shardpb.Resolve) *pb.Error {
 		return nil
 	}
 	name, _, _ := ledger.ParseID(r.Request.Id)
-	if d, _ := s.group.LostValue(s.keys.Item(name)); d == nil {
+	needed := [][]byte{s.keys.Item(name)}
+	if !r.Request.Discard {
+		needed = append(needed, s.keys.ItemPart(name, keyspace.PartOps))
+	}
+	if !r.Request.Discard && !r.Request.Force {
+		needed = append(needed, s.keys.ItemPart(name, keyspace.PartUndo))
+	}
+	isLost := func(key []byte) bool {
+		d, _ := s.group.LostValue(key)
+		return d != nil
+	}
+	if !slices.ContainsFunc(needed, isLost) {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE,
@@ -112,7 +123,8 @@ func (l *ledgerWriter) setAside(c *change, items []*shardpb.LostValue) {
 		c.Check(err)
 		if stored == sum && c.Get(note) == nil {
 			c.set(note, lackingNote(sum))
-			c.state.ItemsSetAside = true
+			c.state.ItemsSetAside = c.state.ItemsSetAside || IsItem(item)
+			c.state.PartsSetAside = c.state.PartsSetAside || !IsItem(item)
 			c.state.MayHaveStandIns = true
 			c.restated = true
 		}

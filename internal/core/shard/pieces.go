@@ -286,8 +286,14 @@ func (l *ledgerWriter) repeatsForcedPiece(c *change, r *pb.CommitRequest, finger
 		return true
 	}
 	return slices.ContainsFunc(l.rescuedUnder(c, h, fingerprint), func(whole *shardpb.Item) bool {
+		metBefore := c.MetHidden
+		c.MetHidden = false
 		c.LoadOps(whole)
 		piece := c.leaveOutMadePieces(whole)
+		if c.MetHidden && c.state.PartsSetAside { // Only the lost operations could show that it does not.
+			return true
+		}
+		c.MetHidden = c.MetHidden || metBefore
 		if piece == nil || whole.State == ledger.Open {
 			return piece != nil
 		}

@@ -73,6 +73,7 @@ func (c *change) sweepAgain(name string) {
 func restartSweep(p *shardpb.Purge) {
 	p.From, p.Swept = nil, false
 	p.KeptDictionaries = nil
+	p.KeepsAllDictionaries = false
 }
 
 // mayStep reports whether a purge can go on, given how far the other region has the outbox.
@@ -153,7 +154,8 @@ func (l *logStore) endPurge(c *change, p *shardpb.Purge) {
 	if !p.Removes {
 		return
 	}
-	if !c.current(p.Tenant).Exists() { // A tenant whose creation was undone has had no purge's entry.
+	// A tenant whose creation was undone has had no purge's entry.
+	if !c.current(p.Tenant).Exists() && !p.KeepsAllDictionaries {
 		c.dropDictionaries(p.Tenant, p.KeptDictionaries)
 	}
 	l.purgeLogsLater(c)

@@ -123,7 +123,11 @@ func (bs *banks) restore(c *change, r *shardpb.Restore) {
 	}
 	// An item may have been set aside since the leader's pass. A shard that was never re-seeded has no snapshot, and no
 	// other notes.
+	if c.state.PartsSetAside && c.hasNotes(c.Table(schema.ItemParts)) {
+		return
+	}
 	if r.NoneLeftOf == c.state.Snapshot && c.shardState.Readable() && !c.lacksItems("") {
+		c.state.PartsSetAside = false
 		c.state.MayHaveStandIns = false
 		c.state.ItemsSetAside = false
 		c.restated = true

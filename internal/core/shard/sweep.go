@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 )
@@ -120,6 +121,10 @@ func (rs *resolver) sweep(c *change, p *shardpb.Purge, room page) {
 	}
 	doomed := c.doomedUnder(p.Tenant, tenant)
 	names := c.nextDoomedWrites(p, doomed, room)
+	if p.Swept && c.state.MayHaveStandIns && !c.beforeThirdRelease {
+		names = append(names, c.doomedAmongLost(p.Tenant, tenant, creations)...)
+		c.keepDictionariesOfLost(p, names)
+	}
 	for _, creation := range creations {
 		if p.Swept && doomed(creation) {
 			names = append(names, ledger.NameOf(creation))
@@ -157,6 +162,48 @@ func (c *change) nextDoomedWrites(p *shardpb.Purge, doomed func(*shardpb.Item) b
 	})
 	p.Swept = p.From == nil
 	return names
+}
+
+// doomedAmongLost names the writes that cannot be read, and are surely a tombstone's: their names show that they were
+// made under its epochs, and the ledger knows of no other tenant that may have had those.
+func (c *change) doomedAmongLost(name string, tenant *keyspace.Row, creations []*shardpb.Item) (names [][]byte) {
+	if !tenant.Deleted || c.lacksCreation(name) {
+		return nil
+	}
+	start, end := c.LedgerOf(name)
+	c.ScanNotes(start, end, func(item []byte) bool {
+		epoch := ledger.EpochOf(item)
+		mayBeAnothers := slices.ContainsFunc(creations, func(creation *shardpb.Item) bool {
+			return beganAt(creation) <= epoch && !c.createsCondemned(creation)
+		})
+		if tenant.FirstEpoch <= epoch && epoch <= tenant.Epoch && !mayBeAnothers {
+			names = append(names, bytes.Clone(item))
+		}
+		return true
+	})
+	return names
+}
+
+// keepDictionariesOfLost keeps all of a name's if a write is spared that cannot be read. It may yet be found, and
+// nothing says which it needs.
+func (c *change) keepDictionariesOfLost(p *shardpb.Purge, erased [][]byte) {
+	spared := false
+	for _, t := range []schema.Table{schema.Ledger, schema.ItemParts} {
+		start, end := c.OfTenant(t, p.Tenant)
+		c.ScanNotes(start, end, func(lost []byte) bool {
+			spared = spared || !slices.ContainsFunc(erased, func(name []byte) bool { return bytes.HasPrefix(lost, name) })
+			return !spared
+		})
+	}
+	p.KeepsAllDictionaries = spared
+}
+
+// reviewKeptDictionaries must follow when such a write is found, or its documents are no longer wanted.
+func (c *change) reviewKeptDictionaries(name string) {
+	if c.state.HasDeletions && !c.beforeThirdRelease && c.hasCondemned(name) {
+		c.sweepAgain(name)
+		c.purgeOf(name).Removes = true
+	}
 }
 
 func keepDictionariesOf(p *shardpb.Purge, write *shardpb.Entry) {

@@ -9,9 +9,10 @@ import (
 
 func (s *Source) MayHide() bool { return s.JudgingListed || s.Applying.GetItemsSetAside() }
 
-// Hides reports whether a key is that of an item which has a note.
+// Hides reports whether a key is that of an item, or of an item's part, which has a note.
 func (s *Source) Hides(key []byte) bool {
-	hidden := s.MayHide() && bytes.HasPrefix(key, s.Item(nil)) && s.Get(s.NoteOf(key)) != nil
+	mayBe := s.MayHide() && bytes.HasPrefix(key, s.Item(nil)) || s.Applying.GetPartsSetAside() && s.isItemPart(key)
+	hidden := mayBe && s.Get(s.NoteOf(key)) != nil
 	s.MetHidden = s.MetHidden || hidden
 	return hidden
 }

@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -29,6 +30,20 @@ const (
 
 func (k Keys) ItemPart(name []byte, part ItemPart) []byte {
 	return append(append(k.Start(schema.ItemParts, len(name)+1), name...), byte(part))
+}
+
+func (k Keys) isItemPart(key []byte) bool { return bytes.HasPrefix(key, k.Start(schema.ItemParts, 0)) }
+
+// ItemNamedBy returns the name of the item that a key holds, or holds a part of. It returns nil for any other key.
+func (k Keys) ItemNamedBy(key []byte) (name []byte) {
+	switch {
+	case bytes.HasPrefix(key, k.Item(nil)):
+		return k.Rest(key)
+	case k.isItemPart(key):
+		return k.Rest(key[:len(key)-1])
+	default:
+		return nil
+	}
 }
 
 // Namesakes lists the items that would be replayed under one idempotency key.

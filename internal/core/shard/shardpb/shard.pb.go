@@ -3621,6 +3621,8 @@ type Removal struct {
 	// Of a purge: the row that it removes, and the dictionaries that other tenants' items under the name still need.
 	Row              []byte   `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`
 	KeptDictionaries []uint64 `protobuf:"fixed64,6,rep,packed,name=kept_dictionaries,json=keptDictionaries,proto3" json:"kept_dictionaries,omitempty"`
+	// All are kept, since such an item cannot be read.
+	KeepsAllDictionaries bool `protobuf:"varint,970,opt,name=keeps_all_dictionaries,json=keepsAllDictionaries,proto3" json:"keeps_all_dictionaries,omitempty"`
 	// It leaves what is noted of other tenants' stranded entries. The purges of release 0.2.0 did not.
 	SparesNotes bool `protobuf:"varint,8,opt,name=spares_notes,json=sparesNotes,proto3" json:"spares_notes,omitempty"`
 	// Of an erasure that condemns: as in a keyspace.Condemnation.
@@ -3706,6 +3708,13 @@ func (x *Removal) GetKeptDictionaries() []uint64 {
 		return x.KeptDictionaries
 	}
 	return nil
+}
+
+func (x *Removal) GetKeepsAllDictionaries() bool {
+	if x != nil {
+		return x.KeepsAllDictionaries
+	}
+	return false
 }
 
 func (x *Removal) GetSparesNotes() bool {
@@ -3814,6 +3823,8 @@ type Purge struct {
 	Swept bool   `protobuf:"varint,5,opt,name=swept,proto3" json:"swept,omitempty"`
 	// Those that the items which it has spared need.
 	KeptDictionaries []uint64 `protobuf:"fixed64,6,rep,packed,name=kept_dictionaries,json=keptDictionaries,proto3" json:"kept_dictionaries,omitempty"`
+	// All are kept, since such an item cannot be read.
+	KeepsAllDictionaries bool `protobuf:"varint,970,opt,name=keeps_all_dictionaries,json=keepsAllDictionaries,proto3" json:"keeps_all_dictionaries,omitempty"`
 	// Some tenant or item has been found to go.
 	Removes bool `protobuf:"varint,7,opt,name=removes,proto3" json:"removes,omitempty"`
 	// The open writes that were erased, and that the audit trail has yet to count.
@@ -3894,6 +3905,13 @@ func (x *Purge) GetKeptDictionaries() []uint64 {
 		return x.KeptDictionaries
 	}
 	return nil
+}
+
+func (x *Purge) GetKeepsAllDictionaries() bool {
+	if x != nil {
+		return x.KeepsAllDictionaries
+	}
+	return false
 }
 
 func (x *Purge) GetRemoves() bool {
@@ -5788,6 +5806,8 @@ type State struct {
 	MayHaveStandIns bool `protobuf:"varint,97,opt,name=may_have_stand_ins,json=mayHaveStandIns,proto3" json:"may_have_stand_ins,omitempty"`
 	// Some items of the ledger may have notes, and so count as lacking even if they are stored. See lostitems.go.
 	ItemsSetAside bool `protobuf:"varint,260,opt,name=items_set_aside,json=itemsSetAside,proto3" json:"items_set_aside,omitempty"`
+	// The same, for the parts of large items.
+	PartsSetAside bool `protobuf:"varint,970,opt,name=parts_set_aside,json=partsSetAside,proto3" json:"parts_set_aside,omitempty"`
 	// The spare bank still has the keys that the last re-seed replaced. See staging.go.
 	OldBankKept bool `protobuf:"varint,117,opt,name=old_bank_kept,json=oldBankKept,proto3" json:"old_bank_kept,omitempty"`
 	// While it is re-seeded: the request that made the last write which the survivor had of its outbox, if that is known.
@@ -6253,6 +6273,13 @@ func (x *State) GetMayHaveStandIns() bool {
 func (x *State) GetItemsSetAside() bool {
 	if x != nil {
 		return x.ItemsSetAside
+	}
+	return false
+}
+
+func (x *State) GetPartsSetAside() bool {
+	if x != nil {
+		return x.PartsSetAside
 	}
 	return false
 }
@@ -7725,7 +7752,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bIdentity\x122\n" +
 	"\n" +
 	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
-	"\bcreation\x18\x02 \x01(\x06R\bcreation\"\xcc\x02\n" +
+	"\bcreation\x18\x02 \x01(\x06R\bcreation\"\x83\x03\n" +
 	"\aRemoval\x126\n" +
 	"\tcondemned\x18\x01 \x03(\v2\x18.homeport.shard.IdentityR\tcondemned\x12\x14\n" +
 	"\x05items\x18\x02 \x03(\fR\x05items\x12\x18\n" +
@@ -7733,7 +7760,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x03was\x18\x03 \x01(\v2\x18.homeport.shard.DeletionR\x03was\x12*\n" +
 	"\x03now\x18\x04 \x01(\v2\x18.homeport.shard.DeletionR\x03now\x12\x10\n" +
 	"\x03row\x18\x05 \x01(\fR\x03row\x12+\n" +
-	"\x11kept_dictionaries\x18\x06 \x03(\x06R\x10keptDictionaries\x12!\n" +
+	"\x11kept_dictionaries\x18\x06 \x03(\x06R\x10keptDictionaries\x125\n" +
+	"\x16keeps_all_dictionaries\x18\xca\a \x01(\bR\x14keepsAllDictionaries\x12!\n" +
 	"\fspares_notes\x18\b \x01(\bR\vsparesNotes\x12\x1f\n" +
 	"\vfirst_epoch\x18\t \x01(\x04R\n" +
 	"firstEpoch\"\xb9\x01\n" +
@@ -7743,14 +7771,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vepoch_bumps\x18\x04 \x01(\x04R\n" +
 	"epochBumps\x121\n" +
-	"\athrough\x18\x05 \x01(\v2\x17.homeport.shard.LogEndsR\athrough\"\xf6\x02\n" +
+	"\athrough\x18\x05 \x01(\v2\x17.homeport.shard.LogEndsR\athrough\"\xad\x03\n" +
 	"\x05Purge\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x121\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1b.homeport.shard.Purge.StageR\x05stage\x12\x16\n" +
 	"\x06awaits\x18\x03 \x01(\x04R\x06awaits\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x14\n" +
 	"\x05swept\x18\x05 \x01(\bR\x05swept\x12+\n" +
-	"\x11kept_dictionaries\x18\x06 \x03(\x06R\x10keptDictionaries\x12\x18\n" +
+	"\x11kept_dictionaries\x18\x06 \x03(\x06R\x10keptDictionaries\x125\n" +
+	"\x16keeps_all_dictionaries\x18\xca\a \x01(\bR\x14keepsAllDictionaries\x12\x18\n" +
 	"\aremoves\x18\a \x01(\bR\aremoves\x12)\n" +
 	"\x10unaudited_writes\x18\b \x01(\x04R\x0funauditedWrites\x12,\n" +
 	"\x04only\x18\t \x03(\v2\x18.homeport.shard.IdentityR\x04only\"@\n" +
@@ -7917,7 +7946,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xb5\x17\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xde\x17\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -7998,7 +8027,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06replay\x18Z \x01(\v2\x16.homeport.shard.ReplayR\x06replay\x12#\n" +
 	"\rpreserved_log\x18` \x01(\tR\fpreservedLog\x12+\n" +
 	"\x12may_have_stand_ins\x18a \x01(\bR\x0fmayHaveStandIns\x12'\n" +
-	"\x0fitems_set_aside\x18\x84\x02 \x01(\bR\ritemsSetAside\x12\"\n" +
+	"\x0fitems_set_aside\x18\x84\x02 \x01(\bR\ritemsSetAside\x12'\n" +
+	"\x0fparts_set_aside\x18\xca\a \x01(\bR\rpartsSetAside\x12\"\n" +
 	"\rold_bank_kept\x18u \x01(\bR\voldBankKept\x12%\n" +
 	"\x0ecommon_request\x18n \x01(\x06R\rcommonRequest\x12>\n" +
 	"\flost_entries\x18o \x03(\v2\x1b.homeport.shard.LostEntriesR\vlostEntries\x12#\n" +

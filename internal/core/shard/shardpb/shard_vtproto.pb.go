@@ -1306,6 +1306,7 @@ func (m *Removal) CloneVT() *Removal {
 	r.Request = m.Request
 	r.Was = m.Was.CloneVT()
 	r.Now = m.Now.CloneVT()
+	r.KeepsAllDictionaries = m.KeepsAllDictionaries
 	r.SparesNotes = m.SparesNotes
 	r.FirstEpoch = m.FirstEpoch
 	if rhs := m.Condemned; rhs != nil {
@@ -1375,6 +1376,7 @@ func (m *Purge) CloneVT() *Purge {
 	r.Stage = m.Stage
 	r.Awaits = m.Awaits
 	r.Swept = m.Swept
+	r.KeepsAllDictionaries = m.KeepsAllDictionaries
 	r.Removes = m.Removes
 	r.UnauditedWrites = m.UnauditedWrites
 	if rhs := m.From; rhs != nil {
@@ -2022,6 +2024,7 @@ func (m *State) CloneVT() *State {
 	r.PreservedLog = m.PreservedLog
 	r.MayHaveStandIns = m.MayHaveStandIns
 	r.ItemsSetAside = m.ItemsSetAside
+	r.PartsSetAside = m.PartsSetAside
 	r.OldBankKept = m.OldBankKept
 	r.CommonRequest = m.CommonRequest
 	if rhs := m.ShardState; rhs != nil {
@@ -6215,6 +6218,18 @@ func (m *Removal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsAllDictionaries {
+		i--
+		if m.KeepsAllDictionaries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3c
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.FirstEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpoch))
 		i--
@@ -6388,6 +6403,18 @@ func (m *Purge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsAllDictionaries {
+		i--
+		if m.KeepsAllDictionaries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3c
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.Only) > 0 {
 		for iNdEx := len(m.Only) - 1; iNdEx >= 0; iNdEx-- {
@@ -8047,6 +8074,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartsSetAside {
+		i--
+		if m.PartsSetAside {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3c
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.DeliveredBeforeTakeover != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveredBeforeTakeover))
@@ -11282,6 +11321,9 @@ func (m *Removal) SizeVT() (n int) {
 	if m.FirstEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstEpoch))
 	}
+	if m.KeepsAllDictionaries {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11349,6 +11391,9 @@ func (m *Purge) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.KeepsAllDictionaries {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12237,6 +12282,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.DeliveredBeforeTakeover != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeliveredBeforeTakeover))
+	}
+	if m.PartsSetAside {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20625,6 +20673,26 @@ func (m *Removal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 970:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAllDictionaries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAllDictionaries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21088,6 +21156,26 @@ func (m *Purge) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 970:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAllDictionaries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAllDictionaries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26826,6 +26914,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 970:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartsSetAside", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PartsSetAside = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -37160,6 +37268,26 @@ func (m *Removal) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 970:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAllDictionaries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAllDictionaries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -37624,6 +37752,26 @@ func (m *Purge) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 970:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAllDictionaries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAllDictionaries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -43356,6 +43504,26 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 970:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartsSetAside", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PartsSetAside = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,72 @@
+package deletions
+
+import (
+	"testing"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+// lostDocuments can be damaged by the key "lost". The ledger keeps the large one apart from its item.
+var lostDocuments = map[string]string{
+	"small": Scrambled("lost"),
+	"large": "[" + Scrambled("lost") + "," + Noise(1, 8000) + "]",
+}
+
+// loseTheDocument damages every copy of it, and has every node notice.
+func loseTheDocument(c *Cluster) {
+	c.Checkpoint()
+	c.Checkpoint()
+	c.SpoilEverywhere("lost", East, West)
+	c.RestartInTurn(East)
+	c.RestartInTurn(West)
+	c.Run(10 * time.Second)
+}
+
+func TestADeletionBesideANamesakesLostWriteStopsNobody(t *testing.T) {
+	t.Parallel()
+	for size, document := range lostDocuments {
+		t.Run(size, func(t *testing.T) {
+			c := withAnnStranded(t, Put("shop", "order", document, ""))
+			c.BringBack(East)
+			loseTheDocument(c)
+			o := c.Begin(West, deletion("shop", ""))
+			for range 90 {
+				c.Must(West, Put("acme", "a", "1", ""))
+				c.Run(time.Second)
+			}
+			c.Ended(West, o, "done")
+			Equal(c, "Ann's open writes", c.Status(West).StrandedOpen, 1)
+		})
+	}
+}
+
+func TestATenantsLostStrandedWriteGoesWithIt(t *testing.T) {
+	t.Parallel()
+	for size, document := range lostDocuments {
+		t.Run(size, func(t *testing.T) {
+			c := withAcme(t)
+			c.Strand("acme", Put("acme", secret, document, ""), secretPut("acme", "sound"))
+			c.BringBack(East)
+			loseTheDocument(c)
+			o := c.Begin(West, deletion("acme", ""))
+			c.Run(3 * time.Minute)
+			c.Ended(West, o, "done")
+			wantEmptyLedger(c)
+			awaitPurge(c, o)
+			c.Eventually("no damage is left", c.Undamaged)
+		})
+	}
+}
+
+func TestANeighboursLostRecordHoldsUpNoPurge(t *testing.T) {
+	c := withAcme(t)
+	c.Must(East, Put("acme2", "lost", Scrambled("lost"), ""))
+	loseTheDocument(c)
+	o := deleteAcme(c, East)
+	c.Run(time.Minute)
+	awaitPurge(c, o)
+	c.RestartInTurn(East)
+	c.Expect(pb.Code_CODE_UNAVAILABLE, East, Get("acme2", "lost", ""))
+}
