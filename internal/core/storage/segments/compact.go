@@ -20,6 +20,8 @@ const indexPerStep = 5
 // and loses nothing by that: the victims are still the emptiest.
 type sweep struct {
 	victims map[uint64]bool
+	// overdue are those whose lost values are moved too.
+	overdue map[uint64]bool
 	// next is a key before which nothing points into them.
 	next []byte
 	// metDamage says that something was left in them because it could not be read.
@@ -94,6 +96,7 @@ func (s *Space) compact(c conditions) error {
 		sw = (&sweep{victims: s.damage.suspects(from, false)})
 		if len(sw.victims) == 0 {
 			sw.victims = from.victims(c)
+			sw.overdue = from.overdue(c)
 		} else {
 			s.store.log.Error("files of the store are damaged; moving what is live out of them", "group", s.id, "files",
 				len(sw.victims))
@@ -112,7 +115,7 @@ func (s *Space) compact(c conditions) error {
 	switch left := sw.remaining(st.next); {
 	case len(left) == 0:
 	case ended:
-		s.damage.sweptInVain(left)
+		s.damage.sweptInVain(left, sw.overdue)
 		if !sw.metDamage {
 			s.store.log.Error("a bug in the store: a file is counted as live, but nothing points into it", "file",
 				s.segmentPath(left[0]))
@@ -180,13 +183,17 @@ func (st *step) clear(p page) {
 	}
 }
 
-// move copies a value out of a victim, unless it is damaged.
+// move copies a value out of a victim. A damaged one stays, unless the victim is overdue.
 func (st *step) move(key []byte, p payload) payload {
 	if !st.sweep.moves(p) || st.err != nil {
 		return p
 	}
 	st.job.Step()
 	value, err := st.victims.read(st.from, key, p.location(), false)
+	if d := engine.DamagedValue(err); d != nil && d.Lasting() && st.sweep.overdue[p.location().segment] {
+		st.releaseValue(p)
+		return st.storeDamaged(d.Checksum, d.Remains)
+	}
 	if !st.readable(err) {
 		return p
 	}

@@ -21,7 +21,7 @@ import (
 //
 // A segment in which any read has failed is swept (compact.go). That moves all that can be read to new files, and
 // finds every value that cannot. Those stay where they are, and keep the segment alive, until they are repaired or
-// overwritten: the disk may only be failing for a while.
+// overwritten: the disk may only be failing for a while. Only a purge or old age moves them (overdue, in policy.go).
 
 // damageList is what a space knows of its damage. It is in memory only; after a start, scrub.go finds it again.
 type damageList struct {
@@ -30,6 +30,8 @@ type damageList struct {
 	index  *engine.Damage
 	// segments are those in which a read has failed. Each is true once it has been swept.
 	segments map[uint64]bool
+	// immovable are those that stayed though they were overdue: the disk refuses them, or their index is damaged.
+	immovable map[uint64]bool
 	// lost is how many of the values no repair is expected for.
 	lost int
 }
@@ -91,12 +93,19 @@ func (l *damageList) suspects(v *version, swept bool) map[uint64]bool {
 }
 
 // sweptInVain keeps segments out of further sweeps, which could move no more out of them than the last did.
-func (l *damageList) sweptInVain(segments []uint64) {
+func (l *damageList) sweptInVain(segments []uint64, overdue map[uint64]bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, number := range segments {
 		l.segments[number] = true
+		l.immovable[number] = overdue[number]
 	}
+}
+
+func (l *damageList) isImmovable(segment uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.immovable[segment]
 }
 
 func (l *damageList) reset() {
@@ -106,6 +115,7 @@ func (l *damageList) reset() {
 	l.index = nil
 	l.lost = 0
 	l.segments = map[uint64]bool{}
+	l.immovable = map[uint64]bool{}
 }
 
 // damaged notes that a key's value cannot be read, or a block if the key is nil, and returns an error that says so.

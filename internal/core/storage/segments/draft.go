@@ -56,6 +56,7 @@ func newDraft(from *version, small bool, job *engine.Job) *draft {
 		space: s, pages: make([]page, 0, len(from.pages)+len(from.pages)/16), segments: maps.Clone(from.segments),
 	}
 	d.next.eras = from.eras
+	d.damaged = map[uint64]bool{}
 	d.marked = from.mayBeMarked()
 	if small {
 		d.values, d.deltas = d.bases, d.bases
@@ -142,6 +143,16 @@ func (d *draft) store(key, value []byte) payload {
 		d.payload = d.write(d.values, value).appendTo(d.payload[:0])
 	}
 	return d.payload
+}
+
+// storeDamaged writes a value's remains in its place, or zeros, so that it is damaged here just as it was before.
+func (d *draft) storeDamaged(sum engine.Checksum, remains []byte) payload {
+	stored := make([]byte, sum.Size)
+	copy(stored, remains)
+	at := d.write(d.values, stored)
+	at.crc = sum.CRC
+	d.damaged[at.segment] = true
+	return at.appendTo(nil)
 }
 
 // release counts what lies at a location as dead.
@@ -311,14 +322,9 @@ func (b *Builder) Set(key, value []byte) {
 }
 
 // SetDamaged is Set for a value of which only the checksum is left, and perhaps remains. Reads of it fail until it is
-// repaired. It writes the remains in the value's place, or zeros, so that it is damaged here just as it was before.
+// repaired.
 func (b *Builder) SetDamaged(key []byte, sum engine.Checksum, remains []byte) {
-	stored := make([]byte, sum.Size)
-	copy(stored, remains)
-	at := b.write(b.values, stored)
-	at.crc = sum.CRC
-	b.damaged[at.segment] = true
-	b.add(key, at.appendTo(nil))
+	b.add(key, b.storeDamaged(sum, remains))
 }
 
 // Finish comes before Replace.

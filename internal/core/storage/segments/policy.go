@@ -78,6 +78,22 @@ func (v *version) need(c conditions) float64 {
 	return need
 }
 
+// overdue returns the segments that damage has kept alive, and whose dead bytes may stay no longer. A sweep takes their
+// lost values along as they are. That gives up on reading those from the old place, so it waits until they have been
+// sought elsewhere.
+func (v *version) overdue(c conditions) map[uint64]bool {
+	s := v.space
+	if s.awaitingRepair() > 0 {
+		return nil
+	}
+	found := s.damage.suspects(v, true)
+	maps.DeleteFunc(found, func(number uint64, _ bool) bool {
+		due := c.age(v.segments[number]) >= oldSeconds || s.purges(number)
+		return !due || s.damage.isImmovable(number)
+	})
+	return found
+}
+
 // victims chooses the segments that give most for what must be copied out of them, until the rest would be well
 // within what is tolerated. A sweep may rewrite the whole index, so it should not be small. But its victims may all
 // last until its end, so it must fit on the disk beside them.
@@ -87,6 +103,9 @@ func (v *version) victims(c conditions) map[uint64]bool {
 		return float64(s.size-s.live+fileBytes) / float64(s.live)
 	}
 	stuck := v.space.damage.suspects(v, true)
+	for number := range v.overdue(c) {
+		delete(stuck, number)
+	}
 	numbers := slices.DeleteFunc(slices.Sorted(maps.Keys(v.segments)), func(number uint64) bool { return stuck[number] })
 	slices.SortStableFunc(numbers, func(a, b uint64) int { return cmp.Compare(gain(b), gain(a)) })
 

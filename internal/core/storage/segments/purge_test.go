@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
@@ -43,4 +44,40 @@ func purgeAmong(t *testing.T, neighbours int) {
 	}
 	s.audit()
 	s.reopened(disk).audit()
+}
+
+func TestALostValueKeepsNothingDeletedOnTheDisk(t *testing.T) {
+	for name, empty := range map[string]func(*subject){
+		"in a purge":  func(s *subject) { s.space.Purge() },
+		"after a day": func(s *subject) { s.store.wall = func() time.Time { return time.Time{}.Add(25 * time.Hour) } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk, lost := memfs.New(), bytes.Repeat([]byte("lost"), 100)
+			s := newSubject(t, 1, disk)
+			s.save(Edit{Pairs: map[string][]byte{"kesra": lost, "kesrb": bytes.Repeat([]byte("secret"), 100)}})
+			s.save(Edit{Pairs: map[string][]byte{"kesrb": nil}})
+			for _, path := range s.space.pathsOnDisk() {
+				_ = disk.Spoil(path, func(data []byte) { // A segment may have no mirror.
+					copy(data, bytes.Replace(data, []byte("lost"), []byte("LOST"), 1))
+				})
+			}
+			empty(s)
+			s.compact()
+			if !s.diskHolds(disk, "secret") {
+				t.Fatal("the segment is gone before the value was sought, though the disk may only be failing for a while")
+			}
+			s.space.SetLost(1)
+			s.compact()
+			if s.diskHolds(disk, "secret") {
+				t.Fatal("the disk holds what was deleted")
+			}
+			_, err := s.space.Get([]byte("kesra"), nil)
+			if d := engine.DamagedValue(err); d == nil || !bytes.HasPrefix(d.Remains, []byte("LOSTlost")) {
+				t.Fatalf("the value's remains are gone: %v", err)
+			}
+			s.must(s.space.Repair(s.space.Damage(), [][]byte{lost}))
+			s.compact()
+			s.audit()
+		})
+	}
 }

@@ -89,9 +89,7 @@ func (s *Space) Iterate(within engine.Range) (*Iterator, error) {
 // NewBuilder begins other contents for the space, and does not block. The builder never rests, since a snapshot's
 // sender sets its pace.
 func (s *Space) NewBuilder() *Builder {
-	d := newDraft(emptyVersion(s), false, &engine.Job{})
-	d.damaged = map[uint64]bool{}
-	return &Builder{draft: d}
+	return &Builder{draft: newDraft(emptyVersion(s), false, &engine.Job{})}
 }
 
 // Replace swaps the space's keys for those of a finished builder, or for none if that is nil,
