@@ -16,7 +16,8 @@ type FS interface {
 	Create(name string) (File, error)
 	// Open opens a file for reading.
 	Open(name string) (File, error)
-	// OpenForRandomReads is Open for a file in which reading ahead would be wasted.
+	// OpenForRandomReads is Open for a file in which reading ahead would be wasted. It is for files that stay open, of
+	// which only so many may: after those it fails with ErrNoSpareDescriptor.
 	OpenForRandomReads(name string) (File, error)
 	// OpenReadWrite opens a file as it is, or creates it if it is missing.
 	OpenReadWrite(name string) (File, error)

@@ -16,15 +16,25 @@ import (
 // mostBytes bounds one call, during which its thread cannot be asked to stop.
 const mostBytes = 256 << 10
 
+// keptShare gives the files that stay open one in so many of the process's descriptors. With directShare, that must
+// leave peers and the Raft log some of the quarter that callers never get (node/api/descriptors.go).
+const keptShare = 8
+
 // New wraps the real file system. A file that is opened for random reads is read quietly when the kernel's
 // cache has the bytes, and as usual when that would block. It must not be closed during a read.
 // It asks ample whether there is free memory for the kernel to cache more in.
 func New(fs osfs.FS, ample func() bool) vfs.FS {
-	return &fileSystem{FS: fs, warmer: warmer{ample: ample}}
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
+	wrapped := &fileSystem{FS: fs, warmer: warmer{ample: ample}}
+	wrapped.spareFiles.Store(int64(files.Cur / keptShare))
+	return wrapped
 }
 
 type fileSystem struct {
 	osfs.FS
+	// spareFiles is how many more may be opened for random reads.
+	spareFiles atomic.Int64
 	// unable says that this file system or this kernel cannot promise not to block.
 	unable   atomic.Bool
 	gatherer gatherer
@@ -32,8 +42,14 @@ type fileSystem struct {
 }
 
 func (fs *fileSystem) OpenForRandomReads(name string) (vfs.File, error) {
+	left := fs.spareFiles.Add(-1)
+	if left < 0 {
+		fs.spareFiles.Add(1)
+		return nil, vfs.ErrNoSpareDescriptor
+	}
 	opened, err := fs.FS.OpenForRandomReads(name)
 	if err != nil {
+		fs.spareFiles.Add(1)
 		return nil, err
 	}
 	return &file{File: opened, fs: fs, fd: opened.(osfs.File).Fd()}, nil
@@ -77,4 +93,7 @@ func (f *file) note(hit bool) {
 	}
 }
 
-func (f *file) Close() error { return errors.Join(f.closeDirect(), f.File.Close()) }
+func (f *file) Close() error {
+	defer f.fs.spareFiles.Add(1)
+	return errors.Join(f.closeDirect(), f.File.Close())
+}

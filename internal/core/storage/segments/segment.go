@@ -30,7 +30,7 @@ type file interface {
 	io.Closer
 }
 
-// unopened is a file that is opened for each read: a mirror, or a segment that could not be opened at the start.
+// unopened is a file that is opened for each read: a mirror, or a segment that could not be kept open.
 type unopened struct {
 	fs   vfs.FS
 	path string
@@ -67,11 +67,13 @@ func (m mirror) ReadAt(buffer []byte, offset int64) (int, error) {
 	return n, err
 }
 
-// keepOpen must be called before the file is deleted. One that cannot be opened was of no use to readers anyway.
-func (m mirror) keepOpen() {
-	if f, err := m.fs.Open(m.path); err == nil {
+// keepOpen reports whether the file may now be removed. One that cannot be opened was of no use to readers anyway.
+func (m mirror) keepOpen() (removable bool) {
+	f, err := m.fs.OpenForRandomReads(m.path)
+	if err == nil {
 		m.space.deletedMirrors.Store(m.segment, f)
 	}
+	return !errors.Is(err, vfs.ErrNoSpareDescriptor)
 }
 
 // errUnlisted is a bug, and no damage: both the index and the manifest have passed their checksums.

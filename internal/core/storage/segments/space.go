@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // Reader reads a Space, or a View of one.
@@ -158,17 +159,35 @@ func (s *Space) commit(d *draft) error {
 	var err error
 	for _, number := range slices.Sorted(maps.Keys(old.segments)) {
 		if _, kept := d.next.segments[number]; !kept {
-			s.deleted[number] = old.segments[number].file
-			if old.segments[number].mirrored {
-				s.mirrorOf(number).keepOpen()
-			}
-			err = errors.Join(err, s.removeSegment(number, old.segments[number].mirrored))
+			err = errors.Join(err, s.deleteSegment(number, old.segments[number]))
 			d.job.Rest()
 		}
 	}
 	s.closeDeleted(d.job)
 	return err
 }
+
+// deleteSegment removes a segment's files at once, unless readers of older versions would need their names.
+func (s *Space) deleteSegment(number uint64, seg segment) error {
+	_, readByName := seg.file.(unopened)
+	if !readByName && seg.mirrored {
+		readByName = !s.mirrorOf(number).keepOpen()
+	}
+	remove := func() error { return s.removeSegment(number, seg.mirrored) }
+	if readByName {
+		s.deleted[number] = removedOnClose{seg.file, remove}
+		return nil
+	}
+	s.deleted[number] = seg.file
+	return remove()
+}
+
+type removedOnClose struct {
+	file
+	remove func() error
+}
+
+func (f removedOnClose) Close() error { return errors.Join(f.file.Close(), f.remove()) }
 
 // closeDeleted gives the disk back the room of the deleted segments that no reader can still need.
 func (s *Space) closeDeleted(job *engine.Job) {
@@ -178,7 +197,7 @@ func (s *Space) closeDeleted(job *engine.Job) {
 		if i := slices.IndexFunc(s.older, func(v *version) bool { return v.has(number) }); i >= 0 {
 			lingering += max(s.older[i].segments[number].size, 1)
 		} else {
-			_ = f.Close() // it was only read
+			_ = f.Close() // It was only read, and the next start removes any that is left.
 			if kept, found := s.deletedMirrors.LoadAndDelete(number); found {
 				_ = kept.(file).Close()
 			}
@@ -190,7 +209,11 @@ func (s *Space) closeDeleted(job *engine.Job) {
 }
 
 func (s *Space) openSegment(number uint64) (file, error) {
-	return s.store.fs.OpenForRandomReads(s.segmentPath(number))
+	f, err := s.store.fs.OpenForRandomReads(s.segmentPath(number))
+	if errors.Is(err, vfs.ErrNoSpareDescriptor) {
+		return unopened{s.store.fs, s.segmentPath(number)}, nil
+	}
+	return f, err
 }
 
 func (s *Space) removeSegment(number uint64, mirrored bool) error {
