@@ -59,8 +59,8 @@ var ledgerMutants = []mutant{
 		retractions,
 	},
 	{
-		"keep no more of a tenant's history than is shown",
-		[]edit{{"shard/handover.go", "epochsKept = epochsShown + 16", "epochsKept = epochsShown"}},
+		"trim a tenant's history for a handover that may be undone",
+		[]edit{{"shard/handover.go", "case origin == c.here && !c.beforeThirdRelease:", "case false:"}},
 		retractions,
 	},
 	{

@@ -15,8 +15,7 @@ import (
 // epochsShown bounds a tenant's history.
 const epochsShown = 32
 
-// epochsKept has room for handovers that a takeover then undoes. Each would otherwise have pushed an old epoch out of
-// the history in one region alone. A region hands a tenant to itself only by an epoch bump or a takeover.
+// epochsKept is what is stored of it after a handover that cannot be undone here.
 const epochsKept = epochsShown + 16
 
 // handoverWriter judges the commands that create a tenant, move it or raise its epoch, and appends their handovers to
@@ -207,11 +206,20 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 	if h.Epoch != h.WasEpoch {
 		c.checkRise(t)
 		change := &pb.EpochChange{Epoch: h.Epoch, Owner: h.Owner, AfterSeq: t.Seq, Cause: kindName(e.Kind), UnixMs: e.UnixMs}
-		kept := epochsShown
-		if c.afterFirstRelease {
-			kept = epochsKept
-		}
-		ef.setHistory(c, h.Tenant, lastOf(append(c.keptHistory(h.Tenant), change), kept))
+		ef.setHistory(c, h.Tenant, c.trimHistory(origin, append(c.keptHistory(h.Tenant), change)))
+	}
+}
+
+// trimHistory drops no epoch for a handover of this region's. A takeover may undo any number of those, and could not
+// bring back what they had pushed out. A region makes several in a row only by epoch bumps and takeovers.
+func (c *change) trimHistory(origin pb.Region, history []*pb.EpochChange) []*pb.EpochChange {
+	switch {
+	case !c.afterFirstRelease:
+		return lastOf(history, epochsShown)
+	case origin == c.here && !c.beforeThirdRelease:
+		return history
+	default:
+		return lastOf(history, epochsKept)
 	}
 }
 

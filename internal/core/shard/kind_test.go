@@ -135,7 +135,7 @@ var kindStories = []kindStory{
 		east.finishHandovers()
 	}},
 	{name: "bumps", kind: shardpb.Kind_KIND_RAISE, prepare: withALongHistory, append: func(east *lone) {
-		for count := range uint64(4) {
+		for count := range uint64(2 * epochsKept) {
 			east.bumpEpochs(count + 1)
 		}
 	}},
