@@ -155,3 +155,6 @@ func (w *writer) admitMove(j *job, s *shard.Shard) {
 // handoversInAWrite makes a whole step of a failback cost the least share, so that no rest follows it. Its shard rests
 // anyway, for two round trips.
 const handoversInAWrite = 16
+
+// Forwarded implements admission.Writer.
+func (c *candidate) Forwarded() bool { return c.job.source == remoteRegion }

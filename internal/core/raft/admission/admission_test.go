@@ -44,6 +44,7 @@ func (n *node) work(cost Cost, done func()) {
 type traffic struct {
 	perSecond  int
 	credential string
+	forwarded  bool
 	waits      []time.Duration
 	shed       int
 }
@@ -55,9 +56,10 @@ type write struct {
 	sent    time.Duration
 }
 
-func (write) MayRead() int    { return 0 }
-func (write) AddsToLag() bool { return false }
-func (w write) Shed()         { w.traffic.shed++ }
+func (write) MayRead() int      { return 0 }
+func (write) AddsToLag() bool   { return false }
+func (w write) Forwarded() bool { return w.traffic.forwarded }
+func (w write) Shed()           { w.traffic.shed++ }
 func (w write) Admit(p Pass) {
 	w.node.work(w.cost, func() {
 		w.traffic.waits = append(w.traffic.waits, w.node.world.Now()-w.sent)
@@ -70,7 +72,11 @@ func (n *node) offer(name string, tenants, perSecond int, cost Cost) *traffic {
 	var send func()
 	send = func() {
 		if t.perSecond > 0 {
-			n.Write(t.credential, fmt.Sprint(name, random.IntN(tenants)), cost, n.m.Now().Add(3*time.Second), write{n, t, cost, n.world.Now()})
+			deadline := n.m.Now().Add(3 * time.Second)
+			if t.forwarded {
+				deadline = n.m.Now().Add(600 * time.Millisecond)
+			}
+			n.Write(t.credential, fmt.Sprint(name, random.IntN(tenants)), cost, deadline, write{n, t, cost, n.world.Now()})
 			n.world.After(time.Duration(random.ExpFloat64()/float64(t.perSecond)*float64(time.Second)), send)
 		}
 	}
@@ -469,5 +475,18 @@ func TestACredentialsCostlyWritesHoldUpNoOtherCredentialOfTheirTenant(t *testing
 	send()
 	if n.settle(neighbour); neighbour.shed > 0 || neighbour.p99() > 30*time.Millisecond {
 		t.Errorf("%d of the neighbour's writes were shed, and %d served a second", neighbour.shed, neighbour.served())
+	}
+}
+
+func TestATenantsFloodInOneRegionStarvesNoneOfItsWritesFromTheOther(t *testing.T) {
+	for _, floodIsForwarded := range []bool{false, true} {
+		n := newNode()
+		flood, few := n.offer("shop", 1, 2*capacity, 1), n.offer("shop", 1, 100, 1)
+		flood.forwarded, few.forwarded = floodIsForwarded, !floodIsForwarded
+		n.settle(flood, few)
+		if few.shed > 0 || len(few.waits) == 0 || flood.shed == 0 {
+			t.Errorf("forwarded: %t; %d were made and %d shed, and %d of the flood were shed",
+				few.forwarded, len(few.waits), few.shed, flood.shed)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
@@ -36,6 +37,8 @@ type Writer interface {
 	MayRead() int
 	// AddsToLag reports whether it would count as undelivered once it is committed.
 	AddsToLag() bool
+	// Forwarded reports whether it comes from the other region.
+	Forwarded() bool
 }
 
 // Pass is an admitted write's place in a window.
@@ -95,6 +98,19 @@ type tenant struct {
 	allowed, excess          Cost // under way
 	mayRead                  int  // by the writes under way
 	inLine, inExcess, onHold bool
+	// forwardedEnd is the place in waiting just after the last forwarded write, or zero.
+	forwardedEnd int
+}
+
+// enqueue has the tenant's writes from the two regions take turns. A forwarded write expires long before a local one,
+// so behind a long queue of those it would never be served.
+func (t *tenant) enqueue(next waiter) {
+	at := len(t.waiting)
+	if next.Forwarded() {
+		at = min(at, t.forwardedEnd+1)
+		t.forwardedEnd = at + 1
+	}
+	t.waiting = slices.Insert(t.waiting, at, next)
 }
 
 type waiter struct {
@@ -118,7 +134,8 @@ func (c *Control) Write(credential, name string, cost Cost, deadline machine.Ins
 		w.admit(t, next)
 		return
 	}
-	t.waiting, w.waiting = append(t.waiting, next), w.waiting+1
+	t.enqueue(next)
+	w.waiting++
 	w.arrive(t, next)
 	w.place(t)
 	w.serve()
@@ -154,6 +171,7 @@ func (t *tenant) fits() bool { return t.allowed+t.waiting[0].cost <= allowance }
 
 func (w *writes) take(t *tenant) waiter {
 	first := pop(&t.waiting)
+	t.forwardedEnd = max(0, t.forwardedEnd-1)
 	w.waiting--
 	of := w.waitingBy[t.credential]
 	if of.waiting--; of.waiting == 0 {
