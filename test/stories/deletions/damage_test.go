@@ -70,3 +70,23 @@ func TestANeighboursLostRecordHoldsUpNoPurge(t *testing.T) {
 	c.RestartInTurn(East)
 	c.Expect(pb.Code_CODE_UNAVAILABLE, East, Get("acme2", "lost", ""))
 }
+
+func TestADeletionKeepsTheDictionaryOfANamesakesLostWrite(t *testing.T) {
+	c := withAcme(t)
+	document := Shaped("order", 1)
+	c.Cut()
+	c.Must(East, CreationUnder("ann", "shop", East))
+	c.PutCompressed(East, DictionaryFor(document), "shop", Scrambled("lost"), document)
+	c.Kill(East)
+	c.AwaitOwner("acme", West)
+	c.Must(West, CreationUnder("bob", "shop", West))
+	c.BringBack(East)
+	c.Checkpoint()
+	sound := c.Disks(West)[2]
+	loseTheDocument(c)
+	c.Run(2 * time.Minute)
+	c.Ended(West, c.Begin(West, deletion("shop", "")), "done")
+	c.PutBack(c.Nodes[West][2], sound)
+	c.Run(3 * time.Minute)
+	Equal(c, "Ann's document", string(c.ItemsOfShop()[1].Ops[0].Value), document)
+}

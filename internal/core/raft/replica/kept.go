@@ -130,8 +130,14 @@ func (l *raftLog) keptEntries(reasons ...replicapb.Kept_Reason) iter.Seq2[*repli
 // fill.
 func (lm *logMender) tendKept() {
 	l := lm.log
-	if len(l.head.Kept) == 0 && len(lm.host.unfiled[lm.id]) == 0 || !lm.status.Ready || !lm.rescued(lm.status.Leader) ||
-		lm.repairer.repair.damaged > 0 || lm.keys.DamageCount() > 0 {
+	if len(l.head.Kept) == 0 && len(lm.host.unfiled[lm.id]) == 0 || !lm.status.Ready || !lm.rescued(lm.status.Leader) {
+		return
+	}
+	sought := max(lm.repairer.repair.damaged, lm.keys.DamageCount())
+	if lm.purger.purging != nil { // The entries have been searched for those, and must not keep a deleted tenant's.
+		sought -= lm.writtenOffCount()
+	}
+	if sought > 0 {
 		return
 	}
 	l.setKept(nil)

@@ -24,6 +24,16 @@ func (g *Group) LostValue(key []byte) (_ *engine.Damage, writtenOff bool) {
 	return nil, false
 }
 
+// writtenOffCount leaves out the values that the disk merely refuses to read.
+func (g *Group) writtenOffCount() (count int) {
+	for _, d := range g.LostValues() {
+		if _, writtenOff := g.LostValue(d.Key); writtenOff && d.Key != nil && d.Lasting() {
+			count++
+		}
+	}
+	return count
+}
+
 // MayHaveLostValues costs less than IsLost, and is false on a sound replica. Safe from any goroutine.
 func (g *Group) MayHaveLostValues() bool { return g.repairer.lostValues.Load() != nil }
 
