@@ -136,7 +136,9 @@ func (s *stream) setItemsAside() bool {
 		for _, item := range fresh {
 			still[string(item.Key)] = true
 		}
-		s.hasAllItems, s.pass.mayLackItems = false, true
+		if slices.ContainsFunc(fresh, shard.IsItem) {
+			s.hasAllItems, s.pass.mayLackItems = false, true
+		}
 	})
 	return true
 }
