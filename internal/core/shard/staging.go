@@ -97,6 +97,7 @@ func (bs *banks) switchBank(c *change) {
 	c.deleteRange(c.Table(schema.Tenants)) // A shard that has lost its state takes the bank with tenants for the one in use.
 	state := c.state
 	state.OldBankKept, state.ItemsSetAside = true, false
+	state.PartsSetAside = false
 	state.SecondBank, state.NextPiece = !state.SecondBank, 0
 	c.switched, c.drafts = true, nil
 	bs.openBank(c)
