@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/system/quiet"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 const honestRequest = "GET /v1/tenants/acme/records/k HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer " + tenantToken + "\r\n\r\n"
@@ -107,6 +108,23 @@ func TestStrangersWhoStallMakeRoomAndSilentOnesNeedNone(t *testing.T) {
 }
 
 // Each has half sent a message that is larger than its address's share.
+// The caller's request comes in two packets, and the lobby makes two seconds' worth of checks between them.
+func TestASlowCallerOutlastsAFloodFromItsOwnAddress(t *testing.T) {
+	knownissue.Expect(t, 790, "the slow caller: ")
+	d := startSmallDoor(t, nil)
+	const half = len(honestRequest) / 2
+	slow := d.send(honestRequest[:half])
+	for range 3 * smallDoorStrangers {
+		d.send(honestRequest[:half])
+	}
+	await(func() bool {
+		d.connections.lobby.check()
+		return d.connections.evicted.Load() >= smallDoorStrangers
+	})
+	_, _ = io.WriteString(slow, honestRequest[half:]) // The read tells of a failure.
+	d.expectAnswer("the slow caller", slow)
+}
+
 func TestStrangersWhoBeginLargeMessagesAreNotMadeToQueue(t *testing.T) {
 	table, open := opener()
 	first, second := open("192.0.2.1", "", 0), open("192.0.2.1", "", 0)

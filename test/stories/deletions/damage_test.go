@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -89,4 +90,16 @@ func TestADeletionKeepsTheDictionaryOfANamesakesLostWrite(t *testing.T) {
 	c.PutBack(c.Nodes[West][2], sound)
 	c.Run(3 * time.Minute)
 	Equal(c, "Ann's document", string(c.ItemsOfShop()[1].Ops[0].Value), document)
+}
+
+func TestANeighboursLostStrandedWriteHoldsUpNoPurge(t *testing.T) {
+	knownissue.Expect(t, 973, "never: the operation says purged")
+	c := withAcme(t)
+	c.Strand("acme2", Put("acme2", "order", Scrambled("lost"), ""))
+	c.BringBack(East)
+	loseTheDocument(c)
+	c.Run(2 * time.Minute)
+	o := deleteAcme(c, West)
+	c.Run(time.Minute)
+	awaitPurge(c, o)
 }

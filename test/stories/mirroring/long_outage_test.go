@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -47,11 +48,24 @@ func TestABusyShardMayUseTheReplayWindowThatOthersLeave(t *testing.T) {
 
 // West writes twice what its disks hold, and their log budget is larger than they are.
 func TestASurvivorOutlastsAnOutageOfAnyLength(t *testing.T) {
+	outlastAnOutage(t, func(*core.Config) {}, func(*Cluster) {})
+}
+
+func TestASurvivorOutlastsAnOutageOfAnyLengthBetweenTwoSites(t *testing.T) {
+	knownissue.Expect(t, 778, "MiB that east may not have yet")
+	outlastAnOutage(t, TwoSites, func(c *Cluster) {
+		c.Run(5 * time.Second)
+		c.Must(West, ConfirmDown(East))
+	})
+}
+
+func outlastAnOutage(t *testing.T, sites func(*core.Config), takeOver func(*Cluster)) {
 	const diskBytes, documentBytes = 12 << 20, 30_000
-	c := NewCluster(t, func(config *core.Config) { config.MemoryBytes, config.LogRetention = 4<<20, 2*time.Second })
+	c := NewCluster(t, sites, func(config *core.Config) { config.MemoryBytes, config.LogRetention = 4<<20, 2*time.Second })
 	c.Create("acme", East)
 	c.FollowFiles(diskBytes)
 	c.Crash(East)
+	takeOver(c)
 	c.AwaitOwner("acme", West)
 	document := c.Noise(documentBytes)
 	write := func() {

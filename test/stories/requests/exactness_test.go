@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -62,20 +63,33 @@ func TestACommitThatWritesOneRecordManyTimesReplacesItOnce(t *testing.T) {
 func withALengthLost(t *testing.T) *Cluster {
 	c := Stocked(t)
 	c.Must(East, SetQuota("acme", new(uint64(200))))
-	c.SpoilEverywhere("a", East, West)
+	loseWithItsLength(c, "a")
+	return c
+}
+
+func loseWithItsLength(c *Cluster, key string) {
+	c.SpoilEverywhere(key, East, West)
 	for _, n := range c.EveryNode() {
 		names, _ := n.Disk.List(StoreFolder)
 		for _, name := range names {
 			_ = n.Disk.Spoil(StoreFolder+name, func(data []byte) {
-				if at := bytes.Index(data, []byte(Scrambled("a")[:15])); at >= 0 {
-					clear(data[max(0, at-24) : at+len(Scrambled("a"))])
+				if at := bytes.Index(data, []byte(Scrambled(key)[:15])); at >= 0 {
+					clear(data[max(0, at-24) : at+len(Scrambled(key))])
 				}
 			})
 		}
 	}
-	c.Do(East, Get("acme", "a", ""))
+	c.Do(East, Get("acme", key, ""))
 	c.Run(70 * time.Second)
-	return c
+}
+
+func TestTheDeletionOfOneOfTwoLostRecordsFreesItsBytes(t *testing.T) {
+	knownissue.Expect(t, 745, "the bytes that were freed is")
+	c := withALengthLost(t)
+	loseWithItsLength(c, "e")
+	before := c.Tenant(East, "acme").Bytes
+	c.Insist(East, Put("acme", "a", "", ""), "")
+	Equal(c, "the bytes that were freed", before-c.Tenant(East, "acme").Bytes, uint64(len("a"+Scrambled("a"))))
 }
 
 func TestTheDeletionOfARecordWhoseLengthWasLostFreesItsBytes(t *testing.T) {
