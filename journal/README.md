@@ -504,9 +504,12 @@ what that cost, which test shows it and who found it.
 - [707. `recover` took a region that it had not asked for dead](bugs/707-recover-took-an-unasked-region-for-dead.md)
 - [708. A word let an empty region serve](bugs/708-a-word-let-an-empty-region-serve.md)
 - [709. An incomplete backup replaced another](bugs/709-an-incomplete-backup-replaced-another.md)
+- [710. A shard went on without the new voter that alone had a write](bugs/710-a-shard-went-on-without-its-new-voter.md)
 - [711. `vouch-after` hid a loss](bugs/711-vouch-after-hid-a-loss.md)
+- [712. A replica was erased and never refilled](bugs/712-an-erased-replica-was-never-refilled.md)
 - [713. A deletion took another tenant's stranded writes](bugs/713-a-deletion-took-another-tenants-stranded-writes.md)
 - [714. The ledger said `complete` while writes lay in kept files](bugs/714-the-ledger-was-complete-beside-kept-files.md)
+- [715. Damage costs more than it hit](bugs/715-damage-costs-more-than-it-hit.md)
 - [716. A `both` repeat was acknowledged with one copy](bugs/716-a-both-repeat-was-acknowledged-with-one-copy.md)
 - [717. `vouch disks` ignored its histories](bugs/717-vouch-disks-ignored-its-histories.md)
 - [720. A deposed region was read with no warning](bugs/720-a-deposed-region-was-read-with-no-warning.md)
@@ -531,6 +534,10 @@ what that cost, which test shows it and who found it.
 - [739. The consumer stuck on a valid document](bugs/739-the-consumer-stuck-on-a-valid-document.md)
 - [740. Operation ids were given out twice](bugs/740-operation-ids-were-given-out-twice.md)
 - [741. A creation succeeded during a deletion](bugs/741-a-creation-succeeded-during-a-deletion.md)
+- [742. An order with no date let epochs fall](bugs/742-an-order-with-no-date-let-epochs-fall.md)
+- [743. The writes of unrenamed copies came into force](bugs/743-a-rehearsals-writes-came-into-force.md)
+- [744. Undone handovers left the digests different](bugs/744-undone-handovers-left-digests-different.md)
+- [745. Three small wrong answers](bugs/745-three-small-wrong-answers.md)
 - [746. A creation could not be repeated from Go](bugs/746-a-creation-could-not-be-repeated-from-go.md)
 - [747. A pinned call left its region behind a gateway](bugs/747-a-pinned-call-left-its-region-behind-a-gateway.md)
 - [750. An estimate refused deletes](bugs/750-an-estimate-refused-deletes.md)
@@ -558,6 +565,11 @@ what that cost, which test shows it and who found it.
 - [772. A spare certificate made every node unready](bugs/772-a-spare-certificate-made-nodes-unready.md)
 - [773. A silent nameserver stopped every command](bugs/773-a-silent-nameserver-stopped-every-command.md)
 - [774. The chart's update stopped a second pod](bugs/774-the-chart-stopped-a-second-pod.md)
+- [775. The store could use up the descriptors](bugs/775-the-store-could-use-up-descriptors.md)
+- [776. Forwarded writes starved behind local ones](bugs/776-forwarded-writes-starved.md)
+- [777. An overloaded gateway stays behind](bugs/777-an-overloaded-gateway-stays-behind.md)
+- [778. After `--confirm-down` a survivor keeps its whole log](bugs/778-a-survivor-keeps-its-whole-log.md)
+- [779. Smaller stalls](bugs/779-smaller-stalls.md)
 - [780. A planned handover left `both` writes unknown](bugs/780-a-planned-handover-left-both-writes-unknown.md)
 - [781. A planned stop cut a large write](bugs/781-a-planned-stop-cut-a-large-write.md)
 - [782. Merges outran the link](bugs/782-merges-outran-the-link.md)
@@ -568,15 +580,21 @@ what that cost, which test shows it and who found it.
 - [787. A force overwrote what the console had folded away](bugs/787-a-force-overwrote-what-was-folded-away.md)
 - [788. The console stated what it did not know](bugs/788-the-console-stated-what-it-did-not-know.md)
 - [789. A refusal signed a reader out](bugs/789-a-refusal-signed-a-reader-out.md)
+- [790. A flood of connections closes slow callers](bugs/790-a-flood-closes-slow-callers.md)
 - [791. Checks used up the room for deletes](bugs/791-checks-used-up-the-room-for-deletes.md)
+- [792. A takeover on old disks revived a secret](bugs/792-a-takeover-on-old-disks-revived-a-secret.md)
 - [793. Keys and tokens were exposed](bugs/793-keys-and-tokens-were-exposed.md)
+- [794. Deleted data stays on disk](bugs/794-deleted-data-stays-on-disk.md)
+- [795. Refusals in a drain](bugs/795-refusals-in-a-drain.md)
 - [796. A clean stop of the whole cluster lists a loss](bugs/796-a-clean-stop-lists-a-loss.md)
 - [797. A tenant at the highest epoch could not be restored](bugs/797-a-tenant-at-the-highest-epoch-could-not-be-restored.md)
 - [799. A leader without a grant kept leading](bugs/799-a-leader-without-a-grant-kept-leading.md)
 - [901. A log of 0.2.0 applied differently](bugs/901-an-old-log-applies-differently.md)
 - [902. Nothing compared a shard's replicas](bugs/902-nothing-compared-a-shards-replicas.md)
 - [910. A second directory drew the other region's mirror away](bugs/910-a-stranger-drew-the-mirror-away.md)
+- [911. Real disks gave way to empty ones that had never served](bugs/911-real-disks-gave-way-to-empty-ones.md)
 - [920. A stale verdict voided a vouch](bugs/920-a-stale-verdict-voided-a-vouch.md)
+- [930. An empty guard over gRPC passes for none](bugs/930-an-empty-guard-over-grpc-passes-for-none.md)
 - [940. A restore took another cluster's tenant for its own](bugs/940-a-restore-took-another-clusters-tenant-for-its-own.md)
 - [941. A backup across a takeover left tenants out silently](bugs/941-a-backup-across-a-takeover-left-tenants-out-silently.md)
 - [950. A stranded deletion destroyed the next tenant](bugs/950-a-stranded-deletion-destroyed-the-next-tenant.md)
@@ -585,6 +603,10 @@ what that cost, which test shows it and who found it.
 - [953. A reused name kept its deletions running](bugs/953-a-reused-name-kept-deletions-running.md)
 - [954. A deletion that was repeated across the upgrade destroyed the next tenant](bugs/954-a-deletion-repeated-across-the-upgrade.md)
 - [955. A tenant that a survivor creates again inherits from the deleted one](bugs/955-a-tenant-created-again-inherits.md)
+- [970. A deletion beside a lost write stopped its shard](bugs/970-a-deletion-beside-a-lost-write-stopped-its-shard.md)
+- [971. A neighbour's lost record held up a purge](bugs/971-a-neighbours-lost-record-held-up-a-purge.md)
+- [972. A lost stranded write outlived its tenant](bugs/972-a-lost-write-outlived-its-tenant.md)
+- [973. A lost stranded write holds up its shard's purges](bugs/973-a-lost-stranded-write-holds-up-purges.md)
 
 ## Old words and new
 

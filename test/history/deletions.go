@@ -63,16 +63,23 @@ func (c *checker) gatherLives() {
 			lifeOf(call.Tenant(), scope.Creation).noteScoped(call)
 		}
 		if o := call.Response.GetOperation(); o.GetKind() == "delete" {
-			lifeOf(o.Tenant, o.Creation).noteOperation(call, c.calls)
+			lifeOf(o.Tenant, o.Creation).noteOperation(call, c)
 		}
 	}
 }
 
 // CreatedAgain reports whether a region that knew nothing of a deleted tenant has taken its creation for a new one.
 // The second tenant is then spared, and has the same Tag.
-func CreatedAgain(calls []*Call, deletion *pb.Operation) bool {
+func CreatedAgain(calls []*Call, deletion *pb.Operation, disksLost bool) bool {
+	done := forever
 	for _, call := range calls {
+		if o := call.Response.GetOperation(); o.GetId() == deletion.Id && o.GetState() == "done" && !disksLost {
+			done = min(done, call.End)
+		}
 		made := call.Response.GetCreateTenant()
+		if call.Start > done {
+			return false // Both regions have the deletion.
+		}
 		if made.GetCreated() && made.Tenant.Creation == deletion.Creation && made.Tenant.Epoch > deletion.FirstEpoch {
 			return true
 		}
@@ -86,11 +93,12 @@ func (l *life) noteScoped(call *Call) {
 	}
 }
 
-func (l *life) noteOperation(call *Call, all []*Call) {
+func (l *life) noteOperation(call *Call, c *checker) {
 	if l.ordered == nil {
 		l.ordered = call
 	}
-	if o := call.Response.GetOperation(); l.done == nil && o.State == "done" && !CreatedAgain(all, o) {
+	o := call.Response.GetOperation()
+	if l.done == nil && o.State == "done" && !CreatedAgain(c.calls, o, c.disksLostSince(0)) {
 		l.done = call
 	}
 }

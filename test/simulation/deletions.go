@@ -31,9 +31,10 @@ func (r *run) checkPurged() {
 	if r.logRetention > time.Minute || r.damaging || r.mayHaveForgotten(pb.East) && r.mayHaveForgotten(pb.West) {
 		return
 	}
+	forgot := r.mayHaveForgotten(pb.East) || r.mayHaveForgotten(pb.West)
 	for _, call := range r.history.Calls {
 		o := call.Response.GetOperation()
-		if o.GetKind() == "delete" && o.State == "done" && !history.CreatedAgain(r.history.Calls, o) {
+		if o.GetKind() == "delete" && o.State == "done" && !history.CreatedAgain(r.history.Calls, o, forgot) {
 			r.await("the purge of a deleted tenant", func() error { return r.purged(o) })
 		}
 	}

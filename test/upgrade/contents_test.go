@@ -156,8 +156,12 @@ func (s *site) expectLists(node string) {
 			}
 		}
 	}
-	if now := s.list(node, losses); !s.rebooted && !s.doubtsItsStop() && len(now) > len(s.stored.lists[losses]) {
-		s.t.Errorf("no machine went down, but %s lists the losses %v", node, now)
+	for _, loss := range s.list(node, losses) {
+		isOld := slices.ContainsFunc(s.stored.lists[losses], func(was map[string]any) bool { return was["id"] == loss["id"] })
+		ofTheStop := s.doubtsItsStop() && loss["cause"] == "restart"
+		if !s.rebooted && !isOld && !ofTheStop {
+			s.t.Errorf("no machine went down, but %s lists the loss %v", node, loss)
+		}
 	}
 }
 
