@@ -10,7 +10,7 @@ One of five is fixed.
 
 **Test.** `TestAnOrderDoesNotWaitForALeaderThatIsReplaced`.
 
-**Still open.**
+**Still open,** with no marked test.
 
 - A shard that is damaged on all three replicas can wait for `vouch damage`, though each page is sound on one of them.
 - A bad link stalls shards for up to two minutes, and an entry that needs over 6 s to cross looks like a stall.

@@ -1,6 +1,7 @@
 package olddisks
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,21 @@ func TestRecoverTakesOverAfterADrainThatTheWitnessMissed(t *testing.T) {
 	c.Kill(West)
 	c.Run(10 * time.Second)
 	c.Expect(pb.Code_CODE_CONFLICT, East, c.Dated(ConfirmWitnessStoppedToo(West)))
+	c.Recover()
+	c.Must(East, Put("shop", "a", "1", ""))
+}
+
+// The directory's leader stays, and still has the witness's last answer (bug 921).
+func TestAnOldAnswerOfTheWitnessDoesNotUndoAWord(t *testing.T) {
+	c := NewClusterOf(t, 5)
+	c.Create("shop", West)
+	c.Witness.Kill()
+	for _, n := range slices.DeleteFunc(slices.Clone(c.Nodes[East][:3]), LeadsDirectory) {
+		drain := &pb.ChangeNodeRequest{Name: n.Name, Change: "drain"}
+		c.Must(East, &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: drain}})
+	}
+	c.Run(20 * time.Second)
+	c.Kill(West)
 	c.Recover()
 	c.Must(East, Put("shop", "a", "1", ""))
 }

@@ -69,7 +69,11 @@ func (k *keeper) seatsToTell() []string {
 
 // amendSeats takes the next step of telling the other region of a move, and reports whether there was one.
 func (k *keeper) amendSeats(c *leasepb.LeaseRecord) bool {
-	switch noted := k.witness.GetSeats(); {
+	noted := k.witness.GetSeats()
+	if k.witnessHeard < k.wordGiven {
+		noted = nil // The word has overruled that answer.
+	}
+	switch {
 	case k.registered() && len(noted) > 0 && !slices.Equal(noted, c.GetWitnessSeats()):
 		c.WitnessSeats = noted
 	case len(c.GetToldSeats()) > 0:
