@@ -6,6 +6,8 @@
 
 **Fix.** It is `invalid` in a region that has been down, has restarted unconfirmed, or must take over again. A region that has run on needs no date.
 
+**What is left.** An order that comes to need a date only in the seconds after it was taken still goes ahead without one.
+
 **Test.** `TestOnlyAnOrderThatNeedsADateIsRefusedWithoutOne`. The stories that ran both with and without dates now run only with them.
 
 **Found by** the project's own tests.

@@ -70,15 +70,19 @@ func TestAShardThatIsOutOfEpochsWaitsForANewGeneration(t *testing.T) {
 			c.StoppedDate = c.Today()
 			c.Witness.Kill()
 			c.Freeze(West)
+			var epochs map[string]uint64
 			for range 20 {
 				c.Stall(East)
 				c.Run(3 * time.Second)
 				c.Must(East, ConfirmWitnessStoppedToo(West))
 				c.Run(10 * time.Second)
+				epochs = c.DemandHigherEpochs(East, epochs)
+				next := generation.Epochs(highestGenerationInUse(c) + 1)
+				Equal(c, "that the epoch is still in its generation", epochs["acme"] < next, true)
 			}
 			c.Thaw(West)
 			c.Converge()
-			epochs := c.DemandHigherEpochs(East, nil)
+			epochs = c.DemandHigherEpochs(East, nil)
 			c.Freeze(West)
 			c.Must(East, ConfirmWitnessStoppedToo(West))
 			c.Eventually("the shards wait", func() bool { return c.WaitsFor(East, pb.WaitShardUnconfirmed) })
