@@ -594,6 +594,7 @@ what that cost, which test shows it and who found it.
 - [910. A second directory drew the other region's mirror away](bugs/910-a-stranger-drew-the-mirror-away.md)
 - [911. Real disks gave way to empty ones that had never served](bugs/911-real-disks-gave-way-to-empty-ones.md)
 - [920. A stale verdict voided a vouch](bugs/920-a-stale-verdict-voided-a-vouch.md)
+- [921. An old answer of the witness undid a word](bugs/921-an-old-answer-of-the-witness-undid-a-word.md)
 - [930. An empty guard over gRPC passes for none](bugs/930-an-empty-guard-over-grpc-passes-for-none.md)
 - [940. A restore took another cluster's tenant for its own](bugs/940-a-restore-took-another-clusters-tenant-for-its-own.md)
 - [941. A backup across a takeover left tenants out silently](bugs/941-a-backup-across-a-takeover-left-tenants-out-silently.md)
