@@ -604,6 +604,9 @@ what that cost, which test shows it and who found it.
 - [953. A reused name kept its deletions running](bugs/953-a-reused-name-kept-deletions-running.md)
 - [954. A deletion that was repeated across the upgrade destroyed the next tenant](bugs/954-a-deletion-repeated-across-the-upgrade.md)
 - [955. A tenant that a survivor creates again inherits from the deleted one](bugs/955-a-tenant-created-again-inherits.md)
+- [956. A restore took `stranded` for proof of a tenant](bugs/956-a-restore-took-stranded-for-proof.md)
+- [957. A backup without a shard passed for whole](bugs/957-a-backup-without-a-shard-passed-for-whole.md)
+- [958. A restore revives a tenant that its plan missed](bugs/958-a-restore-revives-a-tenant-that-its-plan-missed.md)
 - [970. A deletion beside a lost write stopped its shard](bugs/970-a-deletion-beside-a-lost-write-stopped-its-shard.md)
 - [971. A neighbour's lost record held up a purge](bugs/971-a-neighbours-lost-record-held-up-a-purge.md)
 - [972. A lost stranded write outlived its tenant](bugs/972-a-lost-write-outlived-its-tenant.md)

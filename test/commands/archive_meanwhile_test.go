@@ -15,6 +15,7 @@ import (
 	"tidewell.dev/homeport/internal/operate/archive"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 func toolsFor(c *harness.Cluster) archive.Cluster {
@@ -122,7 +123,7 @@ func TestAnExportTellsWhatATakeoverUndidAndMixesNoTwoTenantsOfOneName(t *testing
 func TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade(t *testing.T) {
 	t.Parallel()
 	var backup *archive.Backup
-	for name, skipped := range []int{0, 1} {
+	for name, skipped := range []int{0, 1, 1} {
 		t.Run(fmt.Sprint("cluster ", name), func(t *testing.T) {
 			c := harness.Start(t, local.Options{Shards: 1})
 			tools := toolsFor(c)
@@ -134,9 +135,21 @@ func TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade(t *testing.T)
 			create()
 			homeport(t, c, "tenant", "delete", "shop", "--yes")
 			create()
+			if name == 0 { // Its log is then longer than the others'.
+				for i := range 20 {
+					homeport(t, c, "put", "shop", "k", fmt.Sprint(i))
+				}
+			}
 			own, err := archive.Check(bytes.NewReader(homeport(t, c, "backup", "-")))
 			c.Must(err)
 			backup = cmp.Or(backup, own)
+			if name == 2 { // A survivor calls any token of the other region's that it lacks stranded.
+				homeport(t, c, "put", "shop", "k", "1", "--both")
+				c.Must(c.Kill("east"))
+				harness.Eventually(t, "the takeover", func() error {
+					return c.Do("west-0", "PUT", "/v1/tenants/shop/records/k", "2").OK()
+				})
+			}
 			if names, err := tools.DeletedSince(t.Context(), backup); err != nil || len(names) != skipped {
 				t.Errorf("a restore of the first cluster's backup would skip %q: %v", names, err)
 			}
@@ -155,5 +168,19 @@ func TestAnExportDoesWithoutAShardThatHasNoLeaderInOneRegion(t *testing.T) {
 	c.Must(c.Kill("west-1"))
 	if totals, err := tools.Export(t.Context(), io.Discard, nil); err != nil || totals.Records != 1 || warnings != 1 {
 		t.Errorf("it saved %+v, with %d warnings: %v", totals, warnings, err)
+	}
+}
+
+func TestARestoreLeavesATenantDeletedThatItsPlanDidNotSee(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, 958, "the deleted tenant is back")
+	c := harness.Start(t, local.Options{Shards: 1})
+	homeport(t, c, "tenant", "create", "shop", "--home", "east")
+	backup, err := archive.Check(bytes.NewReader(homeport(t, c, "backup", "-")))
+	c.Must(err)
+	homeport(t, c, "tenant", "delete", "shop", "--yes")
+	plannedInACut := archive.Present{}
+	if _, err := toolsFor(c).Restore(t.Context(), backup, map[string]string{"shop": "shop"}, plannedInACut); err == nil {
+		t.Error("the deleted tenant is back")
 	}
 }

@@ -50,18 +50,16 @@ func (c Cluster) mayFollow(ctx context.Context, deleted *pb.Tenant, b *Backup) (
 	return c.lacksWrite(ctx, saved)
 }
 
-// lacksWrite reports whether the tenant that has a name now never had the write that was saved. Creations come from
+// lacksWrite reports whether the tenant that has a name now does not have the write that was saved. Creations come from
 // names and idempotency keys, so two clusters may give different tenants the same one.
 func (c Cluster) lacksWrite(ctx context.Context, saved *line) (bool, error) {
 	if saved.Token == "" {
 		return false, nil
 	}
 	_, err := c.atOwner(ctx, saved.Tenant, saved.Token)
-	switch {
-	case errors.Is(err, client.ErrLost), errors.Is(err, client.ErrTenantNotFound):
+	// A survivor calls another cluster's token stranded too.
+	if errors.Is(err, client.ErrLost) || errors.Is(err, client.ErrTenantNotFound) || errors.Is(err, client.ErrStranded) {
 		return true, nil
-	case errors.Is(err, client.ErrStranded):
-		return false, nil
 	}
 	return false, err
 }

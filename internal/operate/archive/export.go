@@ -60,7 +60,14 @@ func (c Cluster) export(ctx context.Context, out *output, names []string) (Total
 		return Totals{}, err
 	}
 	e := &exporter{Cluster: c, out: out, named: len(names) > 0, failures: unlisted}
-	turns, held, isBackup := make(chan *turn, tenantsAtOnce), newWindow(readAheadBytes), out.isBackup()
+	return e.takeAll(ctx, sources)
+}
+
+func (e *exporter) takeAll(ctx context.Context, sources map[string]source) (Totals, error) {
+	turns, held, isBackup := make(chan *turn, tenantsAtOnce), newWindow(readAheadBytes), e.out.isBackup()
+	if isBackup && len(e.failures) > 0 { // The file could not say what it lacks.
+		return Totals{}, fmt.Errorf("no region can list these:\n%w", errors.Join(e.failures...))
+	}
 	working, ctx := errgroup.WithContext(ctx)
 	working.Go(func() error {
 		defer close(turns)
@@ -84,7 +91,7 @@ func (c Cluster) export(ctx context.Context, out *output, names []string) (Total
 		}
 		return nil
 	})
-	err = working.Wait()
+	err := working.Wait()
 	if err == nil && len(e.failures) > 0 && e.totals.Tenants > 0 {
 		return e.totals, fmt.Errorf("%w:\n%w", ErrLeftOut, errors.Join(e.failures...))
 	}

@@ -76,3 +76,18 @@ func TestTheSlicesOfALargeTenantCoverEveryKeyOnce(t *testing.T) {
 		t.Errorf("a record out of order passed: %v", err)
 	}
 }
+
+func TestABackupThatCannotListItsTenantsIsNotSealed(t *testing.T) {
+	var file bytes.Buffer
+	failure := sealed(&file, time.Now(), func(out *output) error {
+		e := &exporter{out: out, totals: Totals{Tenants: 1}, failures: []error{errors.New("shard 3 has no leader")}}
+		if err := out.write(part{lines: linesOf("acme", 1, awkward)}.compressed()); err != nil {
+			t.Fatal(err)
+		}
+		_, err := e.takeAll(t.Context(), nil)
+		return err
+	})
+	if _, err := Check(bytes.NewReader(file.Bytes())); err == nil || failure == nil {
+		t.Errorf("the backup returned %v, and its check %v", failure, err)
+	}
+}
