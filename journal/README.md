@@ -207,6 +207,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Six seeds with copies](findings/six-seeds-with-copies.md): what the checker did not know about giving a region up
 - [Ten thousand seeds](findings/ten-thousand-seeds.md)
 - [Earlier audits](findings/earlier-audits.md): the audit on 17 machines, and old sweeps and torture runs
+- [What the fixes of 0.3.0 cost](findings/what-the-fixes-cost.md)
 
 ## Details
 

@@ -8,7 +8,7 @@
 
 **Rejected.** Putting the identity into the hash of the key: the stored lists of 0.2.0 lack it, and a forced creation joins two identities later.
 
-The history checker had demanded the bug: it takes a name for one tenant, and its clients retry into whichever has the name. It now lets such an item stay open, but only behind a creation that was never made again.
+The history checker had demanded the bug: it takes a name for one tenant, and its clients retry into whichever has the name. It now lets such an item stay open, but only behind a creation that was never made again. So does the audit.
 
 **Cost.** A write whose key an item shares also reads the name's stranded creations.
 

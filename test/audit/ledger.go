@@ -57,6 +57,16 @@ func (t *tenant) discardAsked(id string) bool {
 	return slices.ContainsFunc(t.ledger, func(item answer) bool { return item.IdempotencyKey == id && len(t.decisions(item, "discard")) > 0 })
 }
 
+// isOfUndoneTenant says that a write was stranded with its tenant's creation, which was never made again. The name is
+// then another tenant's, whose writes are no retries of it.
+func (j *judge) isOfUndoneTenant(write answer) bool {
+	return slices.ContainsFunc(j.final("east", "ledger"), func(item answer) bool {
+		unmade := item.State == "open" || item.State == "discarded"
+		return item.Kind == "creation" && unmade && item.Tenant == write.Tenant && item.Epoch <= write.Epoch &&
+			(write.Conflict == "tenant" || write.Conflict == "earlier")
+	})
+}
+
 func (j *judge) checkResolution(t *tenant, item answer, v *version) {
 	var again *version
 	for _, later := range t.applied[v.id] {
@@ -66,7 +76,7 @@ func (j *judge) checkResolution(t *tenant, item answer, v *version) {
 	}
 	replays, discards := t.decisions(item, "replay"), t.decisions(item, "discard")
 	fair := map[string]bool{
-		"open":       again == nil,
+		"open":       again == nil || j.isOfUndoneTenant(item),
 		"replayed":   again != nil && len(replays) > 0,
 		"discarded":  t.discardAsked(v.id),
 		"superseded": again != nil && len(t.attempts[v.id]) > 1 || len(t.applied[v.id]) > 2,

@@ -90,7 +90,7 @@ type answer struct {
 	Tenant, Home, Owner, Deposed      string
 	ID, Name, Key, Kind, From, Digest string
 	Value                             doc
-	Action                            string
+	Action, Conflict                  string
 	Offset, Cut                       int
 	Stranded, Provisional             bool
 	Items                             []answer
