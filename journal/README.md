@@ -612,6 +612,7 @@ what that cost, which test shows it and who found it.
 - [971. A neighbour's lost record held up a purge](bugs/971-a-neighbours-lost-record-held-up-a-purge.md)
 - [972. A lost stranded write outlived its tenant](bugs/972-a-lost-write-outlived-its-tenant.md)
 - [973. A lost stranded write holds up its shard's purges](bugs/973-a-lost-stranded-write-holds-up-purges.md)
+- [974. A ledger in a fresh cut passed for current](bugs/974-a-ledger-in-a-fresh-cut-passed-for-current.md)
 
 ## Old words and new
 

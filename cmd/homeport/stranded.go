@@ -126,10 +126,9 @@ func (s *session) ledgerCaveat(filter *reconcile.Filter) string {
 
 // warnOfCut says so if the region that lists the ledger may not know what the other has written since.
 func (s *session) warnOfCut() {
-	if status, err := s.client.Status(s.ctx, &pb.StatusRequest{}); err == nil && !status.GetLink().GetUp() &&
-		status.Deposed != status.Region.Other() {
-		s.note("The link is down, so for %s's tenants the current records, the states and the conflicts may be old.",
-			status.Region.Other().Name())
+	if !reconcile.AwaitCurrent(s.ctx, s.client.Status) {
+		s.note("The region that answers is not known to have caught up, " +
+			"so for the other's tenants the current records, the states and the conflicts may be old.")
 	}
 }
 
