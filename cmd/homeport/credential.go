@@ -107,7 +107,8 @@ func credentialsByName(lists []answer[[]*pb.Credential]) map[string][]answer[*pb
 }
 
 func sameRights(a, b *pb.Credential) bool {
-	return a.Role == b.Role && a.Tenant == b.Tenant && a.TenantCreation == b.TenantCreation
+	return a.Role == b.Role && a.Tenant == b.Tenant && a.TenantCreation == b.TenantCreation &&
+		a.TenantFirstEpoch == b.TenantFirstEpoch
 }
 
 func issue(s *session, c *client.Client, credential *pb.Credential) error {

@@ -4558,10 +4558,11 @@ type Credential struct {
 	CreatedUnixMs int64  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	// As in the Tenant that had the name when the secret was made. The node sets them. If a takeover undoes
 	// that tenant, the secret is no good for another that is created under its name.
-	TenantFirstHome Region `protobuf:"varint,120,opt,name=tenant_first_home,json=tenantFirstHome,proto3,enum=homeport.v1.Region" json:"tenant_first_home,omitempty"`
-	TenantCreation  uint64 `protobuf:"fixed64,18,opt,name=tenant_creation,json=tenantCreation,proto3" json:"tenant_creation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	TenantFirstHome  Region `protobuf:"varint,120,opt,name=tenant_first_home,json=tenantFirstHome,proto3,enum=homeport.v1.Region" json:"tenant_first_home,omitempty"`
+	TenantCreation   uint64 `protobuf:"fixed64,18,opt,name=tenant_creation,json=tenantCreation,proto3" json:"tenant_creation,omitempty"`
+	TenantFirstEpoch uint64 `protobuf:"varint,19,opt,name=tenant_first_epoch,json=tenantFirstEpoch,proto3" json:"tenant_first_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Credential) Reset() {
@@ -4646,6 +4647,13 @@ func (x *Credential) GetTenantFirstHome() Region {
 func (x *Credential) GetTenantCreation() uint64 {
 	if x != nil {
 		return x.TenantCreation
+	}
+	return 0
+}
+
+func (x *Credential) GetTenantFirstEpoch() uint64 {
+	if x != nil {
+		return x.TenantFirstEpoch
 	}
 	return 0
 }
@@ -5413,7 +5421,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x11ChangeNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\tR\x06change\x12\x12\n" +
-	"\x04peer\x18\x03 \x01(\tR\x04peer\"\x99\x02\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xc7\x02\n" +
 	"\n" +
 	"Credential\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -5424,7 +5432,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\x12?\n" +
 	"\x11tenant_first_home\x18x \x01(\x0e2\x13.homeport.v1.RegionR\x0ftenantFirstHome\x12'\n" +
-	"\x0ftenant_creation\x18\x12 \x01(\x06R\x0etenantCreation\"\x0f\n" +
+	"\x0ftenant_creation\x18\x12 \x01(\x06R\x0etenantCreation\x12,\n" +
+	"\x12tenant_first_epoch\x18\x13 \x01(\x04R\x10tenantFirstEpoch\"\x0f\n" +
 	"\rWhoAmIRequest\"O\n" +
 	"\x14PutCredentialRequest\x127\n" +
 	"\n" +

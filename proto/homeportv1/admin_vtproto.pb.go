@@ -1368,6 +1368,7 @@ func (m *Credential) CloneVT() *Credential {
 	r.CreatedUnixMs = m.CreatedUnixMs
 	r.TenantFirstHome = m.TenantFirstHome
 	r.TenantCreation = m.TenantCreation
+	r.TenantFirstEpoch = m.TenantFirstEpoch
 	if rhs := m.SecretHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -5522,6 +5523,13 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.TenantFirstEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantFirstEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.TenantCreation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TenantCreation))
@@ -7534,6 +7542,9 @@ func (m *Credential) SizeVT() (n int) {
 	}
 	if m.TenantCreation != 0 {
 		n += 10
+	}
+	if m.TenantFirstEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TenantFirstEpoch))
 	}
 	if m.TenantFirstHome != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TenantFirstHome))
@@ -17567,6 +17578,25 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TenantCreation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantFirstEpoch", wireType)
+			}
+			m.TenantFirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantFirstEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TenantFirstHome", wireType)
@@ -28599,6 +28629,25 @@ func (m *Credential) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TenantCreation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantFirstEpoch", wireType)
+			}
+			m.TenantFirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantFirstEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TenantFirstHome", wireType)

@@ -405,7 +405,7 @@ type Tenant struct {
 	FirstHome Region `protobuf:"varint,120,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
 	// Tells the tenant from another of its name that a takeover has undone. Zero if it is older than this field.
 	Creation uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
-	// The epoch that its client created it with. Only a GetTenant with latest fills it.
+	// The epoch that its client created it with.
 	FirstEpoch uint64 `protobuf:"varint,950,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	// That of write seq. Only a read with latest fills it.
 	Token string `protobuf:"bytes,940,opt,name=token,proto3" json:"token,omitempty"`

@@ -1560,6 +1560,7 @@ type TenantScope struct {
 	// As in the Credential.
 	FirstHome     Region `protobuf:"varint,1,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
 	Creation      uint64 `protobuf:"fixed64,2,opt,name=creation,proto3" json:"creation,omitempty"`
+	FirstEpoch    uint64 `protobuf:"varint,3,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1604,6 +1605,13 @@ func (x *TenantScope) GetFirstHome() Region {
 func (x *TenantScope) GetCreation() uint64 {
 	if x != nil {
 		return x.Creation
+	}
+	return 0
+}
+
+func (x *TenantScope) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
 	}
 	return 0
 }
@@ -1726,11 +1734,13 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"list_audit\x185 \x01(\v2\x1e.homeport.v1.ListAuditResponseH\x00R\tlistAudit\x121\n" +
 	"\x06caller\x186 \x01(\v2\x17.homeport.v1.CredentialH\x00R\x06callerB\x06\n" +
-	"\x04body\"]\n" +
+	"\x04body\"~\n" +
 	"\vTenantScope\x122\n" +
 	"\n" +
 	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
-	"\bcreation\x18\x02 \x01(\x06R\bcreation2\x96\a\n" +
+	"\bcreation\x18\x02 \x01(\x06R\bcreation\x12\x1f\n" +
+	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
+	"firstEpoch2\x96\a\n" +
 	"\bHomeport\x12S\n" +
 	"\fCreateTenant\x12 .homeport.v1.CreateTenantRequest\x1a!.homeport.v1.CreateTenantResponse\x12?\n" +
 	"\tGetTenant\x12\x1d.homeport.v1.GetTenantRequest\x1a\x13.homeport.v1.Tenant\x12H\n" +

@@ -43,7 +43,7 @@ var deletionMutants = []mutant{
 		"shard/deletion_requests.go", "case first != nil:", "case false:",
 		catcher{deletionStories, "TestRepeatsOfSeveralDeletionsEachFindTheirOwnTenant"}),
 	oneEdit("take the repeat of a stranded deletion for the survivor's own tenant",
-		"shard/deletion_requests.go", "return r.view.ForkOpen() && ", "return false && ",
+		"shard/deletion_requests.go", "return state.ShardState.ForkOpen() && ", "return false && ",
 		catcher{deletionStories, "TestARepeatOfAStrandedDeletionSparesTheSurvivorsOwnTenant"}),
 	oneEdit("give an operation's id out again after old disks",
 		"region/failover/operations.go", "uint32(l.m.Self().BootID+l.raftTerm)", "0",

@@ -111,6 +111,7 @@ func (c *Cluster) TokenOf(region pb.Region, holder, tenant string) func(*pb.Requ
 	for _, made := range c.Must(region, &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}}).GetListCredentials().Items {
 		if made.Name == holder {
 			scope.FirstHome, scope.Creation = made.TenantFirstHome, made.TenantCreation
+			scope.FirstEpoch = made.TenantFirstEpoch
 		}
 	}
 	return func(request *pb.Request) *pb.Request {

@@ -256,7 +256,7 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 	ap.handovers.prepareFor(c, command)
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
-		if e := outOfScope(command.Scope, body.Commit.Tenant, c.current(body.Commit.Tenant)); e != nil {
+		if e := c.outOfScope(body.Commit.Tenant); e != nil {
 			return refused(e)
 		}
 		return ap.committer.commitOrCondense(c, command)

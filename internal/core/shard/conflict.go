@@ -41,6 +41,7 @@ func (v verdict) superseding(item []byte, actor string) *shardpb.Resolution {
 
 // present is what a verdict needs beyond the store. The loop has it in memory, and a reader does not.
 type present interface {
+	wholeState() *shardpb.State
 	// findIdempotencyRecord returns the idempotency record of a tenant's idempotency key, or nil.
 	findIdempotencyRecord(tenant, key string) *keyspace.IdempotencyRecord
 	// idempotencyRecordUnder is the same, given the hash of the two.

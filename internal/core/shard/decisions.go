@@ -109,6 +109,9 @@ func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 func (rs *resolver) restoreHomes(c *change, stranded *shardpb.Entry) {
 	e := &shardpb.Entry{Kind: stranded.Kind, Restored: true, Settings: stranded.Settings}
 	for _, h := range homesSetBy(stranded) {
+		if c.ForCondemned(h.Tenant, decisionIn(stranded, h.Tenant)) {
+			continue
+		}
 		// Even where the home is right, the decision must be in force, to outrank an older one that returns.
 		if t := c.current(h.Tenant); c.mayRestore(h.Tenant, stranded, (*shardpb.WatchPeriod).GetMoves) &&
 			!isSince(c.DecisionOn(&shardpb.Setting{Tenant: h.Tenant, Kind: stranded.Kind}), stranded, h.Tenant) {
@@ -125,6 +128,9 @@ func (rs *resolver) restoreHomes(c *change, stranded *shardpb.Entry) {
 func (rs *resolver) restoreQuota(c *change, stranded *shardpb.Entry) {
 	tenant, now := stranded.Tenant, c.DecisionOn(&shardpb.Setting{Tenant: stranded.Tenant, Kind: stranded.Kind})
 	d := decisionIn(stranded, tenant)
+	if c.ForCondemned(tenant, d) {
+		return
+	}
 	keys, beneath := c.missingKeys(tenant, d, c.findIdempotencyRecord), beneathRetries(now, d)
 	replaced := isSince(beneath, stranded, tenant) || onlyRetries(d, now)
 	changes := (*shardpb.WatchPeriod).GetQuotas

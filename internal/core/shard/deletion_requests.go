@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"cmp"
 	"encoding/binary"
-	"math"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
@@ -23,12 +21,6 @@ func DeletionOf(r *pb.DeleteTenantRequest) uint64 {
 	return nameRequest(r.Tenant, r.IdempotencyKey)
 }
 
-// hasCondemnation reports whether one is stored that reaches as far.
-func (s *source) hasCondemnation(name string, d keyspace.Condemnation) bool {
-	stored := s.Get(s.Condemned(name, d))
-	return stored != nil && d.WithValue(stored).Reaches(cmp.Or(d.FirstEpoch, math.MaxUint64))
-}
-
 // tenantToDelete says which tenant a request is for, given the answer about the one that has the name. Of a tenant
 // that the request has condemned already, it gives only the identity.
 func (r *reading) tenantToDelete(name string, request uint64, present *pb.Response) *pb.Response {
@@ -42,7 +34,7 @@ func (r *reading) tenantToDelete(name string, request uint64, present *pb.Respon
 	switch {
 	case first != nil:
 		return &pb.Response{Body: &pb.Response_Tenant{Tenant: first}}
-	case present.GetTenant() != nil && r.mayHaveUnseenNamesake(name):
+	case present.GetTenant() != nil && r.mayHaveUnseenNamesake(name, r.wholeState()):
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s was taken over before it had %q, and may have taken this request "+
 			"for another tenant of the name; try again once it is back", r.view.Region.Other().Name(), name).Response()
 	default:
@@ -52,11 +44,18 @@ func (r *reading) tenantToDelete(name string, request uint64, present *pb.Respon
 
 // mayHaveUnseenNamesake is for the one way round that rule. Between a takeover and the rejoin, each region can give
 // the name to a tenant that the other has never seen, and take requests that the other has never seen.
-func (r *reading) mayHaveUnseenNamesake(name string) bool {
+func (s *source) mayHaveUnseenNamesake(name string, state *shardpb.State) bool {
+	createdAt, _ := binary.Uvarint(s.Get(s.Named(schema.CreatedHere, name)))
+	return state.ShardState.ForkOpen() && createdAt > state.DeliveredBeforeTakeover
+}
+
+func (c *change) wholeState() *shardpb.State { return c.state }
+
+func (r *reading) wholeState() *shardpb.State {
 	state := &shardpb.State{}
 	r.Load(r.StateKey(), state)
-	createdAt, _ := binary.Uvarint(r.Get(r.Named(schema.CreatedHere, name)))
-	return r.view.ForkOpen() && createdAt > state.DeliveredBeforeTakeover
+	state.ShardState = r.view.ShardState
+	return state
 }
 
 func (c *change) noteCreatedHere(name string, offset uint64) {

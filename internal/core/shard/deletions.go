@@ -30,7 +30,7 @@ import (
 
 // isCondemned takes the epoch that the tenant began at. With zero, it asks whether any of that identity is.
 func (s *source) isCondemned(name string, tenant keyspace.Identity, firstEpoch uint64) bool {
-	return s.hasCondemnation(name, keyspace.Condemnation{Tenant: tenant, FirstEpoch: max(firstEpoch, 1)})
+	return s.HasCondemnation(name, keyspace.Condemnation{Tenant: tenant, FirstEpoch: max(firstEpoch, 1)})
 }
 
 // createsCondemned is for a creation in the ledger.
@@ -99,7 +99,7 @@ func (c *change) awaitedBy(order *pb.DeletionStep) uint64 {
 }
 
 func (rs *resolver) condemn(c *change, name string, d keyspace.Condemnation) {
-	if !c.hasCondemnation(name, d) {
+	if !c.HasCondemnation(name, d) {
 		removal := d.Removal()
 		removal.Condemned = []*shardpb.Identity{{FirstHome: d.Tenant.FirstHome, Creation: d.Tenant.Creation}}
 		rs.outbox.append(c, keyspace.Erasure(name, removal))
@@ -135,7 +135,7 @@ func errBeingDeleted(name string) *pb.Error {
 // the commit is routed again.
 func (c *change) judgeWithheld(name string) Result {
 	t := c.current(name)
-	if e := cmp.Or(outOfScope(c.scope, name, t), Unwritable(c.shardState)); e != nil {
+	if e := cmp.Or(c.outOfScope(name), Unwritable(c.shardState)); e != nil {
 		return refused(e)
 	}
 	if t.Deleted || !t.Exists() && c.authority(name).Owner == c.here {

@@ -29,7 +29,7 @@ func (erasureKind) enact(c *change, l *ledgerWriter, _ pb.Region, _ uint64, e *s
 		tenant := keyspace.Identity{FirstHome: condemned.FirstHome, Creation: condemned.Creation}
 		d := keyspace.CondemnationBy(e.Removal, tenant)
 		c.noteCondemned(e.Tenant, keyspace.Condemnation{Tenant: tenant, FirstEpoch: d.FirstEpoch})
-		if !c.hasCondemnation(e.Tenant, d) {
+		if !c.HasCondemnation(e.Tenant, d) {
 			c.set(c.Condemned(e.Tenant, d), d.Value())
 		}
 	}
@@ -50,7 +50,7 @@ func (erasureKind) recover(a *salvage.Audit, _ ownership.Position, e *shardpb.En
 }
 
 func (c *change) noteCondemned(name string, d keyspace.Condemnation) {
-	if c.hasCondemnation(name, d) {
+	if c.HasCondemnation(name, d) {
 		return
 	}
 	tenant := d.Tenant

@@ -109,7 +109,7 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 	lacksItems := r.lacksItems(q.Tenant)
 	complete := r.view.leading && r.view.LedgerComplete() && !lacksItems
 	list, room, work := &pb.ListStrandedResponse{Complete: complete}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
-	foreign := r.foreignItems(scope, q.Tenant, r.storedRow(q.Tenant))
+	foreign := r.foreignItems(scope, q.Tenant, r)
 	doomed := r.doomedItems()
 	r.Scan(start, end, func(key, value []byte) bool {
 		if room.full() || !work.take(len(value)) {

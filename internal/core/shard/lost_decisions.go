@@ -89,6 +89,9 @@ func (c *change) nameSettings(e *shardpb.Entry) {
 			this.QuotaRequest = e.QuotaRequest
 			s.Decision, this.Serial, this.EpochBumps = this, s.Was.GetSerial()+1, max(a.Outbox.EpochBumps, a.Inbox.EpochBumps, s.Was.GetEpochBumps())
 			this.FirstHome, this.Creation, this.MaxBytes, this.Home = t.FirstHome, t.Creation, e.MaxBytes, cmp.Or(homes[tenant], t.Home)
+			if !c.beforeThirdRelease {
+				this.FirstEpoch = t.OriginalEpoch()
+			}
 			if e.Kind == shardpb.Kind_KIND_QUOTA {
 				c.noteHistory(tenant, this, s.Was)
 			}
@@ -114,7 +117,7 @@ func isForTenant(decision *shardpb.Item, t *keyspace.Row) bool {
 // isStillToMake reports whether a replica's decision is not in force, and nothing has replaced it.
 func (s *source) isStillToMake(decision *shardpb.Item, t *keyspace.Row, group *ownership.ShardState) bool {
 	if w := decision.Write; w.Kind == shardpb.Kind_KIND_ERASURE {
-		return !s.hasCondemnation(w.Tenant, condemnationIn(decision))
+		return !s.HasCondemnation(w.Tenant, condemnationIn(decision))
 	}
 	if w := decision.Write; w.Kind == shardpb.Kind_KIND_RESOLUTION {
 		item := &shardpb.Item{}
@@ -172,6 +175,7 @@ func (r *reading) lostDecisions(items []*shardpb.Item) (due, keyed, deferred []*
 		switch {
 		case isSetting &&
 			salvage.AccountsFor(r.view.Log(decisionOf(item).Origin), decisionOf(item).Incarnation, decisionOf(item).Offset):
+		case isSetting && r.ForCondemned(w.Tenant, decisionOf(item)):
 		case isSetting && !isForTenant(item, t):
 			if r.outranksDeferred(item) {
 				deferred = append(deferred, item)
@@ -245,7 +249,7 @@ func (rs *resolver) decideAgain(c *change, decision *shardpb.Item) {
 func (w *handoverWriter) setAgain(c *change, setting *shardpb.Item) {
 	lost := setting.Write
 	t := c.current(lost.Tenant)
-	if t.Owner != c.here || !isForTenant(setting, t) {
+	if t.Owner != c.here || !isForTenant(setting, t) || c.ForCondemned(lost.Tenant, decisionOf(setting)) {
 		return
 	}
 	w.outbox.keepKeys(c, lost.Tenant, c.missingKeys(lost.Tenant, decisionOf(setting), c.findIdempotencyRecord)...)

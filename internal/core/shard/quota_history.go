@@ -132,7 +132,7 @@ func onlyKeepsKey(e *shardpb.Entry) bool {
 // regions file the entry, so either may create the tenant.
 func (c *change) noteStrandedQuotaKey(e *shardpb.Entry) {
 	d := decisionIn(e, e.Tenant)
-	if d.GetQuotaRequest() == 0 {
+	if d.GetQuotaRequest() == 0 || d.Condemned {
 		return
 	}
 	// A key may have expired and been used again, and the regions file the two uses in opposite orders.

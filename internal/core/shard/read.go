@@ -20,7 +20,7 @@ func (r *reading) serveInScope(request *pb.Request) *pb.Response {
 	response := r.serve(request)
 	if name := request.Tenant(); request.Scope != nil && name != "" {
 		_, tenant := r.shard.tenants.Load().fetch(&r.Source, name)
-		if e := outOfScope(request.Scope, name, tenant); e != nil {
+		if e := r.judgeScope(request.Scope, name, tenant, r); e != nil {
 			return e.Response()
 		}
 	}
@@ -175,7 +175,8 @@ func (r *reading) stranded(format string, args ...any) *pb.Error {
 func (s *Shard) LostToken(request *pb.Request) *pb.Error {
 	name, refusal := request.Tenant(), lostToken()
 	read := s.look(func(r *reading) {
-		if _, reached := s.tenants.Load().fetch(&r.Source, name); outOfScope(request.Scope, name, reached) == nil {
+		_, reached := s.tenants.Load().fetch(&r.Source, name)
+		if r.judgeScope(request.Scope, name, reached, r) == nil {
 			r.replaceToken(refusal, name, reached)
 		}
 	})
@@ -317,7 +318,6 @@ func (r *reading) presentTenant(q *pb.GetTenantRequest) *pb.Response {
 	t := r.shard.describeTenant(q.Tenant, reached)
 	t.History = r.history(q.Tenant)
 	if q.Latest {
-		t.FirstEpoch = reached.OriginalEpoch()
 		t.Token = r.token(q.Tenant, reached)
 	}
 	return &pb.Response{Body: &pb.Response_Tenant{Tenant: t}}

@@ -31,11 +31,11 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 	if c.authority(tenant).Owner != c.here {
 		return Result{Elsewhere: true}
 	}
-	if e := outOfScope(scope, tenant, c.current(tenant)); e != nil {
+	if e := c.outOfScope(tenant); e != nil {
 		return refused(e)
 	}
 	item := &shardpb.Item{}
-	if c.MetHidden = false; !c.Load(c.Item(name), item) || c.foreignItems(scope, tenant, c.current(tenant))(item) {
+	if c.MetHidden = false; !c.Load(c.Item(name), item) || c.foreignItems(scope, tenant, c)(item) {
 		if !c.shardState.LedgerComplete() { // The deposed region lists its stranded writes before it has sent them here.
 			return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the ledger has no write with that id yet, but %s has not finished rejoining; try again", c.here.Other().Name()))
 		}

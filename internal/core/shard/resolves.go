@@ -66,7 +66,7 @@ func (s *source) unresolvable(tenant string, ids []string, scope *pb.TenantScope
 	if len(ids) == 0 {
 		return "", false
 	}
-	foreign := s.foreignItems(scope, tenant, now.storedRow(tenant))
+	foreign := s.foreignItems(scope, tenant, now)
 	seen := map[string]bool{}
 	for ids = slices.Clone(ids); len(ids) > 0; ids = ids[1:] {
 		id := ids[0]

@@ -32,23 +32,57 @@ func outOfScope(scope *pb.TenantScope, name string, tenant *keyspace.Row) *pb.Er
 	if scope == nil || !tenant.Exists() || tenant.Identity() == keyspace.MadeFor(scope, tenant) {
 		return nil
 	}
+	return errEarlierTenant(name)
+}
+
+func errEarlierTenant(name string) *pb.Error {
 	return pb.Errorf(pb.Code_CODE_FORBIDDEN,
 		"this token was made for an earlier tenant named %q, which was deleted or undone; ask an admin for a new one", name)
 }
 
-// OutOfScope is the same for a tenant that Owner has just found in the cache.
-func (s *Shard) OutOfScope(scope *pb.TenantScope, name string) *pb.Error {
+// createdAgain reports whether a tenant's creation has been repeated since a token was made for it.
+func createdAgain(scope *pb.TenantScope, tenant *keyspace.Row) bool {
+	return scope.GetFirstEpoch() != 0 && tenant.Exists() && scope.FirstEpoch != tenant.OriginalEpoch()
+}
+
+// judgeScope is outOfScope, and also asks whether such a repeat was a retry. It was none if the token's tenant had been
+// deleted, which a survivor cannot know until it has all the stranded entries.
+func (s *source) judgeScope(scope *pb.TenantScope, name string, tenant *keyspace.Row, now present) *pb.Error {
+	refusal := outOfScope(scope, name, tenant)
+	switch {
+	case refusal != nil || !createdAgain(scope, tenant):
+		return refusal
+	case s.isCondemned(name, tenant.Identity(), scope.FirstEpoch):
+		return errEarlierTenant(name)
+	case s.mayHaveUnseenNamesake(name, now.wholeState()):
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this token is from before %q was created again, and the other "+
+			"region may have deleted its tenant; try again once that has rejoined, or ask an admin for a new one", name)
+	default:
+		return nil
+	}
+}
+
+// outOfScope judges the scope of the command that is being applied.
+func (c *change) outOfScope(name string) *pb.Error {
+	return c.judgeScope(c.scope, name, c.current(name), c)
+}
+
+// OutOfScope judges a scope by the tenant that Owner has just found in the cache. If that cannot tell, it is unsure.
+func (s *Shard) OutOfScope(scope *pb.TenantScope, name string) (refusal *pb.Error, unsure bool) {
 	_, tenant := s.tenants.Load().cached(name)
-	return outOfScope(scope, name, cmp.Or(tenant, absent))
+	tenant = cmp.Or(tenant, absent)
+	return outOfScope(scope, name, tenant), createdAgain(scope, tenant)
 }
 
 // foreignItems returns a test for the items of a tenant's ledger that a token may not see: those of another tenant's
 // stranded creation, unless an operator has forced that. It does not ask the tenant's watch, which ends when the items
 // are closed.
-func (s *source) foreignItems(scope *pb.TenantScope, name string, tenant *keyspace.Row) func(*shardpb.Item) bool {
+func (s *source) foreignItems(scope *pb.TenantScope, name string, now present) func(*shardpb.Item) bool {
 	if scope == nil {
 		return func(*shardpb.Item) bool { return false }
 	}
+	tenant, state := now.storedRow(name), now.wholeState()
+	mayBeOfDeleted := s.mayHaveUnseenNamesake(name, state)
 	var foreign []*shardpb.Item
 	own := []keyspace.Identity{keyspace.MadeFor(scope, tenant)}
 	s.creationsOf(name, func(item *shardpb.Item) {
@@ -62,6 +96,8 @@ func (s *source) foreignItems(scope *pb.TenantScope, name string, tenant *keyspa
 	})
 	return func(item *shardpb.Item) bool {
 		switch {
+		case mayBeOfDeleted && item.StrandedBy == state.ShardState.Term && item.Write.Epoch < scope.FirstEpoch:
+			return true // Its tenant's erasure would be filed after it.
 		case ledger.IsCreation(item):
 			return !slices.Contains(own, keyspace.IdentityOf(item.Write))
 		case ledger.WrittenTo(item).Known(), ledger.IsRescued(item):

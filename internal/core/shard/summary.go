@@ -51,7 +51,7 @@ func (r *reading) hasForeignItems(scope *pb.TenantScope, tenant string) bool {
 	if scope == nil || r.WatchOf(tenant).Open == 0 {
 		return false
 	}
-	found, foreign := r.lacksCreation(tenant), r.foreignItems(scope, tenant, r.storedRow(tenant))
+	found, foreign := r.lacksCreation(tenant), r.foreignItems(scope, tenant, r)
 	start, end := r.LedgerOf(tenant)
 	r.Scan(start, end, func(_, value []byte) bool {
 		item := &shardpb.Item{}

@@ -11,7 +11,8 @@ import (
 
 func (s *Shard) describeTenant(name string, r *keyspace.Row) *pb.Tenant {
 	return &pb.Tenant{
-		Name: name, Home: r.Home, FirstHome: r.FirstHome, Creation: r.Creation, Owner: r.Owner, Epoch: r.Epoch, Seq: r.Seq, Shard: s.ID,
+		Name: name, Home: r.Home, FirstHome: r.FirstHome, Creation: r.Creation, FirstEpoch: r.OriginalEpoch(),
+		Owner: r.Owner, Epoch: r.Epoch, Seq: r.Seq, Shard: s.ID,
 		Records: uint64(r.Size.Records), Bytes: uint64(r.Size.Bytes), MaxBytes: r.Quota.OrDefault(s.DefaultMaxBytes).MaxBytes(),
 		OwnQuota: r.Quota != 0,
 	}

@@ -188,12 +188,22 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 			u.followed += whole.SizeVT()
 		}
 		e.Undo = kept
-		raw, e.Undo = codec.Encode(e), whole
-		u.outbox.From(offset)[0] = raw
-		u.c.noteLogged(offset, raw)
+		raw = u.rewrite(offset, e)
+		e.Undo = whole
+	}
+	marked := u.c.markCondemned(e)
+	if marked {
+		raw = u.rewrite(offset, e)
 	}
 	size, u.followed = len(raw)+u.followed, 0
 	return e, kept, size
+}
+
+func (u *unwinding) rewrite(offset uint64, e *shardpb.Entry) []byte {
+	raw := codec.Encode(e)
+	u.outbox.From(offset)[0] = raw
+	u.c.noteLogged(offset, raw)
+	return raw
 }
 
 // close stores the run that was being gone through. It has grown, and may now make several.

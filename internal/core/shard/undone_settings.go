@@ -20,6 +20,18 @@ import (
 // So the deposed region keeps each setting that it undoes, as one that awaits its tenant is kept (lost_decisions.go),
 // and makes it again itself.
 
+// markCondemned is for an entry of the outbox that is about to be undone. The survivor will file it before the erasure
+// that follows it, and must not give its settings to a later tenant. It reports whether it has changed the entry.
+func (c *change) markCondemned(e *shardpb.Entry) (marked bool) {
+	for _, s := range e.Settings {
+		if c.state.HasDeletions && c.ForCondemned(s.Tenant, s.Decision) {
+			s.Decision.Condemned = true
+			marked = true
+		}
+	}
+	return marked
+}
+
 // keepUndoneSettings is for an entry of the outbox that has just been undone.
 func (c *change) keepUndoneSettings(e *shardpb.Entry) {
 	tenants := slices.Sorted(slices.Values(c.settingsOf(e)))
@@ -34,7 +46,7 @@ func (c *change) keepUndoneSettings(e *shardpb.Entry) {
 
 // keepUndoneQuotaKey is needed because only a tenant's last setting is kept, and its history may not reach every key.
 func (c *change) keepUndoneQuotaKey(p ownership.Position, e *shardpb.Entry) {
-	if e.QuotaRequest != 0 {
+	if e.QuotaRequest != 0 && !decisionIn(e, e.Tenant).GetCondemned() {
 		t := c.current(e.Tenant)
 		d := &shardpb.Decision{
 			Incarnation: p.Incarnation, Offset: p.Offset, FirstHome: t.FirstHome, Creation: t.Creation,

@@ -41,7 +41,11 @@ func ScopeOf(credential *pb.Credential) *pb.TenantScope {
 	if credential.Role != Tenant {
 		return nil
 	}
-	return &pb.TenantScope{FirstHome: credential.TenantFirstHome, Creation: credential.TenantCreation}
+	return &pb.TenantScope{
+		FirstHome:  credential.TenantFirstHome,
+		Creation:   credential.TenantCreation,
+		FirstEpoch: credential.TenantFirstEpoch,
+	}
 }
 
 func forApplications(request *pb.Request) bool {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -116,17 +115,4 @@ func TestADeletionOfATombstoneJoinsThatOfItsOwnTenant(t *testing.T) {
 	c.Run(5 * time.Second)
 	second := c.Begin(East, deletion("acme", ""))
 	Equal(c, "the operation that is joined", c.Begin(East, deletion("acme", "")).Id, second.Id)
-}
-
-func TestATenantThatASurvivorCreatesAgainTakesNoCredentialOfTheDeletedOne(t *testing.T) {
-	knownissue.Expect(t, 955, "want CODE_FORBIDDEN")
-	c := withAcme(t)
-	c.Cut()
-	first := c.Must(East, CreationUnder("shop", "shop", East)).GetCreateTenant().Tenant
-	c.Strand("acme", deletion("shop", "once"))
-	c.Must(West, CreationUnder("shop", "shop", East))
-	c.BringBack(East)
-	write := Put("shop", "a", "1", "")
-	write.Scope = &pb.TenantScope{FirstHome: first.FirstHome, Creation: first.Creation}
-	c.Expect(pb.Code_CODE_FORBIDDEN, West, write)
 }

@@ -281,6 +281,7 @@ func (g *gatherer) putCredential(actor string, request *pb.Request, reply func(*
 			return
 		}
 		credential.TenantFirstHome, credential.TenantCreation = response.GetTenant().GetFirstHome(), response.GetTenant().GetCreation()
+		credential.TenantFirstEpoch = response.GetTenant().GetFirstEpoch()
 		if response.Unconfirmed || g.fence.unconfirmed() {
 			// The tenant that it shows may have been undone, and the name may be somebody else's by now. Even what looks like a
 			// rotation may then be that client's first request, since credentials are often named after their tenants.

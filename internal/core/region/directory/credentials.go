@@ -102,10 +102,12 @@ func (st *controller) putCredential(c *credential) (*clusterMap, error) {
 		Name: c.Name, Role: c.Role, Tenant: c.Tenant, SecretHash: c.SecretHash, CreatedUnixMs: st.m.Wall().UnixMilli(),
 	}
 	put.TenantFirstHome, put.TenantCreation = c.TenantFirstHome, c.TenantCreation
+	put.TenantFirstEpoch = c.TenantFirstEpoch
 	change := &clusterMap{Credentials: []*credential{put}}
 	valid := newestSecrets(list)[c.Name]
 	if c.Tenant != "" && valid.GetTenant() == c.Tenant &&
 		(valid.TenantCreation != c.TenantCreation ||
+			valid.TenantFirstEpoch != 0 && valid.TenantFirstEpoch != c.TenantFirstEpoch ||
 			valid.TenantFirstHome.Valid() && valid.TenantFirstHome != c.TenantFirstHome) {
 		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was made for an earlier tenant named %q, and this one may be somebody else's: "+
 			"if it is the same client's, make a credential of another name", c.Name, c.Tenant)

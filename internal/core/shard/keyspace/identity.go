@@ -1,7 +1,9 @@
 package keyspace
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -101,4 +103,17 @@ func (k Keys) CondemnedBy(name string, request uint64) []byte {
 func (k Keys) Condemned(name string, d Condemnation) []byte {
 	key := append(k.CondemnedBy(name, d.Request), byte(d.Tenant.FirstHome))
 	return binary.BigEndian.AppendUint64(key, d.Tenant.Creation)
+}
+
+// HasCondemnation reports whether one is stored that reaches as far.
+func (s *Source) HasCondemnation(name string, d Condemnation) bool {
+	stored := s.Get(s.Condemned(name, d))
+	return stored != nil && d.WithValue(stored).Reaches(cmp.Or(d.FirstEpoch, math.MaxUint64))
+}
+
+// ForCondemned reports whether a decision on a setting was for a tenant that is condemned. It is never made again: the
+// name's next tenant may have the same identity.
+func (s *Source) ForCondemned(name string, d *shardpb.Decision) bool {
+	of := Condemnation{Tenant: Identity{d.GetFirstHome(), d.GetCreation()}, FirstEpoch: d.GetFirstEpoch()}
+	return d.GetCondemned() || of.FirstEpoch != 0 && s.HasCondemnation(name, of)
 }

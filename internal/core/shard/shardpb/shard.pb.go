@@ -4448,7 +4448,11 @@ type Decision struct {
 	// Of a quota: the decisions that led to it, newest first, without their own. See quota_history.go.
 	Earlier []*Decision `protobuf:"bytes,14,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// Of a quota: it came soon enough after a takeover or a loss to be the retry of a change that its region lacked.
-	MayBeRetry    bool `protobuf:"varint,15,opt,name=may_be_retry,json=mayBeRetry,proto3" json:"may_be_retry,omitempty"`
+	MayBeRetry bool `protobuf:"varint,15,opt,name=may_be_retry,json=mayBeRetry,proto3" json:"may_be_retry,omitempty"`
+	// The original epoch of the tenant that it was for. Releases before 0.3.0 left it out.
+	FirstEpoch uint64 `protobuf:"varint,16,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// Set once its entry is stranded: its region had condemned that tenant.
+	Condemned     bool `protobuf:"varint,17,opt,name=condemned,proto3" json:"condemned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4584,6 +4588,20 @@ func (x *Decision) GetEarlier() []*Decision {
 func (x *Decision) GetMayBeRetry() bool {
 	if x != nil {
 		return x.MayBeRetry
+	}
+	return false
+}
+
+func (x *Decision) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *Decision) GetCondemned() bool {
+	if x != nil {
+		return x.Condemned
 	}
 	return false
 }
@@ -7821,7 +7839,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x124\n" +
 	"\bdecision\x18\x03 \x01(\v2\x18.homeport.shard.DecisionR\bdecision\x12*\n" +
-	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\xce\x04\n" +
+	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\x8d\x05\n" +
 	"\bDecision\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -7841,7 +7859,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\rquota_request\x18\r \x01(\x06R\fquotaRequest\x122\n" +
 	"\aearlier\x18\x0e \x03(\v2\x18.homeport.shard.DecisionR\aearlier\x12 \n" +
 	"\fmay_be_retry\x18\x0f \x01(\bR\n" +
-	"mayBeRetryB\f\n" +
+	"mayBeRetry\x12\x1f\n" +
+	"\vfirst_epoch\x18\x10 \x01(\x04R\n" +
+	"firstEpoch\x12\x1c\n" +
+	"\tcondemned\x18\x11 \x01(\bR\tcondemnedB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_bumped_offset\"\xce\x02\n" +

@@ -21,7 +21,7 @@ import (
 var (
 	renamed = map[protoreflect.FullName]string{"homeport.v1.Tenant.name": "tenant"}
 	hidden  = set("Credential.secret_hash", "Credential.tenant_creation", "Tenant.creation", "CommitResponse.span",
-		"Operation.creation")
+		"Operation.creation", "Tenant.first_epoch", "Credential.tenant_first_epoch", "Operation.first_epoch")
 	// omittedIfEmpty are fields that only some answers have.
 	omittedIfEmpty = set("Done.provisional", "Tenant.history", "CommitResponse.etag", "Credential.tenant", "DigestResponse.by_tenant",
 		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms", "StrandedWrite.before_unknown",
@@ -34,7 +34,7 @@ var (
 		"Change.epoch", "Change.seq", "Change.token", "Change.ops",
 		"Record.value", "Record.etag", "Record.absent",
 		"StrandedWrite.resolves", "StrandedSummary.unjudged", "StrandedSummary.superseded",
-		"Operation.conflicting", "Operation.tenant",
+		"Operation.conflicting", "Operation.tenant", "Tenant.token",
 		"CommitResponse.results", "OpResult.value", "StrandedWrite.asked",
 		"Loss.cleared_by", "Loss.cleared_unix_ms", "LogEntry.tenant", "LogEntry.epoch", "LogEntry.seq", "LogEntry.ops", "LogEntry.tenants")
 )

@@ -1,0 +1,31 @@
+package mutants
+
+var annsCredential = catcher{
+	"test/stories/deletions", "TestATenantThatASurvivorCreatesAgainTakesNoCredentialOfTheDeletedOne",
+}
+
+// sameKeyMutants are in what keeps a tenant apart from an earlier one whose creation it repeats.
+var sameKeyMutants = []mutant{
+	{
+		"honour a deleted tenant's token if its creation was repeated",
+		[]edit{{"shard/scope.go", "s.isCondemned(name, tenant.Identity(), scope.FirstEpoch)", "false"}},
+		annsCredential,
+	},
+	{
+		"honour a token whose tenant's deletion may be stranded",
+		[]edit{{"shard/scope.go", "case s.mayHaveUnseenNamesake(name, now.wholeState())", "case false"}},
+		annsCredential,
+	},
+	{
+		"send a deleted tenant's stranded quota unmarked",
+		[]edit{{"shard/undone_settings.go", "s.Decision.Condemned = true", ""}},
+		catcher{"test/stories/deletions", "TestATenantThatASurvivorCreatesAgainTakesNoQuotaOfTheDeletedOne"},
+	},
+	{
+		"force a creation into a tenant whose deletion may be stranded",
+		[]edit{{"shard/kind_creation.go", "!c.shardState.LedgerComplete()", "false"}},
+		catcher{"test/stories/deletions", "TestNoCreationIsForcedIntoATenantWhoseDeletionMayBeStranded"},
+	},
+}
+
+func init() { mutants = append(mutants, sameKeyMutants...) }

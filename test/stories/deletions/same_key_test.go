@@ -1,0 +1,65 @@
+package deletions
+
+import (
+	"fmt"
+	"testing"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+// withShopCreatedAgain strands Ann's tenant with some requests and its deletion. West then makes Bob's under her key.
+func withShopCreatedAgain(t *testing.T, requests ...*pb.Request) (c *Cluster, asAnn func(*pb.Request) *pb.Request) {
+	c = withAcme(t)
+	c.Cut()
+	c.Must(East, CreationUnder("shop", "shop", East))
+	asAnn = c.TokenOf(East, "ann", "shop")
+	c.Strand("acme", append(requests, deletion("shop", "once"))...)
+	c.Must(West, CreationUnder("shop", "shop", East))
+	c.Must(West, Put("shop", "bobs", "1", ""))
+	return c, asAnn
+}
+
+func TestATenantThatASurvivorCreatesAgainTakesNoCredentialOfTheDeletedOne(t *testing.T) {
+	c, asAnn := withShopCreatedAgain(t)
+	c.Expect(pb.Code_CODE_UNAVAILABLE, West, asAnn(Get("shop", "bobs", "")))
+	c.Expect(pb.Code_CODE_UNAVAILABLE, West, asAnn(Put("shop", "bobs", "2", "")))
+	c.BringBack(East)
+	for _, region := range []pb.Region{East, West} {
+		stale := Put("shop", "bobs", "2", "")
+		stale.GetCommit().Epoch = 1
+		c.Expect(pb.Code_CODE_FORBIDDEN, region, asAnn(stale))
+		c.Expect(pb.Code_CODE_FORBIDDEN, region, asAnn(Get("shop", "bobs", "")))
+	}
+	c.Expect(pb.Code_CODE_CONFLICT, West, TenantCredential("ann", "shop"))
+	c.Must(East, c.TokenOf(West, "bob", "shop")(Put("shop", "bobs", "3", "")))
+}
+
+func TestATenantThatASurvivorCreatesAgainTakesNoQuotaOfTheDeletedOne(t *testing.T) {
+	quota := func() *pb.Request {
+		request := KeyedQuota("plan", 50)
+		request.GetSetQuota().Tenant = "shop"
+		return request
+	}
+	c, _ := withShopCreatedAgain(t, quota())
+	c.BringBack(East)
+	c.Must(West, Put("shop", "large", fmt.Sprintf(`"%0100d"`, 0), ""))
+	c.StrandInWest()
+	c.Must(East, Put("shop", "larger", fmt.Sprintf(`"%0200d"`, 0), ""))
+	c.BringBack(West)
+	c.Must(East, quota())
+	c.WantQuota("shop", 50)
+}
+
+func TestNoCreationIsForcedIntoATenantWhoseDeletionMayBeStranded(t *testing.T) {
+	c := withAnnStranded(t, Put("shop", "anns", "1", ""))
+	c.BringBack(East)
+	creation := c.ItemsOfShop()[0]
+	c.StrandInWest(deletion("shop", "bob"))
+	c.Expect(pb.Code_CODE_UNAVAILABLE, East, Force(creation.Id))
+	c.BringBack(West)
+	c.Ended(East, c.Begin(East, deletion("shop", "bob")), "done")
+	Equal(c, "the replays that are refused", c.ReplayAll(East), "")
+	c.Converge()
+	c.ReadsTenant("shop", "anns", "1")
+}
