@@ -133,8 +133,8 @@ func (c *Client) listAfterOwnWrites(
 
 // CreateTenant returns once the tenant's owner can write it. It is safe to repeat, and its one option is
 // [IdempotencyKey]. Give it a key that names the customer's sign-up. If a takeover undoes the creation, only that key
-// tells a repeat from another customer who has chosen the same name. Without it the two are kept apart, and the first
-// tenant's writes wait in the ledger until an operator forces its creation.
+// tells a repeat from another customer who has chosen the same name. Without it the stranded writes go by the name,
+// as their retries would, and replay into the repeat. Secrets, a quota, and what the tenant's own tokens wrote do not.
 func (c *Client) CreateTenant(
 	ctx context.Context, name string, home pb.Region, options ...WriteOption,
 ) (*pb.CreateTenantResponse, error) {
@@ -142,7 +142,7 @@ func (c *Client) CreateTenant(
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.CreateTenantRequest{Tenant: name, Home: home, IdempotencyKey: key}
+	request := &pb.CreateTenantRequest{Tenant: name, Home: home, IdempotencyKey: key, ByName: key == ""}
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: request}})
 	if made := response.GetCreateTenant().GetMade(); made != nil {
 		c.tokens.remember(name, made)

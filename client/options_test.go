@@ -80,7 +80,11 @@ func TestOnlyItsKeyMakesACreationARepeat(t *testing.T) {
 		if _, err := c.CreateTenant(t.Context(), "acme", pb.East, options...); err != nil {
 			t.Fatal(err)
 		}
-		return seen(east...)[0].GetCreateTenant().IdempotencyKey
+		sent := seen(east...)[0].GetCreateTenant()
+		if sent.ByName != (len(options) == 0) {
+			t.Errorf("with %d options, it sent %v", len(options), sent)
+		}
+		return sent.IdempotencyKey
 	}
 	if key := keyOf(client.IdempotencyKey("sign-up")); key != "sign-up" {
 		t.Errorf("the creation had the key %q", key)

@@ -708,7 +708,11 @@ type CreateTenantRequest struct {
 	// If a takeover undoes the creation, only a repeat with the same key and home gives the same tenant again.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// For a restore: after_epoch is one that a tenant has reached, which may be up to 2^61 higher.
-	Restores      bool `protobuf:"varint,94,opt,name=restores,proto3" json:"restores,omitempty"`
+	Restores bool `protobuf:"varint,94,opt,name=restores,proto3" json:"restores,omitempty"`
+	// The caller knows the tenant by its name alone, and the key only ties this call's attempts together. If a takeover
+	// undoes the creation, and another such one has the same home, the stranded writes that no tenant's own token made
+	// replay into that without force.
+	ByName        bool `protobuf:"varint,5,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +778,13 @@ func (x *CreateTenantRequest) GetIdempotencyKey() string {
 func (x *CreateTenantRequest) GetRestores() bool {
 	if x != nil {
 		return x.Restores
+	}
+	return false
+}
+
+func (x *CreateTenantRequest) GetByName() bool {
+	if x != nil {
+		return x.ByName
 	}
 	return false
 }
@@ -2680,14 +2691,15 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x1b\n" +
 	"\tafter_seq\x18\x03 \x01(\x04R\bafterSeq\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xbc\x01\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xd5\x01\n" +
 	"\x13CreateTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
-	"\brestores\x18^ \x01(\bR\brestores\"\x8e\x01\n" +
+	"\brestores\x18^ \x01(\bR\brestores\x12\x17\n" +
+	"\aby_name\x18\x05 \x01(\bR\x06byName\"\x8e\x01\n" +
 	"\x14CreateTenantResponse\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12/\n" +

@@ -22,6 +22,11 @@ var sameKeyMutants = []mutant{
 		catcher{"test/stories/deletions", "TestATenantThatASurvivorCreatesAgainTakesNoQuotaOfTheDeletedOne"},
 	},
 	{
+		"let what a tenant's own token wrote go by name",
+		[]edit{{"shard/creations.go", " || write.Write.Scoped", ""}},
+		catcher{"test/stories/ledger", "TestOnlyWritesThatGoByNameFollowACreationThatIsRepeatedByName"},
+	},
+	{
 		"force a creation into a tenant whose deletion may be stranded",
 		[]edit{{"shard/kind_creation.go", "!c.shardState.LedgerComplete()", "false"}},
 		catcher{"test/stories/deletions", "TestNoCreationIsForcedIntoATenantWhoseDeletionMayBeStranded"},

@@ -138,6 +138,7 @@ func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, ad
 	t := c.current(e.Tenant)
 	e.Epoch, e.Seq = t.Epoch, t.Seq+1
 	e.RecordsAdded, e.BytesAdded = added.Records, added.Bytes
+	e.Scoped = c.scope != nil && t.Identity().ByName()
 	if e.IdempotencyKey != "" {
 		e.AgeSeconds = ageSeconds(c.state)
 	}

@@ -35,6 +35,8 @@ func judgeCreation(item *shardpb.Item, tenant *keyspace.Row) verdict {
 // judgeTenant says whether a stranded write's tenant is the one that it was written to.
 func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *keyspace.Row) pb.StrandedConflict {
 	switch state := s.UnmadeCreation(write, watch).GetState(); {
+	case s.goesByName(write, tenant):
+		return noConflict
 	case state == ledger.Open:
 		return conflictEarlier
 	case state == ledger.Discarded || !tenant.Exists() || s.isStray(write, watch, tenant):
@@ -48,13 +50,29 @@ func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *
 	}
 }
 
+// goesByName reports whether a write is for whichever tenant has its name. So it is if the two tenants' creators and
+// its own sender have all given nothing but that name. Its replay then does only what its sender's retry would. The
+// tenants stay two: neither gets the other's secrets or settings, sees its items, or is deleted with it.
+func (s *source) goesByName(write *shardpb.Item, tenant *keyspace.Row) bool {
+	if !tenant.Identity().ByName() || ledger.WrittenTo(write) == tenant.Identity() && len(write.ReplayOf) == 0 {
+		return false
+	}
+	write = s.original(write)
+	to := ledger.WrittenTo(write)
+	repeated := to != tenant.Identity() && to.ByName() && to.FirstHome == tenant.FirstHome
+	if !repeated || write.Write.Scoped || ledger.IsRescued(write) || s.isCondemned(write.Write.Tenant, to, 0) {
+		return false
+	}
+	return s.UnmadeCreation(write, s.WatchOf(write.Write.Tenant)).GetState() != ledger.Discarded
+}
+
 // isStray reports whether a write may be of another tenant than the one that has its name, and no forced creation says
 // that the two are one. Force on the write itself cannot say that, since every rescued write needs it. If damage has
 // hidden whose the write is, it is taken for the present tenant's only if that has had the write's epoch, or the ledger
 // has its creation from before.
 func (s *source) isStray(write *shardpb.Item, watch *shardpb.Watch, tenant *keyspace.Row) bool {
 	name, to := write.Write.Tenant, ledger.WrittenTo(write)
-	if !tenant.Exists() || to == tenant.Identity() {
+	if !tenant.Exists() || to == tenant.Identity() || s.goesByName(write, tenant) {
 		return false
 	}
 	if !to.Known() && !ledger.IsRescued(write) {
@@ -113,7 +131,7 @@ func (s *source) hasHadEpoch(name string, tenant *keyspace.Row, epoch uint64) bo
 // mayBeAnothersTenant reports whether a write's tenant was undone, and its name now belongs to another.
 func (s *source) mayBeAnothersTenant(write *shardpb.Item, tenant *keyspace.Row) bool {
 	creation := s.UnmadeCreation(s.original(write), s.WatchOf(write.Write.Tenant))
-	return creation != nil && judgeCreation(creation, tenant).conflict == conflictTenant
+	return creation != nil && judgeCreation(creation, tenant).conflict == conflictTenant && !s.goesByName(write, tenant)
 }
 
 // errTenantUndone refuses the replay of a write whose tenant does not exist. It names the creation, since

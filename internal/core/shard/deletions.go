@@ -148,7 +148,7 @@ func (c *change) judgeWithheld(name string) Result {
 // whose credentials must not work again.
 func (c *change) uncondemned(name string, tenant keyspace.Identity) keyspace.Identity {
 	for c.state.HasDeletions && c.isCondemned(name, tenant, 0) {
-		tenant.Creation += 2 * (1 + c.DeletionOf(name).GetEpoch()) // It stays odd, and so is never zero.
+		tenant.Creation += 2 * (1 + c.DeletionOf(name).GetEpoch()) // It stays odd, or even.
 	}
 	return tenant
 }

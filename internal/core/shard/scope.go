@@ -19,7 +19,13 @@ import (
 // token is shown, or may decide, the items of the ledger that belong to another tenant of the name.
 
 // CreationOf names a request to create a tenant, which must have an idempotency key. It is never zero.
-func CreationOf(r *pb.CreateTenantRequest) uint64 { return nameRequest(r.Tenant, r.IdempotencyKey) }
+func CreationOf(r *pb.CreateTenantRequest) uint64 {
+	creation := nameRequest(r.Tenant, r.IdempotencyKey)
+	if r.ByName {
+		return creation << 1 // See Identity.ByName.
+	}
+	return creation
+}
 
 func nameRequest(tenant, idempotencyKey string) uint64 {
 	h := keyspace.HashKey(tenant, idempotencyKey)

@@ -18,6 +18,9 @@ type Identity struct {
 
 func (i Identity) Known() bool { return i != Identity{} }
 
+// ByName reports whether its creator knows it by name alone. Any other creation is odd, or zero.
+func (i Identity) ByName() bool { return i.Creation != 0 && i.Creation%2 == 0 }
+
 func IdentityOf(creation *shardpb.Entry) Identity {
 	return Identity{creation.Handovers[0].Home, creation.Handovers[0].Creation}
 }

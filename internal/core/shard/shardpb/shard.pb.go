@@ -3108,10 +3108,12 @@ type Entry struct {
 	// Set once the entry is stranded. Until then it is kept apart, and does not cross the link.
 	Undo *Undo `protobuf:"bytes,8,opt,name=undo,proto3" json:"undo,omitempty"`
 	// Set once a write is stranded: the tenant that it was made in. See scope.go.
-	FirstHome   homeportv1.Region `protobuf:"varint,24,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
-	Creation    uint64            `protobuf:"fixed64,25,opt,name=creation,proto3" json:"creation,omitempty"`
-	Handovers   []*Handover       `protobuf:"bytes,9,rep,name=handovers,proto3" json:"handovers,omitempty"`
-	Resolutions []*Resolution     `protobuf:"bytes,10,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	FirstHome homeportv1.Region `protobuf:"varint,24,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	Creation  uint64            `protobuf:"fixed64,25,opt,name=creation,proto3" json:"creation,omitempty"`
+	// Of a write to a tenant that was created by name: that tenant's own token made it. See creations.go.
+	Scoped      bool          `protobuf:"varint,26,opt,name=scoped,proto3" json:"scoped,omitempty"`
+	Handovers   []*Handover   `protobuf:"bytes,9,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	Resolutions []*Resolution `protobuf:"bytes,10,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	// Of a write: as in its commit. See resolves.go.
 	Resolves []string `protobuf:"bytes,23,rep,name=resolves,proto3" json:"resolves,omitempty"`
 	// Unless zero, this entry and all later ones come after that offset of the other log. See feed_order.go.
@@ -3314,6 +3316,13 @@ func (x *Entry) GetCreation() uint64 {
 		return x.Creation
 	}
 	return 0
+}
+
+func (x *Entry) GetScoped() bool {
+	if x != nil {
+		return x.Scoped
+	}
+	return false
 }
 
 func (x *Entry) GetHandovers() []*Handover {
@@ -7703,7 +7712,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xde\x0f\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xf6\x0f\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -7721,7 +7730,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04undo\x18\b \x01(\v2\x14.homeport.shard.UndoR\x04undo\x122\n" +
 	"\n" +
 	"first_home\x18\x18 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
-	"\bcreation\x18\x19 \x01(\x06R\bcreation\x126\n" +
+	"\bcreation\x18\x19 \x01(\x06R\bcreation\x12\x16\n" +
+	"\x06scoped\x18\x1a \x01(\bR\x06scoped\x126\n" +
 	"\thandovers\x18\t \x03(\v2\x18.homeport.shard.HandoverR\thandovers\x12<\n" +
 	"\vresolutions\x18\n" +
 	" \x03(\v2\x1a.homeport.shard.ResolutionR\vresolutions\x12\x1a\n" +

@@ -1137,6 +1137,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Undo = m.Undo.CloneVT()
 	r.FirstHome = m.FirstHome
 	r.Creation = m.Creation
+	r.Scoped = m.Scoped
 	r.Follows = m.Follows
 	r.Incarnation = m.Incarnation
 	r.Term = m.Term
@@ -5908,6 +5909,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Scoped {
+		i--
+		if m.Scoped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Creation != 0 {
 		i -= 8
@@ -11178,6 +11191,9 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.Creation != 0 {
 		n += 10
+	}
+	if m.Scoped {
+		n += 3
 	}
 	if m.RenewsDictionary {
 		n += 3
@@ -19605,6 +19621,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scoped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Scoped = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RenewsDictionary", wireType)
@@ -36248,6 +36284,26 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scoped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Scoped = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RenewsDictionary", wireType)
