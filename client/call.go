@@ -295,10 +295,16 @@ func (k *call) attemptAt(n *node) {
 
 // elsewhere returns the other region, if the call may go there.
 func (k *call) elsewhere() *region {
-	if !k.traits.roams || k.traits.staysOnceSent && k.attempts > 0 {
+	if !k.traits.roams || k.traits.staysOnceSent && k.attempts > 0 && !k.turnedAway() {
 		return nil
 	}
 	return k.cluster.region(k.region.name.Other())
+}
+
+// turnedAway reports whether a fence or a cut has refused the call, and no attempt can have had any effect.
+func (k *call) turnedAway() bool {
+	code := k.earlier.GetCode()
+	return !k.unknown && (code == pb.Code_CODE_FENCED || code == pb.Code_CODE_OWNER_UNREACHABLE)
 }
 
 func (k *call) over() bool { return k.abandoned() || k.cluster.ctx.Err() != nil }

@@ -11,7 +11,7 @@ import (
 
 // DeleteTenant begins to delete a tenant for good, with its records and its stranded writes. It needs an admin's token.
 //
-// It goes to the other region only if it cannot be sent to the client's own.
+// It goes to the other region only if it cannot be sent to the client's own, or a fence or a cut refuses it there.
 // Follow it with [Client.Operation]. Once that is done, neither region has the tenant, and the name can be used again.
 // It says Purged once no node's files hold the tenant's documents.
 func (c *Client) DeleteTenant(ctx context.Context, name string) (*pb.Operation, error) {

@@ -46,8 +46,19 @@ func TestAClientThatWroteToADeletedTenantReadsTheNextOfItsName(t *testing.T) {
 	}
 }
 
-func TestADeletionStaysInItsRegion(t *testing.T) {
-	east, west := stage(t, refusing(pb.Code_CODE_FENCED)), stage(t, echo)
+func TestADeletionLeavesARegionThatIsCutOff(t *testing.T) {
+	for _, code := range []pb.Code{pb.Code_CODE_FENCED, pb.Code_CODE_OWNER_UNREACHABLE} {
+		east, west := stage(t, refusing(code)), stage(t, echo)
+		_, err := connect(t, east, west).DeleteTenant(t.Context(), "acme")
+		if err != nil || len(seen(west...)) != 1 {
+			t.Errorf("after %v it gave %v", code, err)
+		}
+	}
+}
+
+func TestADeletionStaysInARegionThatMayHaveTakenIt(t *testing.T) {
+	unknown := func(*pb.Request) *pb.Response { return pb.Unknownf(pb.Code_CODE_FENCED, "too late").Response() }
+	east, west := stage(t, unknown), stage(t, echo)
 	_, err := connect(t, east, west).DeleteTenant(t.Context(), "acme")
 	if !errors.Is(err, client.ErrFenced) || len(seen(west...)) > 0 {
 		t.Fatalf("it gave %v, and West saw %v", err, seen(west...))
