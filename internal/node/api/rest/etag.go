@@ -51,7 +51,8 @@ func (in *input) etags(p *parameter) (count int) {
 		wildcard = wildcard || item == "*"
 		count++
 	}
-	if malformed || wildcard && count > 1 {
+	empty := count == 0 && in.http.Header[p.Name] != nil
+	if empty || malformed || wildcard && count > 1 {
 		in.refuse(validate.Invalid("%s must be * alone, or ETags in quotes with commas between them", p.Name))
 	}
 	return count
