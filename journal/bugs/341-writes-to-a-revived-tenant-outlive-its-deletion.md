@@ -8,7 +8,7 @@ West's history, which had the deletion, then won. East's new writes were filed i
 **Fix.** The region that undoes or salvages a write puts its tenant's identity in the entry, from the row that the write is still in force in (`identify` in `shard/scope.go`).
 A sweep, a replay, a rescue and a tenant's own token all go by that. Stamping every live write would have cost about 13 bytes each, for the few that are ever stranded.
 
-An item has no identity if `59cbc9ed` filed it, or if damage took its tenant's row. Under a name that has had a deletion, such an item needs force. A deletion spares it if it
+An item has no identity if `59cbc9ed` filed it, or if damage took its tenant's row. Under a name that has had a deletion, such an item needs force unless the present tenant has had its epoch. A deletion spares it if it
 may be of another tenant whose creation is in the ledger. So where it is in doubt a document stays until an operator discards it, and no write is lost.
 
 **Tests.** `TestWritesToARevivedTenantGoWithItsDeletion`, `TestWritesToARevivedTenantDoNotEnterTheNextOfItsName`, and those of `shard/identity_test.go`.

@@ -43,8 +43,10 @@ func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *
 		return conflictTenant
 	case s.beforeThirdRelease:
 		return noConflict
-	case !ledger.WrittenTo(write).Known() && s.hasCondemned(write.Write.Tenant): // Old disks may have revived that one.
-		return conflictTenant
+	case ledger.WrittenTo(write).Known() || !s.hasCondemned(write.Write.Tenant):
+		return noConflict
+	case !s.hasHadEpoch(write.Write.Tenant, tenant, madeUnder(write)):
+		return conflictTenant // Old disks may have revived the deleted one, under an epoch that nobody had used.
 	default:
 		return noConflict
 	}

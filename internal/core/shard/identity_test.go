@@ -45,12 +45,16 @@ func TestAnUnidentifiedWriteIsNoCleanReplayUnderANameThatHadADeletion(t *testing
 	east, _ := peerShards(t)
 	east.condemn("acme", keyspace.Identity{FirstHome: pb.West, Creation: 7})
 	s, acme := east.source(east.group.Store()), east.rowOf("acme")
-	conflict := s.judgeTenant(unidentifiedWrite("acme", acme.Epoch), s.WatchOf("acme"), acme)
+	if s.judgeTenant(unidentifiedWrite("acme", acme.Epoch), s.WatchOf("acme"), acme) != noConflict {
+		t.Error("a write under the present tenant's own epoch needs force")
+	}
+	revived := acme.Epoch + 2
+	conflict := s.judgeTenant(unidentifiedWrite("acme", revived), s.WatchOf("acme"), acme)
 	if conflict != conflictTenant {
 		t.Errorf("its conflict is %v", conflict)
 	}
 	s.beforeThirdRelease = true
-	if s.judgeTenant(unidentifiedWrite("acme", acme.Epoch), s.WatchOf("acme"), acme) != noConflict {
+	if s.judgeTenant(unidentifiedWrite("acme", revived), s.WatchOf("acme"), acme) != noConflict {
 		t.Error("a replay that release 0.2.0 made is now refused")
 	}
 }
