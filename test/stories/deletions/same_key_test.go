@@ -41,7 +41,11 @@ func TestATenantThatASurvivorCreatesAgainTakesNoQuotaOfTheDeletedOne(t *testing.
 		request.GetSetQuota().Tenant = "shop"
 		return request
 	}
-	c, _ := withShopCreatedAgain(t, quota())
+	stranded := []*pb.Request{quota()}
+	for i := range 12 { // They put the deletion in a later batch than the quota.
+		stranded = append(stranded, Put("acme", "filler", Noise(i, 400_000), ""))
+	}
+	c, _ := withShopCreatedAgain(t, stranded...)
 	c.BringBack(East)
 	c.Must(West, Put("shop", "large", fmt.Sprintf(`"%0100d"`, 0), ""))
 	c.StrandInWest()
