@@ -118,3 +118,10 @@ func LedgerOfShop() *pb.Request {
 func ReplayClean(tenant string) *pb.Request {
 	return &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: &pb.ReplayStrandedRequest{Tenant: tenant}}}
 }
+
+// CreationByName creates shop as the Go client does if it is given no key.
+func CreationByName(attempts string, home pb.Region) *pb.Request {
+	request := CreationUnder(attempts, "shop", home)
+	request.GetCreateTenant().ByName = true
+	return request
+}

@@ -25,6 +25,9 @@ func (s *source) doomedUnder(name string, tenant *keyspace.Row) func(*shardpb.It
 	s.creationsOf(name, func(creation *shardpb.Item) { creations = append(creations, creation) })
 	lastEpoch := s.DeletionOf(name).GetEpoch()
 	return func(item *shardpb.Item) bool {
+		if tenant.Deleted && item.RemadeBy != 0 && s.goesByName(item, tenant) {
+			return true // It has been made again under the name.
+		}
 		if of := tenantAmong(creations, item); of.Known() {
 			return s.isCondemned(name, of, firstEpochFor(item, of, creations, tenant))
 		}

@@ -67,3 +67,17 @@ func TestNoCreationIsForcedIntoATenantWhoseDeletionMayBeStranded(t *testing.T) {
 	c.Converge()
 	c.ReadsTenant("shop", "anns", "1")
 }
+
+func TestAWriteThatWentByNameGoesWithTheTenantThatItEntered(t *testing.T) {
+	c := withAcme(t)
+	replayed := Put("shop", "replayed", "1", "")
+	c.Strand("acme", CreationByName("1", East), replayed, Put("shop", "open", "1", ""))
+	c.Must(West, CreationByName("2", East))
+	c.BringBack(East)
+	c.Must(West, Resolve(c.ItemsOfShop()[1].Id, false))
+	c.Ended(West, c.Begin(West, deletion("shop", "")), "done")
+	Equal(c, "the items that are left", len(c.ItemsOfShop()), 2)
+	Equal(c, "the replays that are refused", c.ReplayAll(West), "")
+	c.Converge()
+	c.ReadsTenant("shop", "open", "1")
+}

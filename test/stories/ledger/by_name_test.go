@@ -7,12 +7,6 @@ import (
 	. "tidewell.dev/homeport/test/stories"
 )
 
-func creationByName(attempts string, home pb.Region) *pb.Request {
-	request := CreationUnder(attempts, "shop", home)
-	request.GetCreateTenant().ByName = true
-	return request
-}
-
 func TestOnlyWritesThatGoByNameFollowACreationThatIsRepeatedByName(t *testing.T) {
 	t.Parallel()
 	const all = "creation plain retried own"
@@ -21,10 +15,10 @@ func TestOnlyWritesThatGoByNameFollowACreationThatIsRepeatedByName(t *testing.T)
 		refused      string
 		seq          uint64
 	}{
-		"both are by name":     {creationByName("1", East), creationByName("2", East), "creation own", 2},
-		"their homes differ":   {creationByName("1", East), creationByName("2", West), all, 1},
-		"the first has a key":  {CreationUnder("ann", "shop", East), creationByName("2", East), all, 1},
-		"the second has a key": {creationByName("1", East), CreationUnder("bob", "shop", East), all, 1},
+		"both are by name":     {CreationByName("1", East), CreationByName("2", East), "creation own", 2},
+		"their homes differ":   {CreationByName("1", East), CreationByName("2", West), all, 1},
+		"the first has a key":  {CreationUnder("ann", "shop", East), CreationByName("2", East), all, 1},
+		"the second has a key": {CreationByName("1", East), CreationUnder("bob", "shop", East), all, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := NewCluster(t, WithOneLog)
