@@ -6,7 +6,7 @@
 
 **Fix.** Parts are set aside as items are (`shard/lostitems.go`). A sweep that spares a write which it cannot read keeps all the name's dictionaries: it used to drop the one that the write needed once it was found.
 
-**Cost.** While a part is set aside its shard purges no files (973). If the name has a new tenant by the time that the write is found, the deleted tenant's dictionaries stay until that one is deleted too.
+**Cost.** The deletion does not say `purged` while those dictionaries are kept (`shard/purge_leftovers.go`). If the name has a new tenant by the time that the write is found, that lasts until this one is deleted too, since a dictionary does not say whose it is.
 
 **Test.** `TestADeletionBesideANamesakesLostWriteStopsNobody`, `TestADeletionKeepsTheDictionaryOfANamesakesLostWrite`.
 

@@ -158,6 +158,9 @@ func (l *logStore) endPurge(c *change, p *shardpb.Purge) {
 	if !c.current(p.Tenant).Exists() && !p.KeepsAllDictionaries {
 		c.dropDictionaries(p.Tenant, p.KeptDictionaries)
 	}
+	if !c.current(p.Tenant).Exists() {
+		c.noteLeftover(p)
+	}
 	l.purgeLogsLater(c)
 }
 
@@ -166,6 +169,7 @@ func (l *logStore) adoptPurges(c *change, survivor *shardpb.State) {
 	state := c.state
 	state.HasDeletions, state.Purges = survivor.HasDeletions, survivor.Purges
 	state.LogPurges, state.LogsPurged = nil, nil
+	c.adoptLeftovers(survivor)
 	for _, p := range state.Purges {
 		p.Awaits = 0
 	}

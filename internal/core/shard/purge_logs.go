@@ -45,16 +45,16 @@ func (ap *applier) purgeLogs(c *change) {
 	}
 }
 
-// keepsOldKeys reports whether the replica keeps values that its bank may have deleted, for the sake of some repair.
-func keepsOldKeys(state *shardpb.State) bool { return state.OldBankKept || state.MayHaveStandIns }
-
-// PurgeMark implements replica.Purger.
+// PurgeMark implements replica.Purger. An old bank may have any deleted tenant.
 func (s *Shard) PurgeMark() []byte {
-	if s.state.LogsPurged == nil || keepsOldKeys(s.state) {
+	if s.state.LogsPurged == nil || s.state.OldBankKept {
 		return nil
 	}
 	return codec.Encode(s.state.LogsPurged)
 }
+
+// OldBankHoldsUpAPurge reports whether nothing else keeps PurgeMark from giving one.
+func (s *Shard) OldBankHoldsUpAPurge() bool { return s.state.LogsPurged != nil && s.state.OldBankKept }
 
 // deletionProgress is the shard's part of the answer to a query. Each member must then speak for itself.
 func (r *reading) deletionProgress(q *pb.DeletionQuery) *pb.Response {
@@ -75,10 +75,16 @@ func (r *reading) deletionProgress(q *pb.DeletionQuery) *pb.Response {
 	if earlier := q.GetEarlier(); earlier != nil { // Later deletions must not put this one off.
 		through = keyspace.LogEnds{East: min(through.East, earlier.EastOffset), West: min(through.West, earlier.WestOffset)}
 	}
+	leftover := leftoverOf(state, step.GetTenant())
+	dropped := keyspace.LogEndsOf(leftover.GetDropped())
+	through = keyspace.LogEnds{East: max(through.East, dropped.East), West: max(through.West, dropped.West)}
 	progress.EastOffset, progress.WestOffset = through.East, through.West
 	switch {
 	case !progress.Deleted:
 		progress.Obstacle = fmt.Sprintf("shard %d has yet to delete the tenant in both regions", r.shard.ID)
+	case q.GetFiles() && leftover != nil && leftover.Dropped == nil:
+		progress.Obstacle = "its dictionaries are kept for a damaged stranded write of another tenant of its name; " +
+			"they go once that is repaired or deleted, and the name has no tenant"
 	case q.GetFiles() && !keyspace.LogEndsOf(state.LogsPurged.GetThrough()).Reach(through):
 		progress.Obstacle = fmt.Sprintf("the logs of shard %d have yet to be trimmed", r.shard.ID)
 	}

@@ -81,11 +81,12 @@ func (bs *banks) dropStaged(c *change) {
 
 // releaseOldBank deletes the keys that the last re-seed replaced, if the new ones lack nothing.
 //
-// It also does for the first piece of another snapshot. The leader asks for that only once all that is lacking has just been sought in
-// vain, with an answer from every replica that could have it (mirror/standins.go).
-func (bs *banks) releaseOldBank(c *change, forNextSnapshot bool) {
+// It also does for the first piece of another snapshot, and for a purge. The leader asks for those only once the bank is
+// spent: all that is lacking has just been sought in vain, with an answer from every replica that could have it
+// (mirror/standins.go).
+func (bs *banks) releaseOldBank(c *change, spent bool) {
 	state := c.state
-	if state.OldBankKept && (!state.MayHaveStandIns || forNextSnapshot) {
+	if state.OldBankKept && (!state.MayHaveStandIns || spent) {
 		c.deleteRange(c.OtherBank().Span())
 		state.OldBankKept, c.restated = false, true
 	}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -12,6 +14,8 @@ import (
 // record again, on a node that was down. The regions would then differ for good, and only one of them would have the
 // record. So while a shard may have stand-ins, its leader goes through its records and seeks theirs
 // (mirror/standins.go).
+
+var standInTables = []schema.Table{schema.Records, schema.Lacking}
 
 // lostBehind names what a value stands in for, or returns nil if it is no stand-in and no note (lacking.go), or does
 // not say.
@@ -50,8 +54,12 @@ func (s *Shard) NameRecords(lost []*shardpb.LostValue) {
 	})
 }
 
-// MayHaveStandIns implements replica.StandInKeeper, as does StandsInFor.
+// MayHaveStandIns implements replica.StandInKeeper, as do MayStandIn and StandsInFor.
 func (s *Shard) MayHaveStandIns() bool { return s.state.MayHaveStandIns }
+
+func (s *Shard) MayStandIn(key []byte) bool {
+	return len(key) > len(s.prefix) && slices.Contains(standInTables, keyspace.Keys{Prefix: s.prefix}.TableOf(key))
+}
 
 func (s *Shard) StandsInFor(key, stored []byte) *engine.Damage {
 	if len(key) <= len(s.prefix) ||
@@ -88,7 +96,7 @@ func (s *Shard) StandIns(cursor []byte) (lost []*shardpb.LostValue, next []byte,
 			}
 			return true
 		}
-		for _, t := range []schema.Table{schema.Records, schema.Lacking} {
+		for _, t := range standInTables {
 			start, end := r.Table(t)
 			if cursor != nil && keyspace.TableOf(cursor) == t {
 				start = r.Local(cursor)
@@ -120,6 +128,12 @@ func (bs *banks) restore(c *change, r *shardpb.Restore) {
 			engine.ChecksumOf(r.Values[i]) == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
 			c.set(key, r.Values[i])
 		}
+	}
+	if r.OldBankSpentOf != nil {
+		if *r.OldBankSpentOf == c.state.Snapshot && c.shardState.Readable() {
+			bs.releaseOldBank(c, true)
+		}
+		return
 	}
 	// An item may have been set aside since the leader's pass. A shard that was never re-seeded has no snapshot, and no
 	// other notes.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -86,14 +85,16 @@ func TestADeletionKeepsTheDictionaryOfANamesakesLostWrite(t *testing.T) {
 	sound := c.Disks(West)[2]
 	loseTheDocument(c)
 	c.Run(2 * time.Minute)
-	c.Ended(West, c.Begin(West, deletion("shop", "")), "done")
+	o := c.Ended(West, c.Begin(West, deletion("shop", "")), "done")
+	c.Run(2 * time.Minute)
+	Equal(c, "that it is purged while its dictionaries are kept", purged(c, o), false)
 	c.PutBack(c.Nodes[West][2], sound)
 	c.Run(3 * time.Minute)
 	Equal(c, "Ann's document", string(c.ItemsOfShop()[1].Ops[0].Value), document)
+	c.Eventually("the operation says purged", func() bool { return purged(c, o) })
 }
 
 func TestANeighboursLostStrandedWriteHoldsUpNoPurge(t *testing.T) {
-	knownissue.Expect(t, 973, "never: the operation says purged")
 	c := withAcme(t)
 	c.Strand("acme2", Put("acme2", "order", Scrambled("lost"), ""))
 	c.BringBack(East)

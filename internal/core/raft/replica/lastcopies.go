@@ -17,7 +17,7 @@ import (
 //
 // So it keeps the value beside the state, by its checksum, in the keys that the snapshot is written to. Searches find
 // it there (recall). It is carried over whenever the keys are replaced, and goes with the first checkpoint whose state
-// has no stand-ins.
+// has no stand-ins, or with the first purge after its own has gone.
 
 func (id GroupID) lastCopyKey(sum engine.Checksum) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(id.key('t'), sum.Size), sum.CRC)
@@ -58,4 +58,27 @@ func (rr *repairer) dropLastCopies(b storage.Batch) {
 		b.DeleteRange(rr.id.lastCopies())
 		rr.loadedStandIns = false
 	}
+}
+
+// needlessLastCopies returns the keys of those that no stand-in is left for. It fails if damage may hide one. It blocks.
+func (id GroupID) needlessLastCopies(keys storage.Reader, keeper StandInKeeper) ([]string, error) {
+	needless := map[string]bool{}
+	start, end := id.lastCopies()
+	err := storage.ScanPastDamage(keys, start, end, func(key, _ []byte, _ *engine.Damage) bool {
+		needless[string(key)] = true
+		return true
+	})
+	if err != nil || len(needless) == 0 {
+		return nil, err
+	}
+	var hidden error
+	err = storage.ScanPastDamage(keys, id.Prefix(), id.prefixEnd(), func(key, value []byte, d *engine.Damage) bool {
+		if d != nil && keeper.MayStandIn(key) {
+			hidden = d
+		} else if lost := keeper.StandsInFor(key, value); lost != nil {
+			delete(needless, string(id.lastCopyKey(lost.Checksum)))
+		}
+		return hidden == nil
+	})
+	return slices.Sorted(maps.Keys(needless)), errors.Join(err, hidden)
 }

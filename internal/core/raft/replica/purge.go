@@ -43,6 +43,8 @@ type purger struct {
 	// logThrough is the log's last segment that must go. It is zero until the checkpoint is durable.
 	logThrough uint32
 	onWorker   bool
+	// copiesDroppedAt is the index at which last copies were deleted. Only a later checkpoint is sure to have that.
+	copiesDroppedAt uint64
 }
 
 // tendPurge runs once a second.
@@ -75,9 +77,10 @@ func (pu *purger) markPath() string {
 func (pu *purger) beginPurge(mark []byte) {
 	switch {
 	case mark == nil || bytes.Equal(mark, pu.purgedFor):
+	case pu.markRead && pu.repairer.loadedStandIns:
+		pu.beginWithoutLastCopies(mark)
 	case pu.markRead:
-		pu.purging, pu.purgeFrom = mark, pu.applied.Index
-		pu.logThrough = 0
+		pu.awaitCheckpoint(mark)
 	default:
 		var recorded []byte
 		pu.onWorker = true
@@ -89,6 +92,50 @@ func (pu *purger) beginPurge(mark []byte) {
 			pu.purgedFor = recorded
 		})
 	}
+}
+
+func (pu *purger) awaitCheckpoint(mark []byte) {
+	pu.purging, pu.purgeFrom = mark, pu.applied.Index
+	pu.logThrough = 0
+}
+
+// beginWithoutLastCopies begins a purge only if every last copy is still needed. Otherwise it deletes the others, which
+// may be of what is to be purged, and is called again.
+func (pu *purger) beginWithoutLastCopies(mark []byte) {
+	if pu.applied.Index == pu.copiesDroppedAt {
+		return
+	}
+	state, keys := pu.state, pu.keys.Snapshot()
+	isCurrent := func() bool { return pu.state == state && pu.status.Ready && !pu.snapshotter.installing }
+	var needless []string
+	pu.onWorker = true
+	pu.host.offLoop(func() (err error) {
+		defer keys.Close()
+		needless, err = pu.id.needlessLastCopies(keys, state.(StandInKeeper))
+		return err
+	}, func(err error) {
+		pu.onWorker = false
+		switch {
+		case err != nil || !isCurrent():
+		case len(needless) == 0:
+			pu.awaitCheckpoint(mark)
+		default:
+			pu.checkpointer.settle(func() {
+				if isCurrent() {
+					pu.deleteLastCopies(needless)
+				}
+			})
+		}
+	})
+}
+
+func (pu *purger) deleteLastCopies(keys []string) {
+	b := pu.keys.Batch()
+	for _, key := range keys {
+		b.Delete([]byte(key))
+	}
+	b.Commit()
+	pu.copiesDroppedAt = pu.applied.Index
 }
 
 // finishPurge records the mark if the files are gone.

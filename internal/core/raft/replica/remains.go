@@ -121,6 +121,8 @@ type StandInKeeper interface {
 	// StandsInFor returns the key and the checksum of the value that a stored one stands in for, or nil. Safe from any
 	// goroutine.
 	StandsInFor(key, stored []byte) *engine.Damage
+	// MayStandIn reports whether a key can hold a stand-in. Safe from any goroutine.
+	MayStandIn(key []byte) bool
 }
 
 // lacksValues reports whether the replica may need something that only a replica which the group has left still has.

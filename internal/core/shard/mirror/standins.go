@@ -41,7 +41,9 @@ type standInPass struct {
 	// mayLackItems says that an item of the ledger was lacking, or that something could not be read.
 	mayLackItems bool
 	// inDoubt says that some value was found, or may yet be.
-	inDoubt    bool
+	inDoubt bool
+	// partial says that it has passed over damage, which may be a stand-in.
+	partial    bool
 	unrestored []string
 }
 
@@ -70,6 +72,7 @@ func (s *stream) restoreStandIns() {
 	s.mirror.readers.read(func() { lost, cursor, seenAll = s.shard.StandIns(cursor) }, func() {
 		s.pass.cursor, s.pass.anyLeft = cursor, s.pass.anyLeft || !seenAll || len(lost) > 0
 		s.pass.mayLackItems = s.pass.mayLackItems || !seenAll || slices.ContainsFunc(lost, shard.IsItem)
+		s.pass.partial = s.pass.partial || !seenAll
 		s.pass.inDoubt = s.pass.inDoubt || !s.shard.Status().Ready
 		if len(lost) == 0 || s.ended {
 			s.endRestoreStep(&shardpb.Restore{})
@@ -96,6 +99,8 @@ func (s *stream) endRestoreStep(restore *shardpb.Restore) {
 	if pass := s.pass; pass.cursor == nil {
 		if noneLeft {
 			restore.NoneLeftOf = pass.snapshot
+		} else if !pass.inDoubt && !pass.partial && s.shard.OldBankHoldsUpAPurge() {
+			restore.OldBankSpentOf = &pass.snapshot
 		}
 		s.oldBankSpent, s.hasAllItems = !pass.inDoubt && s.needsSeed(), !pass.mayLackItems
 		s.unrestored, s.passEndedAt, s.pass = pass.unrestored, s.m.Now(), standInPass{snapshot: pass.snapshot}

@@ -2824,9 +2824,11 @@ type Restore struct {
 	Keys   [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	Values [][]byte `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
 	// If not zero, a snapshot of which the leader has found no stand-in to be left.
-	NoneLeftOf    uint64 `protobuf:"fixed64,3,opt,name=none_left_of,json=noneLeftOf,proto3" json:"none_left_of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NoneLeftOf uint64 `protobuf:"fixed64,3,opt,name=none_left_of,json=noneLeftOf,proto3" json:"none_left_of,omitempty"`
+	// A snapshot whose old bank holds up a purge, and has none of the values that are lacking.
+	OldBankSpentOf *uint64 `protobuf:"fixed64,973,opt,name=old_bank_spent_of,json=oldBankSpentOf,proto3,oneof" json:"old_bank_spent_of,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -2876,6 +2878,13 @@ func (x *Restore) GetValues() [][]byte {
 func (x *Restore) GetNoneLeftOf() uint64 {
 	if x != nil {
 		return x.NoneLeftOf
+	}
+	return 0
+}
+
+func (x *Restore) GetOldBankSpentOf() uint64 {
+	if x != nil && x.OldBankSpentOf != nil {
+		return *x.OldBankSpentOf
 	}
 	return 0
 }
@@ -5842,7 +5851,8 @@ type State struct {
 	// The latest that a salvage went without.
 	LostEntries []*LostEntries `protobuf:"bytes,111,rep,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	// Set until every tenant of this region's is raised for the last epoch bump. Those before this name are.
-	RaiseFrom     *string `protobuf:"bytes,620,opt,name=raise_from,json=raiseFrom,proto3,oneof" json:"raise_from,omitempty"`
+	RaiseFrom     *string     `protobuf:"bytes,620,opt,name=raise_from,json=raiseFrom,proto3,oneof" json:"raise_from,omitempty"`
+	Leftovers     []*Leftover `protobuf:"bytes,994,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6339,6 +6349,67 @@ func (x *State) GetRaiseFrom() string {
 	return ""
 }
 
+func (x *State) GetLeftovers() []*Leftover {
+	if x != nil {
+		return x.Leftovers
+	}
+	return nil
+}
+
+// Leftover says that a deleted tenant's dictionaries were kept, since another's lost write under its name may need them.
+type Leftover struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Once they are dropped: where the logs then ended.
+	Dropped       *LogEnds `protobuf:"bytes,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leftover) Reset() {
+	*x = Leftover{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leftover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leftover) ProtoMessage() {}
+
+func (x *Leftover) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
+func (*Leftover) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Leftover) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Leftover) GetDropped() *LogEnds {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
 // Replay is how the Raft log was applied to reassembled keys.
 type Replay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -6354,7 +6425,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6366,7 +6437,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6379,7 +6450,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -6414,7 +6485,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6426,7 +6497,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6439,7 +6510,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -6471,7 +6542,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6483,7 +6554,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6496,7 +6567,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -6532,7 +6603,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6544,7 +6615,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6557,7 +6628,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -6594,7 +6665,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6606,7 +6677,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6619,7 +6690,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -6656,7 +6727,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6668,7 +6739,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6681,7 +6752,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -6717,7 +6788,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6729,7 +6800,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6742,7 +6813,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -6784,7 +6855,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6796,7 +6867,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6809,7 +6880,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -6893,7 +6964,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6905,7 +6976,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6918,7 +6989,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -7014,7 +7085,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7026,7 +7097,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7039,7 +7110,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -7103,7 +7174,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7115,7 +7186,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7128,7 +7199,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -7182,7 +7253,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7194,7 +7265,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7207,7 +7278,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -7227,7 +7298,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7239,7 +7310,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7252,7 +7323,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -7280,7 +7351,7 @@ type TenantDictionary struct {
 
 func (x *TenantDictionary) Reset() {
 	*x = TenantDictionary{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7292,7 +7363,7 @@ func (x *TenantDictionary) String() string {
 func (*TenantDictionary) ProtoMessage() {}
 
 func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7305,7 +7376,7 @@ func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDictionary.ProtoReflect.Descriptor instead.
 func (*TenantDictionary) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *TenantDictionary) GetTenant() string {
@@ -7337,7 +7408,7 @@ type ClaimRule struct {
 
 func (x *ClaimRule) Reset() {
 	*x = ClaimRule{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7349,7 +7420,7 @@ func (x *ClaimRule) String() string {
 func (*ClaimRule) ProtoMessage() {}
 
 func (x *ClaimRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7362,7 +7433,7 @@ func (x *ClaimRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRule.ProtoReflect.Descriptor instead.
 func (*ClaimRule) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ClaimRule) GetMargin() uint64 {
@@ -7407,7 +7478,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7419,7 +7490,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7432,7 +7503,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Claims) GetKept() []string {
@@ -7691,12 +7762,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12+\n" +
 	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\x12-\n" +
-	"\x04lost\x18\a \x03(\v2\x19.homeport.shard.LostValueR\x04lost\"W\n" +
+	"\x04lost\x18\a \x03(\v2\x19.homeport.shard.LostValueR\x04lost\"\x9e\x01\n" +
 	"\aRestore\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12 \n" +
 	"\fnone_left_of\x18\x03 \x01(\x06R\n" +
-	"noneLeftOf\";\n" +
+	"noneLeftOf\x12/\n" +
+	"\x11old_bank_spent_of\x18\xcd\a \x01(\x06H\x00R\x0eoldBankSpentOf\x88\x01\x01B\x14\n" +
+	"\x12_old_bank_spent_of\";\n" +
 	"\bSetAside\x12/\n" +
 	"\x05items\x18\x01 \x03(\v2\x19.homeport.shard.LostValueR\x05items\"\x9e\x02\n" +
 	"\aLacking\x12\x12\n" +
@@ -7977,7 +8050,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xde\x17\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\x97\x18\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -8064,11 +8137,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0ecommon_request\x18n \x01(\x06R\rcommonRequest\x12>\n" +
 	"\flost_entries\x18o \x03(\v2\x1b.homeport.shard.LostEntriesR\vlostEntries\x12#\n" +
 	"\n" +
-	"raise_from\x18\xec\x04 \x01(\tH\x03R\traiseFrom\x88\x01\x01B\x14\n" +
+	"raise_from\x18\xec\x04 \x01(\tH\x03R\traiseFrom\x88\x01\x01\x127\n" +
+	"\tleftovers\x18\xe2\a \x03(\v2\x18.homeport.shard.LeftoverR\tleftoversB\x14\n" +
 	"\x12_review_watches_atB\r\n" +
 	"\v_match_fromB\x1e\n" +
 	"\x1c_delivered_before_abandoningB\r\n" +
-	"\v_raise_from\"\\\n" +
+	"\v_raise_from\"U\n" +
+	"\bLeftover\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x121\n" +
+	"\adropped\x18\x02 \x01(\v2\x17.homeport.shard.LogEndsR\adropped\"\\\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
@@ -8203,7 +8280,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
@@ -8260,37 +8337,38 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Fork)(nil),                       // 52: homeport.shard.Fork
 	(*Namesakes)(nil),                  // 53: homeport.shard.Namesakes
 	(*State)(nil),                      // 54: homeport.shard.State
-	(*Replay)(nil),                     // 55: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 56: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 57: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 58: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 59: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 60: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 61: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 62: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 63: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 64: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 65: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 66: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 67: homeport.shard.ClearLosses
-	(*TenantDictionary)(nil),           // 68: homeport.shard.TenantDictionary
-	(*ClaimRule)(nil),                  // 69: homeport.shard.ClaimRule
-	(*Claims)(nil),                     // 70: homeport.shard.Claims
-	(*homeportv1.CommitRequest)(nil),   // 71: homeport.v1.CommitRequest
-	(*homeportv1.DeletionStep)(nil),    // 72: homeport.v1.DeletionStep
-	(*homeportv1.TenantScope)(nil),     // 73: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 74: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 75: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 76: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 77: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 78: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 79: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 80: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 81: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 82: homeport.v1.Loss
+	(*Leftover)(nil),                   // 55: homeport.shard.Leftover
+	(*Replay)(nil),                     // 56: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 57: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 58: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 59: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 60: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 61: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 62: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 63: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 64: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 65: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 66: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 67: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 68: homeport.shard.ClearLosses
+	(*TenantDictionary)(nil),           // 69: homeport.shard.TenantDictionary
+	(*ClaimRule)(nil),                  // 70: homeport.shard.ClaimRule
+	(*Claims)(nil),                     // 71: homeport.shard.Claims
+	(*homeportv1.CommitRequest)(nil),   // 72: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 73: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 74: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 75: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 76: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 77: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 78: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 79: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 80: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 81: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 82: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 83: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	71,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	72,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -8303,13 +8381,13 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	21,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	24,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
 	10,  // 12: homeport.shard.Command.replay_clean:type_name -> homeport.shard.ReplayClean
-	68,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
-	66,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	67,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	69,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
+	67,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	68,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	20,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	20,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	72,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	73,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
 	34,  // 20: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
 	23,  // 21: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
 	20,  // 22: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
@@ -8321,27 +8399,27 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	20,  // 28: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
 	17,  // 29: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
 	20,  // 30: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
-	68,  // 31: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	69,  // 31: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
 	5,   // 32: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	4,   // 33: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	73,  // 34: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	73,  // 35: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	74,  // 34: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	74,  // 35: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
 	3,   // 36: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	74,  // 37: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	75,  // 38: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	74,  // 39: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	76,  // 40: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	77,  // 41: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	74,  // 42: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	78,  // 43: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	75,  // 37: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	76,  // 38: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	75,  // 39: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	77,  // 40: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	78,  // 41: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	75,  // 42: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	79,  // 43: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	15,  // 44: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
 	16,  // 45: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
 	16,  // 46: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
 	16,  // 47: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
 	16,  // 48: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
 	29,  // 49: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	74,  // 50: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	56,  // 51: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	75,  // 50: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	57,  // 51: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
 	48,  // 52: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
 	48,  // 53: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
 	48,  // 54: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
@@ -8350,99 +8428,101 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	28,  // 57: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
 	46,  // 58: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
 	0,   // 59: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	79,  // 60: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	80,  // 60: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
 	44,  // 61: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	74,  // 62: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	75,  // 62: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
 	45,  // 63: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
 	46,  // 64: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	80,  // 65: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	81,  // 65: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
 	36,  // 66: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
 	38,  // 67: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
 	48,  // 68: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
 	39,  // 69: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	56,  // 70: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	56,  // 71: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	57,  // 70: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	57,  // 71: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
 	31,  // 72: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
 	40,  // 73: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
 	48,  // 74: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	63,  // 75: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	64,  // 75: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
 	48,  // 76: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	69,  // 77: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	70,  // 78: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	74,  // 79: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	70,  // 77: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	71,  // 78: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	75,  // 79: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
 	30,  // 80: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
 	32,  // 81: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
 	32,  // 82: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	74,  // 83: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	56,  // 84: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	75,  // 83: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	57,  // 84: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
 	1,   // 85: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
 	30,  // 86: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
 	20,  // 87: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	56,  // 88: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	57,  // 88: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
 	37,  // 89: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
 	37,  // 90: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
 	0,   // 91: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
 	41,  // 92: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
 	41,  // 93: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	74,  // 94: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	75,  // 94: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
 	41,  // 95: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	74,  // 96: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	74,  // 97: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	75,  // 96: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	75,  // 97: homeport.shard.Decision.home:type_name -> homeport.v1.Region
 	41,  // 98: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
 	43,  // 99: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	56,  // 100: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	56,  // 101: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	74,  // 102: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	74,  // 103: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	74,  // 104: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	74,  // 105: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	74,  // 106: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	81,  // 107: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	57,  // 100: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	57,  // 101: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	75,  // 102: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	75,  // 103: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	75,  // 104: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	75,  // 105: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	75,  // 106: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	82,  // 107: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
 	47,  // 108: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
 	29,  // 109: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	74,  // 110: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	81,  // 111: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	75,  // 110: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	82,  // 111: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
 	47,  // 112: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	78,  // 113: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	79,  // 113: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
 	42,  // 114: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	74,  // 115: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	81,  // 116: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	75,  // 115: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	82,  // 116: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
 	51,  // 117: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
 	52,  // 118: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	56,  // 119: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	78,  // 120: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	62,  // 121: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	63,  // 122: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	63,  // 123: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	65,  // 124: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	64,  // 125: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	61,  // 126: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	60,  // 127: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	56,  // 128: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	56,  // 129: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	56,  // 130: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	57,  // 131: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	57,  // 132: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	56,  // 133: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	58,  // 134: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	57,  // 119: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	79,  // 120: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	63,  // 121: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	64,  // 122: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	64,  // 123: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	66,  // 124: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	65,  // 125: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	62,  // 126: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	61,  // 127: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	57,  // 128: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	57,  // 129: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	57,  // 130: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	58,  // 131: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	58,  // 132: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	57,  // 133: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	59,  // 134: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
 	33,  // 135: homeport.shard.State.purges:type_name -> homeport.shard.Purge
 	35,  // 136: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
 	35,  // 137: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	80,  // 138: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	55,  // 139: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	81,  // 138: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	56,  // 139: homeport.shard.State.replay:type_name -> homeport.shard.Replay
 	22,  // 140: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	59,  // 141: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	56,  // 142: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	56,  // 143: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	80,  // 144: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	69,  // 145: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	82,  // 146: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	65,  // 147: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	148, // [148:148] is the sub-list for method output_type
-	148, // [148:148] is the sub-list for method input_type
-	148, // [148:148] is the sub-list for extension type_name
-	148, // [148:148] is the sub-list for extension extendee
-	0,   // [0:148] is the sub-list for field type_name
+	55,  // 141: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	57,  // 142: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	60,  // 143: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	57,  // 144: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	57,  // 145: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	81,  // 146: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	70,  // 147: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	83,  // 148: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	66,  // 149: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	150, // [150:150] is the sub-list for method output_type
+	150, // [150:150] is the sub-list for method input_type
+	150, // [150:150] is the sub-list for extension type_name
+	150, // [150:150] is the sub-list for extension extendee
+	0,   // [0:150] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -8489,22 +8569,23 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_DisksCurrentAt)(nil),
 		(*Command_HandoverStep)(nil),
 	}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[39].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[40].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[46].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[52].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[60].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[61].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[68].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[62].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[69].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,16 @@
+package mutants
+
+// purgeWaitMutants are in what a purge does about copies that are kept for some repair.
+var purgeWaitMutants = []mutant{
+	oneEdit("purge without looking at the last copies",
+		"raft/replica/purge.go", "pu.markRead && pu.repairer.loadedStandIns", "false",
+		catcher{"test/stories/damage", "TestALastCopyGoesWithItsTenantThoughAnotherStandInStays"}),
+	oneEdit("drop an old bank for a purge before every replica has answered",
+		"shard/mirror/standins.go", "!pass.inDoubt && !pass.partial", "!pass.partial",
+		catcher{"test/stories/damage", "TestAPurgeWaitsForTheNodeWhoseOldBankMayHaveARecord"}),
+	oneEdit("say purged while a lost write keeps the dictionaries",
+		"shard/purge_logs.go", "leftover != nil && leftover.Dropped == nil", "false",
+		catcher{deletionStories, "TestADeletionKeepsTheDictionaryOfANamesakesLostWrite"}),
+}
+
+func init() { mutants = append(mutants, purgeWaitMutants...) }
