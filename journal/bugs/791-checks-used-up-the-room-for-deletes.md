@@ -6,8 +6,12 @@
 
 **Fix.** Such a commit must have a delete. A tenant whose undelivered commits on a full disk have logged 64 KiB more than their deletes explain is refused until they are delivered.
 
-**Still open.** The bound is for each tenant and each leader, so many tenants can add up. The other ways in which callers can exhaust what others need, in [security.md](../../docs/security.md), are unchanged.
+Many tenants could still add up. So once a shard's have wasted a sixteenth of its room for deletes, it takes only commits of under 2 KiB, and refuses a tenant that has wasted that much.
 
-**Test.** `TestCommitsThatFreeNothingDoNotUseUpTheRoomForDeletes`.
+**Cost.** Honest tenants must then delete in small commits, until the link heals.
+
+**What stands.** A new leader counts afresh, against the room that is left. Tenants without quotas can fill a disk with their records, and credentials a shard with tenants, as [security.md](../../docs/security.md) says. That breaks no promise: it is the use that an operator allowed them, the excess is refused, and reads and deletes go on.
+
+**Test.** `TestCommitsThatFreeNothingDoNotUseUpTheRoomForDeletes`, `TestManyTenantsTogetherDoNotUseUpTheRoomForDeletes`.
 
 **Found by** an independent test, made by a model.

@@ -36,6 +36,10 @@ const backlogsShare = 4
 const (
 	loggedPerDelete = 1 << 10
 	mostWasted      = 64 << 10
+	// Many tenants would add up. Once a shard's have wasted one part in wasteShare of its room for deletes, it takes no
+	// commit over smallDelete, and none from a tenant that has wasted as much.
+	wasteShare  = 16
+	smallDelete = 2 << 10
 )
 
 // undelivered is what a tenant has written from an offset of the outbox on.
@@ -54,7 +58,7 @@ type undeliveredWrites struct {
 	byTenant map[string]undelivered
 	// sweepAt is how many tenants there must be before those whose writes were delivered are dropped.
 	sweepAt int
-	// growth is what all tenants have added to the records.
+	// growth is what all tenants have added to the records, and have wasted.
 	growth undelivered
 	// toArrive is the room that the node keeps for the other region's backlog.
 	toArrive int64
@@ -91,7 +95,9 @@ func (s *Shard) NoteWritten(tenant string, result Result, onFullDisk bool) {
 	u.bytes += int64(result.WrittenBytes)
 	if onFullDisk {
 		explained := -min(0, 2*result.Added.Bytes+loggedPerDelete*result.Added.Records)
-		u.wasted = max(0, u.wasted+int64(result.LoggedBytes)-explained)
+		wasted := max(0, u.wasted+int64(result.LoggedBytes)-explained)
+		w.growth.wasted = max(0, w.growth.wasted+wasted-u.wasted)
+		u.wasted = wasted
 	}
 	// A size is counted before compression, and half of what is written is records.
 	u.growth = min(max(size-u.size, 0), u.bytes/2)
@@ -133,6 +139,11 @@ func (s *Shard) crowdsOthersOut(u undelivered, space replica.Space) bool {
 	return u.bytes > space.Kept/backlogsShare/s.tenantMemory.shards.Load()-w.sinceShort
 }
 
+func (s *Shard) hasWastedItsShare(space replica.Space) bool {
+	all, share := s.undelivered.growth, space.Measured.Deletes/wasteShare/s.tenantMemory.shards.Load()
+	return space.Full && s.stillUndelivered(all) && all.wasted > max(share, mostWasted)
+}
+
 // OverItsShare returns the refusal of a commit whose tenant has had its share of the disks, or nil if it may write.
 func (s *Shard) OverItsShare(commit *pb.CommitRequest, space replica.Space) *pb.Error {
 	_, t := s.tenants.Load().cached(commit.Tenant)
@@ -146,7 +157,15 @@ func (s *Shard) OverItsShare(commit *pb.CommitRequest, space replica.Space) *pb.
 			"delete records, or have an operator make room or give it a quota", t.Size.Bytes>>20, max(room, 0)>>20)
 	}
 	u := s.undelivered.byTenant[commit.Tenant]
-	if space.Full && s.stillUndelivered(u) && u.wasted > mostWasted {
+	mayWaste := int64(mostWasted)
+	if s.hasWastedItsShare(space) {
+		mayWaste = smallDelete
+		if commit.SizeVT() > smallDelete {
+			return pb.Errorf(pb.Code_CODE_OVERLOADED, "the disk of node %s is nearly full; until %s has the earlier "+
+				"deletes, send them in commits of under %d bytes", space.Node, s.region.Other().Name(), smallDelete)
+		}
+	}
+	if space.Full && s.stillUndelivered(u) && u.wasted > mayWaste {
 		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full, and the tenant's deletes have "+
 			"taken more room than they free; try again once %s has them", space.Node, s.region.Other().Name())
 	}

@@ -72,3 +72,30 @@ func TestCommitsThatFreeNothingDoNotUseUpTheRoomForDeletes(t *testing.T) {
 	c.Heal()
 	c.Eventually("acme deletes again", func() bool { return c.Do(East, Put("acme", "counter", "", "")).GetError() == nil })
 }
+
+func TestManyTenantsTogetherDoNotUseUpTheRoomForDeletes(t *testing.T) {
+	const tenants = 40
+	c := withCounter(t, 1)
+	for i := range tenants {
+		c.Create(fmt.Sprint("waster", i), East)
+	}
+	c.Cut()
+	leaveRoom(c, East, floorBytes+8<<20)
+	var missing []*pb.Op
+	for i := range 1000 {
+		missing = append(missing, &pb.Op{Key: strings.Trim(Scrambled(fmt.Sprint(i)), `"`)})
+	}
+	taken := 0
+	for i := range tenants {
+		commit := commitToAcme(missing...)
+		commit.GetCommit().Tenant = fmt.Sprint("waster", i)
+		if c.Do(East, commit).GetError() == nil {
+			taken += commit.SizeVT()
+		}
+		c.Run(time.Second)
+	}
+	if taken == 0 || taken > 1<<20 {
+		t.Errorf("commits that freed nothing took %d bytes", taken)
+	}
+	c.Must(East, Put("acme", "counter", "", ""))
+}
