@@ -12,8 +12,10 @@ clusters.
 
 **Cost.** A command whose file has no `cluster_name` waits half a second for a listed node that is silent.
 
-**Not done.** Clients tell clusters apart as nodes do, by name, so two that were given one name pass for each other.
-Nodes of 0.2.0 give no name, and clients of 0.2.0 check none.
+**What stands.** Clients tell clusters apart as nodes do, by name. A call reaches a namesake only if that also honours
+the client's token and has a certificate that the client trusts. Such a cluster is what a client must see after its own
+has moved to copies of its disks, or been founded again, so it cannot be refused. `homeport rehearse` refuses the
+original's name. Nodes of 0.2.0 give no name, and clients of 0.2.0 check none.
 
 **Test.** `TestNoCallReachesAnotherCluster`.
 

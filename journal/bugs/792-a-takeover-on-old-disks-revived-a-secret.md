@@ -16,9 +16,10 @@ change of leader and ends with the next restart on unproved disks. `recover` sho
 
 **Cost.** One more word. A script that gives `vouch disks` and `failover` must add it.
 
-**What remains.** A false word still revives a secret, and `recover --yes` gives this one unchecked, like the others.
-A `provisional` revocation binds only its own region. If both regions go back to older disks, no copy of the revocation
-is left. They list a possible loss, but `vouch recovery` lets them judge tokens with no further word.
+**What stands.** A false word revives a secret, as any false word may do harm, and `recover --yes` gives this one
+unchecked, like the others. A `provisional` revocation binds only its own region, and its answer says so. If every disk
+that had a revocation goes back to an older state, the cluster is just as if nobody had revoked it, so no design could
+keep it. The regions then list a possible loss, whose runbook says to revoke again.
 
 **Test.** `TestATakeoverOnOldDisksRevivesNoSecret`. The two tests of bug 152 now give the new word.
 

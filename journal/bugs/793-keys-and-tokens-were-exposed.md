@@ -16,9 +16,10 @@ mounts the region's keys. It copies the pod's own folder to a volume in memory, 
 
 **Cost.** The token must be pasted, and each pod has a small second container.
 
-**Still open.** The sidecar and the pod's machine have all the region's keys; ending that takes a driver that issues
-them for each pod. The sidecar has run only in the test's stand-in for Kubernetes. A certificate is still revoked only
-by replacing the authority, and guesses at tokens are not slowed.
+**What stands.** The sidecar and the pod's machine have all the region's keys; ending that takes a driver that issues
+them for each pod. That breaks no promise: any one node's key already allows everything, as
+[security.md](../../docs/security.md) says. Nor is it promised that a single certificate can be revoked, or that guesses
+at a secret which its owner chose are slowed. The sidecar has run only in the test's stand-in for Kubernetes.
 
 **Test.** `checkKeys` in `TestRoutineWorkOnPodsNeedsNobodyAndListsNoLoss`, and case `a token in a link` of
 `TestTheConsoleSaysWhatIsKnownOfTheCluster`.

@@ -11,8 +11,12 @@ that does arrive.
 
 **Cost.** None.
 
-**Not done.** Marking the fields `optional` would mend it for callers who generate their code again. But it turns them
-into pointers in Go, so every program that sets one would stop compiling.
+**Why no node can mend it.** With the published schema, a request with an empty guard is the same, byte for byte, as
+one with none, which must be served.
+
+**An attempt that failed.** Marking the fields `optional` would mend it for callers who generate their code again. But
+it turned them into pointers in Go, and code that uses them stopped compiling. That would be every program that gives
+the Go client an `Op` with a guard, however correctly.
 
 **Test.** `TestAnEmptyGuardFromAStockProtobufLibraryIsRefused`, which is marked as expected to fail.
 
