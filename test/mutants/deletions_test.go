@@ -61,7 +61,7 @@ var deletionMutants = []mutant{
 		"shard/reseed.go", "r.identifySalvaged(p, e)", "",
 		catcher{"internal/core/shard", "TestASalvagedWriteSaysWhichTenantItWasMadeIn"}),
 	oneEdit("replay without force a write that may be of a deleted tenant",
-		"shard/creations.go", "!ledger.WrittenTo(write).Known() && s.hasCondemned", "false && s.hasCondemned",
+		"shard/creations.go", "case !s.hasHadEpoch", "case false && !s.hasHadEpoch",
 		catcher{"internal/core/shard", "TestAnUnidentifiedWriteIsNoCleanReplayUnderANameThatHadADeletion"}),
 	oneEdit("erase a write that may be of an earlier tenant",
 		"shard/sweep.go", "!ofTombstone && ", "false && !ofTombstone && ",

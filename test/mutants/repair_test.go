@@ -237,22 +237,22 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: let a re-seed replace a sound record with a stand-in",
-		[]edit{{"shard/snapshot.go", "seed.Lost, size = append(seed.Lost, l), size+int(l.Size)", "_ = l"}, {"shard/staging.go", "!state.MayHaveStandIns || forNextSnapshot", "true"}},
+		[]edit{{"shard/snapshot.go", "seed.Lost, size = append(seed.Lost, l), size+int(l.Size)", "_ = l"}, {"shard/staging.go", "!state.MayHaveStandIns || spent", "true"}},
 		catcher{"test/stories/damage", "TestAReseedKeepsARecordThatTheSenderHasWrittenOff"},
 	},
 	{
 		"repair: let a re-seed drop a sound item of the ledger",
-		[]edit{{"shard/standins.go", "return notedAsLacking(portable, value)", "return nil"}, {"shard/staging.go", "!state.MayHaveStandIns || forNextSnapshot", "true"}},
+		[]edit{{"shard/standins.go", "return notedAsLacking(portable, value)", "return nil"}, {"shard/staging.go", "!state.MayHaveStandIns || spent", "true"}},
 		catcher{"test/stories/damage", "TestAReseedKeepsAnItemOfTheLedgerThatTheSenderHasWrittenOff"},
 	},
 	{
 		"repair: finish a re-seed while the only node that may have a record is down",
-		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}, {"shard/staging.go", "!state.MayHaveStandIns || forNextSnapshot", "true"}},
+		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}, {"shard/staging.go", "!state.MayHaveStandIns || spent", "true"}},
 		catcher{"test/stories/damage", "TestAReseedWaitsForTheOnlyNodeThatMayHaveARecord"},
 	},
 	{
 		"repair: delete the old bank while the new one has a stand-in",
-		[]edit{{"shard/staging.go", "!state.MayHaveStandIns || forNextSnapshot", "true"}},
+		[]edit{{"shard/staging.go", "!state.MayHaveStandIns || spent", "true"}},
 		catcher{"internal/core/shard", "TestTheOldBankIsKeptUntilTheNewOneIsWhole"},
 	},
 	{
