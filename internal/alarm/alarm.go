@@ -19,6 +19,7 @@ const (
 	WitnessRefuses        Code = "witness_refuses"
 	AwaitingConfirmation  Code = "awaiting_confirmation"
 	TakenOver             Code = "taken_over"
+	OutageUndelivered     Code = "outage_undelivered"
 	TakeoverUnrecorded    Code = "takeover_unrecorded"
 	Reseeding             Code = "reseeding"
 	ReseedBlocked         Code = "reseed_blocked"

@@ -12,7 +12,8 @@ Three places had only half of the rule:
 - So was the order to delete a tenant.
 
 A reinstatement still goes on without a shard that has had no leader for 30 s, or [the other region's sound copy](57-no-true-word-ended-two-waits.md) could never be used. Nobody can say what that shard has shown.
-So the reinstated region then takes over only on an order, and raises an alarm, until all its shards have caught up (`lease/catch_up.go`).
+So the reinstated region then does not take over, and raises an alarm, until all its shards have caught up (`lease/catch_up.go`).
+At first a plain order still went ahead, and so did the takeover that makes way for a new founding. An order is now refused until `vouch disks` has given those writes up. `recover` gives both, and says what they lose.
 
 A bulk replay already waits for delivery whenever the link is up. In a cut its replays are plain writes, and a takeover that strands one opens its item again.
 

@@ -6,8 +6,8 @@
 
 **Fix.** It is `invalid` in a region that has been down, has restarted unconfirmed, or must take over again. A region that has run on needs no date.
 
-**What is left.** An order that comes to need a date only in the seconds after it was taken still goes ahead without one.
+At first that was checked only as the order was taken, so one that waited through a stall or a restart went ahead. It is now checked before each amendment (`refusesIncomplete`).
 
-**Test.** `TestOnlyAnOrderThatNeedsADateIsRefusedWithoutOne`. The stories that ran both with and without dates now run only with them.
+**Test.** `TestOnlyAnOrderThatNeedsADateIsRefusedWithoutOne` and `TestAnOrderThatComesToNeedADateIsRefused`. The stories, and the lease's own tests, now date their orders.
 
 **Found by** the project's own tests.

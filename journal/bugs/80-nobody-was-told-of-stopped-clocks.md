@@ -10,7 +10,7 @@ At first the alarm was missed if the survivor's directory had changed leader sin
 It is still only in memory. It is missed if the node that leads either directory when the regions meet has restarted since the region woke, and ends if the whole region restarts.
 
 No disk can mend that. A region that writes, is paused and reboots has the same disks as one that is paused with its clocks stopped, writes and reboots, and the survivor has heard the same from both.
-So silence must not stand for "it did not happen". Every such write reaches the ledger, which is durable. While that has open items, a region that has ever been taken over has a second alarm, which says that it *may* have happened. That rests on no memory and on no clock.
+So silence must not stand for "it did not happen". Every such write reaches the ledger, which is durable. While that has open items, a region that has ever been taken over has a second alarm, [of the kind `stranded_writes`](1011-a-plain-kill-raised-writers-overlapped.md), which says that it *may* have happened. That rests on no memory and on no clock.
 
 **What was rejected.** The second alarm could be left out where both regions' leaders ran throughout. But with 1% of drift their clocks rule an overlap out only for a takeover of some seconds.
 

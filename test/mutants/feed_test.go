@@ -144,7 +144,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: take over without what a leaderless shard had shown",
-		[]edit{{"region/lease/takeover.go", "case k.mayLackOutage():", "case false:"}},
+		[]edit{{"region/lease/takeover.go", "case k.mayLackOutage(), ", "case "}},
 		feedStory("TestARegionThatWasReinstatedPastALeaderlessShardTakesOverOnlyOnceItHasCaughtUp"),
 	},
 }

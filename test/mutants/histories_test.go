@@ -17,7 +17,7 @@ var historyMutants = []mutant{
 	},
 	{
 		"histories: date a vouch only by its age",
-		[]edit{{"region/lease/grantor.go", "g.dateOfVouch(asked)", "0"}},
+		[]edit{{"region/lease/grantor.go", "g.dateOf(vouchDatesName, asked).GetInstant()", "0"}},
 		catcher{"test/stories/olddisks", "TestAVouchHoldsForNodesThatHearOfItLate"},
 	},
 	{

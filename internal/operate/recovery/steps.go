@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/alarm"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -169,11 +170,10 @@ func (p planner) takeOver(region pb.Region) Step {
 // takeOverOn orders a takeover from a region, which the assumption says cannot be writing.
 func (p planner) takeOverOn(down Assumption) Step {
 	region := down.Region.Other()
-	step := Step{Assumes: []Assumption{down}, Loses: strands(region)}
 	unconfirmed := p.lists(region, pb.WaitRegionUnconfirmed, pb.WaitWitnessAwaited)
+	step := p.beforeTakeover(region, unconfirmed)
+	step.Assumes = slices.Insert(step.Assumes, 0, down)
 	if unconfirmed {
-		step.Orders = p.words("disks", region)
-		step.Assumes = append(step.Assumes, Assumption{NothingElseLeft, region})
 		step = withFormerMachinesOff(step)
 	}
 	order := &pb.FailoverRequest{ConfirmDown: true}
@@ -185,8 +185,18 @@ func (p planner) takeOverOn(down Assumption) Step {
 	return step
 }
 
-func strands(survivor pb.Region) string {
-	return about(survivor, "writes that %[2]s had not sent to %[1]s; they go to the ledger if its disks come back")
+// beforeTakeover begins a step with what a takeover strands, and with the word for the disks if the order needs that.
+func (p planner) beforeTakeover(survivor pb.Region, unconfirmed bool) (step Step) {
+	step.Loses = about(survivor, "writes that %[2]s had not sent to %[1]s; they go to the ledger if its disks come back")
+	lacksOutage := alarm.OutageUndelivered.In(p.Statuses[survivor].Alarms)
+	if lacksOutage {
+		step.Loses += ". The change feed may have shown some of them"
+	}
+	if unconfirmed || lacksOutage {
+		step.Orders = p.words("disks", survivor)
+		step.Assumes = []Assumption{{NothingElseLeft, survivor}}
+	}
+	return step
 }
 
 // peerIsComing reports whether the other region is within reach, and is to get a word first. It can then confirm this
@@ -245,11 +255,10 @@ func (p planner) mustRelieve(region pb.Region) bool {
 }
 
 func (p planner) takeOverByVote(region pb.Region) Step {
-	return Step{
-		Does:   about(region, "have %[1]s take over from %[2]s, with the witness's vote"),
-		Orders: []Order{p.failover(region, &pb.FailoverRequest{})},
-		Loses:  strands(region),
-	}
+	step := p.beforeTakeover(region, false)
+	step.Does = about(region, "have %[1]s take over from %[2]s, with the witness's vote")
+	step.Orders = append(step.Orders, p.failover(region, &pb.FailoverRequest{}))
+	return step
 }
 
 func (p planner) thawCredentials(region pb.Region) Step {

@@ -2,10 +2,12 @@ package feed
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/operate/recovery"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -98,7 +100,8 @@ func TestTheFeedWaitsWhileAShardOfAServingRegionIsReseeded(t *testing.T) {
 	k.equalsStore(West)
 }
 
-func TestARegionThatWasReinstatedPastALeaderlessShardTakesOverOnlyOnceItHasCaughtUp(t *testing.T) {
+// reinstatePastALeaderlessShard returns the seq of a write that the feed has shown, and that only that shard has.
+func reinstatePastALeaderlessShard(t *testing.T) (ShardApart, uint64) {
 	c := NewShardApart(t)
 	k := followAll(c.Cluster)
 	c.Freeze(East)
@@ -111,6 +114,22 @@ func TestARegionThatWasReinstatedPastALeaderlessShardTakesOverOnlyOnceItHasCaugh
 	c.Thaw(East)
 	c.Run(time.Minute)
 	Equal(c.Cluster, "that East says so", c.HasAlarm(East, "will not take over by itself"), true)
+	return c, seq
+}
+
+func TestAnOrderStrandsWhatTheFeedHasShownOnlyIfThatIsGivenUp(t *testing.T) {
+	c, _ := reinstatePastALeaderlessShard(t)
+	c.Expect(pb.Code_CODE_CONFLICT, East, Failover(West))
+	c.Expect(pb.Code_CODE_CONFLICT, East, ConfirmDown(West))
+	plan, err := recovery.Make(c.Statuses(), recovery.Options{Date: c.Today()})
+	Equal(c.Cluster, "the plan's error", err, nil)
+	Equal(c.Cluster, "that recover warns", strings.Contains(fmt.Sprint(plan.Loses()), "change feed"), true)
+	c.Recover()
+	c.Must(East, Put(c.TenantName, "a", "1", ""))
+}
+
+func TestARegionThatWasReinstatedPastALeaderlessShardTakesOverOnlyOnceItHasCaughtUp(t *testing.T) {
+	c, seq := reinstatePastALeaderlessShard(t)
 	c.Stall(West)
 	c.Run(10 * time.Second)
 	Equal(c.Cluster, "the term", c.Status(East).Term, 2)

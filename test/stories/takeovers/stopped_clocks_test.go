@@ -97,3 +97,17 @@ func TestTheAlarmOfStoppedClocksOutlivesARestartOfTheRegion(t *testing.T) {
 	Equal(c, "that East still warns", c.HasAlarm(East, "clocks had stopped"), true)
 	Equal(c, "that West does", c.HasAlarm(West, "clocks had stopped"), false)
 }
+
+func TestARegionThatWasKilledDoesNotSayThatWritersOverlapped(t *testing.T) {
+	c := NewCluster(t)
+	c.Create("acme", East)
+	c.Sever()
+	c.Must(East, Put("acme", "x", "1", ""))
+	c.Crash(East)
+	c.AwaitOwner("acme", West)
+	c.Heal()
+	c.StartRegion(East)
+	c.Converge()
+	Equal(c, "that East tells of stranded writes", c.HasAlarm(East, "stranded_writes"), true)
+	Equal(c, "that it tells of an overlap", c.HasAlarm(East, "writers_overlapped"), false)
+}

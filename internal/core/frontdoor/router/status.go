@@ -158,8 +158,9 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(alarm.RivalMachines, standing.HasMoved && !standing.LinkUp, "%[1]s once ran on other machines, and now renews its own lease; if those and %[2]s have been started on old or empty disks, "+
 		"they may be writing the same tenants. Start no such disks while %[1]s runs here", here, other)
 	raise(alarm.TakenOver, standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
-	raise(alarm.TakenOver, standing.MayLackOutage, "%[1]s may lack what some shards of %[2]s wrote after taking over, "+
-		"so it will not take over by itself; start the missing nodes of %[2]s, or run `homeport recover`", here, other)
+	raise(alarm.OutageUndelivered, standing.MayLackOutage,
+		"%[1]s may lack what some shards of %[2]s wrote after taking over, "+
+			"so it will not take over by itself; start the missing nodes of %[2]s, or run `homeport recover`", here, other)
 	raise(alarm.WordUnverified, standing.Deposed == r.region.Other() && !standing.Elected && !standing.LinkUp,
 		"%s took over on an operator's word, without the witness's vote; if %s has in fact kept running, "+
 			"both regions may write the same tenants until they meet. If %[2]s has taken over too, even on a true word, only one of the two takeovers will stand: "+
@@ -190,7 +191,7 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(alarm.StrandedWrites, status.StrandedOpen > 0 && status.StrandedComplete, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(alarm.StrandedWrites, status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(alarm.StrandedWrites, status.CreationsOpen > 0, "%d stranded creations of tenants await a decision; see `homeport stranded`", status.CreationsOpen)
-	raise(alarm.WritersOverlapped, standing.WasDeposed && !standing.Overlapped && status.StrandedOpen+status.CreationsOpen > 0,
+	raise(alarm.StrandedWrites, standing.WasDeposed && !standing.Overlapped && status.StrandedOpen+status.CreationsOpen > 0,
 		"if %s was paused before a takeover and its clocks had stopped, it may have acknowledged stranded writes while %s already wrote the same tenants; "+
 			"a restart leaves no trace of that", here, other)
 	raise(alarm.PossibleLoss, status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows. A takeover that was lost with them "+

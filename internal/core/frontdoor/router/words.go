@@ -14,6 +14,8 @@ func (g *gatherer) vouch(actor string, request *pb.Request, reply func(*pb.Respo
 		g.vouchShards(actor, request, reply)
 	case "region":
 		g.vouchRegion(actor, request, reply)
+	case "replaced":
+		g.vouchReplaced(actor, request, reply)
 	default:
 		g.jobs.askGroup(directoryGroup, actor, request, reply)
 	}
@@ -47,6 +49,18 @@ func (g *gatherer) vouchRegion(actor string, request *pb.Request, reply func(*pb
 			g.tellEveryNode(actor, request.GetVouch().CloneVT(), func(*pb.Error) {})
 		}
 		reply(response)
+	})
+}
+
+// vouchReplaced tells the directory, and meanwhile every node that may come to lead it.
+func (g *gatherer) vouchReplaced(actor string, request *pb.Request, reply func(*pb.Response)) {
+	g.tellEveryNode(actor, request.GetVouch().CloneVT(), func(*pb.Error) {})
+	g.jobs.askGroup(directoryGroup, actor, request, func(response *pb.Response) {
+		refusal := response.GetError().CloneVT()
+		if refusal != nil && refusal.Code != pb.Code_CODE_CONFLICT {
+			refusal.OutcomeUnknown = true // the next leader has heard it
+		}
+		reply(doneUnless(refusal))
 	})
 }
 
@@ -92,7 +106,6 @@ func (r *Router) hearWord(q *routerpb.Question, answer func(*routerpb.Answer)) {
 	case "disks":
 		r.m.Log().Warn("an operator vouched for this region's disks", "actor", q.Actor)
 		taken = r.host.VouchDisks(word.Covers)
-		r.Mirror.VouchDisks(word)
 	case "damage":
 		r.m.Log().Warn("an operator vouched that this region's damage will last", "actor", q.Actor)
 		r.Mirror.VouchDamage(word)

@@ -62,6 +62,8 @@ func newPlan(survivor pb.Region, standing lease.Standing, shards []*pb.ShardStat
 	warn(rules, "%s has already taken over, in term %d", here, standing.Term)
 	warn(standing.Waiting, "%s restarted and is unconfirmed; its disks must be vouched for first", here)
 	warn(standing.Deposed == survivor, "%s was itself taken over and has not finished rejoining; it may lack much of what %s wrote", here, there)
+	warn(standing.MayLackOutage,
+		"%s may lack writes that the change feed has shown; its disks must be vouched for first", here)
 	warn(plan.GetNeedsConfirmDown(), "no witness can stop %s; if it is not down, both regions will write the same tenants until they meet", there)
 	warn(plan.GetNeedsWitnessStopped(), "the witness cannot record the failover, and if it still runs it may renew %s's lease; stop or restart it first", there)
 	warn(silent > 0, "%d shards have no leader; their tenants are not counted, and they will take over when they have one", silent)

@@ -74,9 +74,8 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 				word != lease.NoWord && l.mayHaveForgottenItsWrites(standing, shards) ||
 				word != lease.NoWord && l.leftAgain(standing, shards) ||
 				l.vouchIsSpent(standing, word, shards)
-			if word != lease.NoWord && r.GetUnixMs() == 0 && (again || l.lease.OrderWouldRecover()) {
-				reply(pb.Errorf(pb.Code_CODE_INVALID, "%s may have forgotten which epochs were used, and counts them "+
-					"from the order's date; repeat with the present time as unix_ms", l.region.Name()).Response())
+			if word != lease.NoWord && r.GetUnixMs() == 0 && again {
+				reply(lease.NeedsDate(l.region).Response())
 				return
 			}
 			if again {

@@ -27,6 +27,8 @@ type wishes struct {
 	leaderless bool
 	// caughtUp is a term under which every shard of this reinstated region has settled.
 	caughtUp uint64
+	// outageGivenUpIn is a term in which an operator vouched for its disks before that. See catch_up.go.
+	outageGivenUpIn uint64
 	// outranked is a term in which some shard cannot take over, and outrankedSince is when that was first reported.
 	outranked      uint64
 	outrankedSince machine.Instant

@@ -243,7 +243,16 @@ func (c *cluster) ask(r pb.Region, request func(*lease.Service, func(*pb.Error))
 
 func (c *cluster) takeOver(survivor pb.Region, word lease.Word) *pb.Error {
 	c.t.Helper()
-	return c.ask(survivor, func(s *lease.Service, done func(*pb.Error)) { s.TakeOver("ordered", word, time.Time{}, done) })
+	return c.takeOverOn(c.today(), survivor, word)
+}
+
+func (c *cluster) takeOverOn(date time.Time, survivor pb.Region, word lease.Word) *pb.Error {
+	c.t.Helper()
+	return c.ask(survivor, func(s *lease.Service, done func(*pb.Error)) { s.TakeOver("ordered", word, date, done) })
+}
+
+func (c *cluster) today() time.Time {
+	return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).Add(c.world.Now())
 }
 
 func (c *cluster) vouch(r pb.Region) {

@@ -133,7 +133,7 @@ func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnCl
 		}
 		return asked.Add(onOwnClock(min(time.Duration(left), Longest.lasts())))
 	}
-	s.view.share.learnVouch(min(machine.Instant(a.GetVouchedAt()), s.m.Now()), a.GetDirectory())
+	s.view.share.learnDates(s.m.Now(), a)
 	for _, given := range a.GetShards() {
 		g := &Grant{
 			history: given.GetPresent(), directory: a.GetDirectory(), asked: asked,

@@ -31,7 +31,8 @@ type grantor struct {
 	changed map[uint32]bool
 	// formingUntil is a little after a node last told of a shard that may be about to replace its history.
 	formingUntil machine.Instant
-	dates        vouchDates
+	// dates is by the document's name.
+	dates map[string]storedDates
 }
 
 // page is a shard's Histories. Only the leader changes one, so it is read once in a leadership.
@@ -48,7 +49,7 @@ type page struct {
 }
 
 func newGrantor(l *leadership) *grantor {
-	return &grantor{l: l, pages: map[uint32]*page{}, changed: map[uint32]bool{}}
+	return &grantor{l: l, pages: map[uint32]*page{}, changed: map[uint32]bool{}, dates: map[string]storedDates{}}
 }
 
 func pageName(shard uint32) string { return pagePrefix + strconv.Itoa(int(shard)) }
@@ -97,7 +98,9 @@ func (g *grantor) answer(name, address string, asked *leasepb.Stamp, ask *leasep
 	s, k, now := g.l.s, g.l.keeper, g.l.s.m.Now()
 	grants := &leasepb.Grants{Directory: k.incarnation, Confirmed: !k.waiting(), Allowance: g.allowance()}
 	grants.MayBeRetired = k.witnessAddress() != "" && k.witnessAnswered == 0
-	grants.VouchedAt = g.dateOfVouch(asked)
+	grants.VouchedAt = g.dateOf(vouchDatesName, asked).GetInstant()
+	grants.Decision = g.dateOf(decisionDatesName, asked)
+	grants.DisksVouch = g.dateOf(disksVouchDatesName, asked)
 	if g.readAt != 0 && g.mayGrant(now) {
 		until := g.readAt.Add(s.config.Length.lasts())
 		grants.Remaining = int64(max(until.Sub(now), 0))

@@ -51,10 +51,11 @@ func (s *Service) leadership() *leadership {
 	if s.leading == nil {
 		s.leading = &leadership{s: s, keeper: newKeeper(s.config, &s.view, s.m.Now()), raftTerm: status.RaftTerm}
 		s.leading.grantor = newGrantor(s.leading)
-		s.leading.keeper.followsDisksVouch = s.m.Now() < s.disksVouchLasts
 		s.leading.keeper.lastRestart = s.lastRestart()
 		s.leading.refresh()
-		s.leading.keeper.hearEarly(s.m.Now(), s.early)
+		for _, w := range s.overheard {
+			s.leading.keeper.recall(s.m.Now(), w)
+		}
 	}
 	s.leading.refresh()
 	return s.leading
@@ -215,6 +216,7 @@ func (l *leadership) swap() {
 	if a.word && !a.vouch {
 		l.keeper.wordProposed = proposed
 	}
+	l.storeTermDates(proposed, a)
 	s.directory.Swap(leaseRecordName, l.version, codec.Encode(a.leaseRecord), func(err error) {
 		l.swapping, l.keeper.wordProposed = false, 0
 		if err != nil || s.leadership() != l {

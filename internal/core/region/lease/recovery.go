@@ -25,7 +25,7 @@ import (
 //  2. East loses its disks. West, which has its lease, confirms it with the generation after its own.
 //
 // So the date of a vouch for the region, which says that the disks are current, counts only for the next epoch bump.
-// An order with no date is refused. One that comes to need a date only after it was taken sets no generation.
+// An order with no date is refused, even if it comes to need one only while it waits for the witness or a disk.
 
 // dateSlack is how many generations a true date may be behind: those of a word that waits, and of calendars that
 // differ.
@@ -51,20 +51,25 @@ func (k *keeper) highestEpochBumps() uint64 {
 	return max(k.leaseRecord.GetReservation().GetProposed(), k.knownEpochBumps())
 }
 
-// OrderWouldRecover reports whether a takeover on an operator's word would be a recovery, and so needs a date. Call it
-// at the directory's leader.
-func (s *Service) OrderWouldRecover() bool {
-	l := s.leadership()
-	return l != nil && (l.keeper.waiting() || l.keeper.owesEpochBump() || !s.view.share.present(s.m.Now()))
+// refusesUndated returns nil unless the order would now be a recovery, and has no date.
+func (k *keeper) refusesUndated(now machine.Instant, o *order) *pb.Error {
+	recovers := k.waiting() || k.owesEpochBump() || !k.share.present(now)
+	if !recovers || o.word == NoWord || !o.date.IsZero() {
+		return nil
+	}
+	return NeedsDate(k.region)
 }
 
-// recoverByOrder makes the takeover that is being decided a recovery, if its order has a date.
+// NeedsDate refuses an order that has none.
+func NeedsDate(region pb.Region) *pb.Error {
+	return pb.Errorf(pb.Code_CODE_INVALID, "%s may have forgotten which epochs were used, and counts them "+
+		"from the order's date; repeat with the present time as unix_ms", region.Name())
+}
+
+// recoverByOrder makes the takeover that is being decided a recovery.
 func (k *keeper) recoverByOrder(c *leasepb.LeaseRecord) {
 	unixMs := unixMsOf(k.order.date)
 	k.noteRecovery(c, unixMs)
-	if unixMs == 0 {
-		return
-	}
 	r := c.FailoverTerm
 	if r.Skipped == 0 {
 		leaveOut(r, 1) // so that no shard writes until the takeover's wait is over, and with it the generation's Period

@@ -34,16 +34,17 @@ const (
 // TakeOver orders a takeover, at the directory's leader. done runs once the region is the survivor, or with the refusal.
 func (s *Service) TakeOver(reason string, word Word, date time.Time, done func(*pb.Error)) {
 	l := s.leadership()
+	o := &order{reason: reason, word: word, given: s.m.Now(), date: date}
 	switch {
 	case l == nil:
 		done(notLeading())
-	case l.keeper.refusesOrder(s.m.Now(), word) != nil:
-		done(l.keeper.refusesOrder(s.m.Now(), word))
+	case l.keeper.refusesOrder(o.given, o) != nil:
+		done(l.keeper.refusesOrder(o.given, o))
 	case l.ordered != nil:
 		done(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another failover is being decided; try again in a moment"))
 	default:
 		l.ordered = done
-		l.keeper.order = &order{reason: reason, word: word, given: s.m.Now(), date: date}
+		l.keeper.order = o
 		l.beat()
 	}
 }
@@ -136,6 +137,11 @@ func (l *leadership) dropStaleWords(now machine.Instant) {
 	}
 	if k := l.keeper; k.order != nil && !k.orderFulfilled(now) && now.Sub(k.order.given) >= WordLasts {
 		l.endOrder(stale())
+	}
+	if k := l.keeper; k.order != nil && !k.order.decided {
+		if refusal := k.refusesIncomplete(now, k.order); refusal != nil {
+			l.endOrder(refusal)
+		}
 	}
 	if l.keeper.vouch && now.Sub(l.vouchGiven) >= WordLasts {
 		l.keeper.vouch = false

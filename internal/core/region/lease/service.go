@@ -60,11 +60,10 @@ type Service struct {
 	published atomic.Pointer[view]
 	// leading is nil unless this node leads the directory.
 	leading *leadership
-	// disksVouchLasts is until when an operator's word for the disks is fresh.
-	disksVouchLasts machine.Instant
-	early           earlyWord
-	backlog         backlog
-	lapses          uint64
+	// overheard has the latest words, oldest first.
+	overheard []overheardWord
+	backlog   backlog
+	lapses    uint64
 
 	proposals proposals
 	// lastAsks is by the node's name.

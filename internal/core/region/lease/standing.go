@@ -78,8 +78,8 @@ type Standing struct {
 	AfterBlackout bool
 	// HasMoved says that the region grants its own lease, and that such a start on its former machines would not stop it.
 	HasMoved bool
-	// MayLackOutage says that the region takes over only on an order, since it may lack what was written while it was
-	// deposed. See catch_up.go.
+	// MayLackOutage says that the region takes over only on an order and a word for its disks, since it may lack what
+	// was written while it was deposed. See catch_up.go.
 	MayLackOutage bool
 	// NamesakeMayRun says that a directory was replaced on machines that nobody has seen stop. See credentials.go.
 	NamesakeMayRun bool

@@ -161,7 +161,7 @@ func (s *storm) order(leader *node) {
 	s.pause(s.region(leader.region.Other())...)
 	s.resume(s.region(leader.region)...)
 	answered := false
-	leader.lease.TakeOver("ordered", lease.RegionDown, time.Time{}, func(*pb.Error) { answered = true })
+	leader.lease.TakeOver("ordered", lease.RegionDown, s.today(), func(*pb.Error) { answered = true })
 	s.within(10*time.Second, "the operator has an answer", func() bool { return answered })
 	s.wait(6 * time.Second)
 	s.ordered = max(s.ordered, leader.lease.Standing().Term)

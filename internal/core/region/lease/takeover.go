@@ -29,11 +29,13 @@ func (k *keeper) voteRequest(now machine.Instant) leasepb.VoteRequest {
 		return leasepb.VoteRequest_VOTE_REQUEST_CONFIRMED
 	case !k.share.present(now):
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE // the other region may be silent and yet be the survivor, on an operator's word
-	case k.order != nil, k.mustMakeWay(now) && k.leaseRecord.GetFailoverTerm().Deposed() != k.region:
+	case k.order != nil:
 		return leasepb.VoteRequest_VOTE_REQUEST_ORDERED
-	case k.leaseRecord.GetSettings().GetManualFailover() || k.leaseRecord.GetFailoverTerm().Deposed() == k.region:
+	case k.mayLackOutage(), k.leaseRecord.GetFailoverTerm().Deposed() == k.region:
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE
-	case k.mayLackOutage():
+	case k.mustMakeWay(now):
+		return leasepb.VoteRequest_VOTE_REQUEST_ORDERED
+	case k.leaseRecord.GetSettings().GetManualFailover():
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE
 	case k.remoteLength.Lost(now.Sub(max(k.awake, k.remoteHeard)), now.Sub(k.link.probed)):
 		return leasepb.VoteRequest_VOTE_REQUEST_SILENT
@@ -91,14 +93,21 @@ func (k *keeper) decide(now machine.Instant, c *leasepb.LeaseRecord) {
 }
 
 // refusesOrder returns why an order to take over cannot be taken, or nil.
-func (k *keeper) refusesOrder(now machine.Instant, word Word) *pb.Error {
-	if refusal := cmp.Or(k.refusesAlone(), k.refusesUnconfirmed(now, word)); refusal != nil || word == NoWord {
+func (k *keeper) refusesOrder(now machine.Instant, o *order) *pb.Error {
+	refusal := cmp.Or(k.refusesIncomplete(now, o), k.refusesAlone(), k.refusesUnconfirmed(now, o.word))
+	if refusal != nil || o.word == NoWord {
 		return refusal
 	}
 	if k.movedUnseen() && k.declaredAt == 0 {
 		return needsFormerMachinesOff(k.region) // The survivor would get no lease.
 	}
 	return nil
+}
+
+// refusesIncomplete returns what the operator has yet to say for an order, or nil. It is asked again before each
+// amendment, since the region may stall, restart or be reinstated while the order waits.
+func (k *keeper) refusesIncomplete(now machine.Instant, o *order) *pb.Error {
+	return cmp.Or(k.refusesUndated(now, o), k.refusesWithoutOutage())
 }
 
 // passShards gives a failover term the next term. Shards take over only for a term above their own, and theirs may be above

@@ -20,16 +20,14 @@ type termEvent struct {
 	at   machine.Instant
 }
 
-// VouchDisks is an operator's word that this region's disks are current, or all that is left. It does nothing except at the
-// directory's leader, or at one that it is about to elect. For a directory that waits it ends with that leadership, as any restart of the directory ends that.
-func (s *Service) VouchDisks() {
-	s.disksVouchLasts = s.m.Now().Add(WordLasts)
-	if l := s.leadership(); l != nil {
-		l.keeper.disksVouched = true
-		if l.keeper.current() && l.keeper.isSurvivor() {
-			l.keeper.disksVouchedIn = l.keeper.leaseRecord.GetFailoverTerm().GetTerm()
-			l.advance()
-		}
+// hearOfDisks takes the word, given in that term, that this region's disks are current or all that is left.
+func (k *keeper) hearOfDisks(term uint64) {
+	k.disksVouched = true
+	if k.current() && k.isSurvivor() {
+		k.disksVouchedIn = term
+	}
+	if k.mayLackOutage() {
+		k.outageGivenUpIn = term
 	}
 }
 

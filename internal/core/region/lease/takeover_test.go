@@ -361,17 +361,19 @@ func TestAVouchDoesNotStandInForAWitnessThatMayYetVote(t *testing.T) {
 	})
 }
 
-// Both regions had been down, so both takeovers have one term and East's wins, though West's came later.
+// Both regions had been down, and both orders have one date. So both takeovers have one term, and East's wins,
+// though West's came later.
 func TestARivalThatWinsWaitsForTheLosersLeaseToRunOut(t *testing.T) {
 	scenario(t, twoSites, func(c *cluster) {
 		c.falseWord = true // both words are true, but the cluster's check cannot order two takeovers of one term
 		c.cut()
 		c.pause(c.nodes...)
+		date := c.today()
 		for _, survivor := range regions {
 			c.wait(6 * time.Second)
 			c.resume(c.region(survivor)...)
 			c.wait(3 * time.Second)
-			c.must(c.takeOver(survivor, lease.RegionDown))
+			c.must(c.takeOverOn(date, survivor, lease.RegionDown))
 			c.within(6*time.Second, "the survivor has outwaited the old lease", c.every(survivor, oldLeaseExpired))
 			if survivor == pb.East {
 				c.pause(c.region(pb.East)...)
@@ -474,5 +476,25 @@ func TestASurvivorThatWasDownDoesNotTakeOverAgain(t *testing.T) {
 		c.within(time.Second, "west takes over again", inTerm(6))
 		c.throughout(4*time.Second, "west waits out a lease", c.every(pb.West, func(s *lease.Service) bool { return !oldLeaseExpired(s) }))
 		c.within(2*time.Second, "west has outwaited the old lease again", c.every(pb.West, oldLeaseExpired))
+	})
+}
+
+// West stalls twice, and has been down for long enough only after the order was taken (bug 742).
+func TestAnOrderThatComesToNeedADateIsRefused(t *testing.T) {
+	scenario(t, twoSites, func(c *cluster) {
+		c.kill(c.region(pb.East)...)
+		leader := c.leader(pb.West)
+		c.pause(c.region(pb.West)...)
+		c.wait(4 * time.Second)
+		var answers []pb.Code
+		leader.lease.TakeOver("ordered", lease.RegionDown, time.Time{}, func(err *pb.Error) {
+			answers = append(answers, err.GetCode())
+		})
+		c.throughout(1500*time.Millisecond, "the order waits", func() bool { return len(answers) == 0 })
+		c.resume(c.region(pb.West)...)
+		c.wait(10 * time.Second)
+		if term := leader.lease.Standing().Term; term != 1 || len(answers) != 1 || answers[0] != pb.Code_CODE_INVALID {
+			c.fail("the order was answered %v, and the term is %d", answers, term)
+		}
 	})
 }

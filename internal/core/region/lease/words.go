@@ -17,6 +17,8 @@ const recoveryLasts = time.Minute
 type OperatorWord struct {
 	// Recovery says that what the running nodes of both regions have is all that is left, though it may be old.
 	Recovery bool
+	// Disks says that this region's disks are current, or all that is left.
+	Disks bool
 	// FormerMachinesOff says that every machine which this region has left is powered off.
 	FormerMachinesOff bool
 	// Histories are those that the operator saw waiting. With none, the word is for whichever hears it.
@@ -28,6 +30,7 @@ type OperatorWord struct {
 func wordOf(r *pb.VouchRequest) OperatorWord {
 	w := OperatorWord{
 		Recovery:          r.GetFor() == "recovery",
+		Disks:             r.GetFor() == "disks",
 		FormerMachinesOff: r.GetFormerMachinesOff(),
 		Histories:         r.GetHistories(),
 	}
@@ -120,23 +123,42 @@ func (k *keeper) refuseWordForOthers(kind string) *pb.Error {
 		"which is %s; look at the status again", k.region.Name(), pb.HistoryName(k.incarnation))
 }
 
-// HearOfDisks takes what a word for the disks says of former machines. Call it on the loop of every node, since that
-// word may be what lets the directory elect a leader.
-func (s *Service) HearOfDisks(r *pb.VouchRequest) {
-	s.early = earlyWord{wordOf(r), s.m.Now()}
-	if l := s.leadership(); l != nil {
-		l.keeper.hearEarly(s.m.Now(), s.early)
+// Overhear keeps a word for the "disks", for a "recovery" or for the machines that were "replaced", in case this node
+// comes to lead the directory. Call it on the loop of every node. The first of those may be what lets the directory
+// elect a leader, and so reaches that only in this way.
+func (s *Service) Overhear(r *pb.VouchRequest) {
+	l := s.leadership()
+	s.publish() // A leader's history may be news.
+	w := overheardWord{wordOf(r), s.m.Now(), s.History(), s.view.share.failoverTerm.GetTerm()}
+	s.overheard = slices.DeleteFunc(s.overheard, func(old overheardWord) bool { return old.expired(w.at) })
+	s.overheard = append(s.overheard, w)
+	if l != nil && w.Disks {
+		l.keeper.recall(w.at, w)
+		l.advance()
 	}
 }
 
-// earlyWord is one that a node keeps in case it is about to lead the directory.
-type earlyWord struct {
+// overheardWord has the directory's history and the failover term, as the node knew them when the word came.
+type overheardWord struct {
 	OperatorWord
-	at machine.Instant
+	at            machine.Instant
+	history, term uint64
 }
 
-func (k *keeper) hearEarly(now machine.Instant, w earlyWord) {
-	if w.at != 0 && now.Sub(w.at) < WordLasts && w.HoldsFor(k.incarnation) {
-		k.hear(w.at, w.OperatorWord)
+func (w overheardWord) expired(now machine.Instant) bool { return now.Sub(w.at) >= recoveryLasts }
+
+// recall takes such a word. A history that has begun since may be on other disks, and gets only what lets it begin.
+func (k *keeper) recall(now machine.Instant, w overheardWord) {
+	justGiven := w.Disks && now.Sub(w.at) < WordLasts
+	if justGiven && w.HoldsFor(w.history) {
+		k.followsDisksVouch = true
+	}
+	stands := w.history == k.incarnation && !w.expired(now) && (w.Disks || k.refusesUnfounded() == nil)
+	if !w.HoldsFor(k.incarnation) || !stands && !justGiven {
+		return
+	}
+	k.hear(w.at, w.OperatorWord)
+	if stands && w.Disks {
+		k.hearOfDisks(w.term)
 	}
 }

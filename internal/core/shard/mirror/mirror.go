@@ -176,6 +176,7 @@ func (mr *Mirror) heartbeat() {
 	for _, k := range mr.replicas {
 		k.noticeRestart(mr.m.Now())
 		mr.followRestarts(k)
+		mr.expireWords(k, standing)
 	}
 	for _, s := range slices.Clone(mr.streams) {
 		s.heartbeat(standing)

@@ -11,7 +11,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
-	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 const (
@@ -32,8 +31,6 @@ type upkeep struct {
 	grown   uint64 // bytes added to the outbox since then
 	// nextStep makes the step that waits for its turn (steps.go).
 	nextStep func(entries uint32) *shardpb.Command
-	// vouchedFor is the directory's term in which an operator said that the peer shard is gone for good.
-	vouchedFor uint64
 	// leftOutSince is since when the region's lease has not covered the shard's term, though nobody is deposed, or zero.
 	leftOutSince machine.Instant
 	// takingOver says that the proposal which is out is a takeover.
@@ -54,28 +51,6 @@ type upkeep struct {
 	// afreshSeen is since when this leader has seen the shard await an epoch bump after both it and its peer shard may have forgotten writes, or zero.
 	afreshSeen machine.Instant
 	purging    purging
-}
-
-// VouchDisks is an operator's word that this region's disks are all that is left. Where the region
-// has taken over from one that was re-seeding a shard, or had yet to confirm it or to send it what it had forgotten, the shard stops waiting for that.
-//
-// This is not replica.Host.Vouched, which is about machines here and lasts for a time. Giving up a
-// re-seed loses what the survivor wrote. So the word reaches only shards that were already waiting as it was
-// given, in that term, and is void once the peer shard is heard.
-func (mr *Mirror) VouchDisks(word *pb.VouchRequest) {
-	mr.lease.HearOfDisks(word)
-	if word.Covers(mr.lease.History()) {
-		mr.lease.VouchDisks()
-	}
-	standing := mr.lease.Standing()
-	for _, s := range mr.streams {
-		if !word.Covers(s.shard.History()) {
-			continue
-		}
-		if a := s.shard.ShardState(); standing.Deposed == mr.region.Other() && (a.MayBeOld() || !standing.LinkUp && a.AwaitsSeed()) {
-			s.vouchedFor = standing.Term
-		}
-	}
 }
 
 // noticeRestart keeps a replica that stayed up from using a vouch that was given before its shard lost entries.
@@ -114,7 +89,7 @@ func (s *stream) tend(standing lease.Standing) {
 		return
 	}
 	if s.heardWithin(aloneAfter) {
-		s.vouchedFor = 0
+		s.lagProbes.words.peerGivenUp = heardWord{}
 	}
 	if s.awaitsFounding(standing) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet() // only a hello names the founding
@@ -151,7 +126,7 @@ func (s *stream) facts(standing lease.Standing) failover.Facts {
 		PeerSilent:     !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter,
 		Opened:         s.lagProbes.opened,
 		Vouched:        s.vouched(standing),
-		DisksVouchedIn: s.vouchedFor,
+		DisksVouchedIn: s.lagProbes.peerGivenUpIn(),
 		UndoLost:       a.Phase == ownership.Phase_PHASE_UNDOING && s.shard.UndoLost(),
 	}
 }

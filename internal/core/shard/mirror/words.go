@@ -21,6 +21,8 @@ type heardWords struct {
 	allThatIsLeft heardWord
 	// disksCurrent says that this region's disks have lost nothing.
 	disksCurrent heardWord
+	// peerGivenUp lets a survivor's shard take over without what its peer shard was to confirm or send.
+	peerGivenUp heardWord
 	// last is of any kind, and dates the shard's going on alone.
 	last heardWord
 }
@@ -28,6 +30,7 @@ type heardWords struct {
 // heardWord holds for one history. A later one may be on other disks than those that the operator spoke of.
 type heardWord struct {
 	history uint64
+	term    uint64
 	unixMs  int64
 	at      machine.Instant
 }
@@ -42,8 +45,15 @@ func (mr *Mirror) Concerns(request *pb.VouchRequest) bool {
 	return len(request.Histories) == 0 || slices.Contains(request.Histories, pb.HistoryName(mr.lease.History()))
 }
 
-// Hear takes an operator's word. Every node of the region is told of each, but for "replaced".
+// Hear takes an operator's word. Every node of the region is told of each that a change of leader could drop.
 func (mr *Mirror) Hear(request *pb.VouchRequest) {
+	switch request.For {
+	case "replaced":
+		mr.lease.Overhear(request)
+		return
+	case "disks", "recovery":
+		mr.lease.Overhear(request)
+	}
 	for _, id := range slices.Sorted(maps.Keys(mr.replicas)) {
 		k := mr.replicas[id]
 		if k.shard.Status().Ready && request.Covers(k.shard.History()) {
@@ -53,8 +63,12 @@ func (mr *Mirror) Hear(request *pb.VouchRequest) {
 }
 
 func (mr *Mirror) hearFor(k *lagProbes, request *pb.VouchRequest) {
-	word := heardWord{history: k.shard.History(), unixMs: request.UnixMs, at: mr.m.Now()}
+	standing := mr.lease.Standing()
+	word := heardWord{history: k.shard.History(), term: standing.Term, unixMs: request.UnixMs, at: mr.m.Now()}
 	k.words.last = word
+	if request.For == "disks" && k.awaitsDeposedPeer(standing) {
+		k.words.peerGivenUp = word
+	}
 	if request.For == "region" {
 		k.words.disksCurrent = word
 	}
@@ -65,6 +79,36 @@ func (mr *Mirror) hearFor(k *lagProbes, request *pb.VouchRequest) {
 		keep := &shardpb.KeepFork{Over: s.peerSide, Word: s.lastWord()}
 		// If that fails, the wait stays listed.
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_KeepFork{KeepFork: keep}}, func(shard.Result) {})
+	}
+}
+
+// awaitsDeposedPeer reports whether the region has taken over from one that was re-seeding the shard, or had yet to
+// confirm it or to send it what it had forgotten.
+func (k *lagProbes) awaitsDeposedPeer(standing lease.Standing) bool {
+	a := k.shard.ShardState()
+	return standing.Deposed == a.Region.Other() && (a.MayBeOld() || !standing.LinkUp && a.AwaitsSeed())
+}
+
+// peerGivenUpIn returns the failover term in which a word for the disks ended that wait, or zero.
+//
+// This is not replica.Group.Vouched, which is about machines here. Giving up a re-seed loses what the other region
+// wrote. So the word reaches only shards that were already waiting as it was given, and is void once the peer shard is
+// heard.
+func (k *lagProbes) peerGivenUpIn() uint64 {
+	if k.words.peerGivenUp.history != k.shard.History() {
+		return 0
+	}
+	return k.words.peerGivenUp.term
+}
+
+// expireWords runs at every heartbeat. A follower would not hear the peer shard, so it keeps that word only for a time.
+func (mr *Mirror) expireWords(k *lagProbes, standing lease.Standing) {
+	w := k.words.peerGivenUp
+	if w.at == 0 || mr.stream(k.shard.ID) != nil {
+		return
+	}
+	if mr.m.Now().Sub(w.at) >= wordLasts || !k.shard.Status().Ready || !k.awaitsDeposedPeer(standing) {
+		k.words.peerGivenUp = heardWord{}
 	}
 }
 

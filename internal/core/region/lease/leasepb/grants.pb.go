@@ -186,8 +186,10 @@ func (x *Histories) GetProcesses() uint64 {
 type VouchDates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The incarnation of the directory that it was for.
-	Directory     uint64       `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Dates         []*VouchDate `protobuf:"bytes,2,rep,name=dates,proto3" json:"dates,omitempty"`
+	Directory uint64       `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Dates     []*VouchDate `protobuf:"bytes,2,rep,name=dates,proto3" json:"dates,omitempty"`
+	// For a decision or a word for the disks, its failover term.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +236,13 @@ func (x *VouchDates) GetDates() []*VouchDate {
 		return x.Dates
 	}
 	return nil
+}
+
+func (x *VouchDates) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type VouchDate struct {
@@ -526,7 +535,10 @@ type Grants struct {
 	// The witness has yet to answer this leader, and may know of a later directory.
 	MayBeRetired bool `protobuf:"varint,8,opt,name=may_be_retired,json=mayBeRetired,proto3" json:"may_be_retired,omitempty"`
 	// When this directory was last vouched for, on the asker's clock, or zero.
-	VouchedAt     int64 `protobuf:"varint,9,opt,name=vouched_at,json=vouchedAt,proto3" json:"vouched_at,omitempty"`
+	VouchedAt int64 `protobuf:"varint,9,opt,name=vouched_at,json=vouchedAt,proto3" json:"vouched_at,omitempty"`
+	// The same for its last decision to take over, and for the first word for the disks in a term.
+	Decision      *TermDate `protobuf:"bytes,10,opt,name=decision,proto3" json:"decision,omitempty"`
+	DisksVouch    *TermDate `protobuf:"bytes,11,opt,name=disks_vouch,json=disksVouch,proto3" json:"disks_vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +636,73 @@ func (x *Grants) GetVouchedAt() int64 {
 	return 0
 }
 
+func (x *Grants) GetDecision() *TermDate {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+func (x *Grants) GetDisksVouch() *TermDate {
+	if x != nil {
+		return x.DisksVouch
+	}
+	return nil
+}
+
+// TermDate is no later than something that happens once in a failover term.
+type TermDate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Instant       int64                  `protobuf:"varint,2,opt,name=instant,proto3" json:"instant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermDate) Reset() {
+	*x = TermDate{}
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermDate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermDate) ProtoMessage() {}
+
+func (x *TermDate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermDate.ProtoReflect.Descriptor instead.
+func (*TermDate) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TermDate) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermDate) GetInstant() int64 {
+	if x != nil {
+		return x.Instant
+	}
+	return 0
+}
+
 // Grant names a shard's present history. The rest is as in its Histories.
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -641,7 +720,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +732,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_grants_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +745,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Grant) GetShard() uint32 {
@@ -724,11 +803,12 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\x06served\x18\x06 \x01(\bR\x06served\x12\x1c\n" +
 	"\tdisplaces\x18\a \x01(\bR\tdisplaces\x12#\n" +
 	"\rspent_vouches\x18\b \x01(\x04R\fspentVouches\x12\x1c\n" +
-	"\tprocesses\x18\t \x01(\x06R\tprocesses\"[\n" +
+	"\tprocesses\x18\t \x01(\x06R\tprocesses\"o\n" +
 	"\n" +
 	"VouchDates\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
-	"\x05dates\x18\x02 \x03(\v2\x19.homeport.lease.VouchDateR\x05dates\">\n" +
+	"\x05dates\x18\x02 \x03(\v2\x19.homeport.lease.VouchDateR\x05dates\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\">\n" +
 	"\tVouchDate\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x18\n" +
 	"\ainstant\x18\x02 \x01(\x03R\ainstant\"@\n" +
@@ -752,7 +832,7 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\x04Kind\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tRESTARTED\x10\x01\x12\a\n" +
-	"\x03NEW\x10\x02\"\xd4\x02\n" +
+	"\x03NEW\x10\x02\"\xc5\x03\n" +
 	"\x06Grants\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12\x1c\n" +
@@ -763,7 +843,14 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\x05ended\x18\a \x03(\v2\x15.homeport.lease.ClaimR\x05ended\x12$\n" +
 	"\x0emay_be_retired\x18\b \x01(\bR\fmayBeRetired\x12\x1d\n" +
 	"\n" +
-	"vouched_at\x18\t \x01(\x03R\tvouchedAt\"\xaa\x01\n" +
+	"vouched_at\x18\t \x01(\x03R\tvouchedAt\x124\n" +
+	"\bdecision\x18\n" +
+	" \x01(\v2\x18.homeport.lease.TermDateR\bdecision\x129\n" +
+	"\vdisks_vouch\x18\v \x01(\v2\x18.homeport.lease.TermDateR\n" +
+	"disksVouch\"8\n" +
+	"\bTermDate\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
+	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xaa\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\x06R\apresent\x12\x1a\n" +
@@ -786,7 +873,7 @@ func file_internal_core_region_lease_leasepb_grants_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_region_lease_leasepb_grants_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_lease_leasepb_grants_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_core_region_lease_leasepb_grants_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_core_region_lease_leasepb_grants_proto_goTypes = []any{
 	(Claim_Kind)(0),    // 0: homeport.lease.Claim.Kind
 	(*Histories)(nil),  // 1: homeport.lease.Histories
@@ -796,20 +883,23 @@ var file_internal_core_region_lease_leasepb_grants_proto_goTypes = []any{
 	(*GrantAsk)(nil),   // 5: homeport.lease.GrantAsk
 	(*Claim)(nil),      // 6: homeport.lease.Claim
 	(*Grants)(nil),     // 7: homeport.lease.Grants
-	(*Grant)(nil),      // 8: homeport.lease.Grant
+	(*TermDate)(nil),   // 8: homeport.lease.TermDate
+	(*Grant)(nil),      // 9: homeport.lease.Grant
 }
 var file_internal_core_region_lease_leasepb_grants_proto_depIdxs = []int32{
 	3, // 0: homeport.lease.VouchDates.dates:type_name -> homeport.lease.VouchDate
 	6, // 1: homeport.lease.GrantAsk.claims:type_name -> homeport.lease.Claim
 	0, // 2: homeport.lease.Claim.kind:type_name -> homeport.lease.Claim.Kind
 	4, // 3: homeport.lease.Grants.allowance:type_name -> homeport.lease.Allowance
-	8, // 4: homeport.lease.Grants.shards:type_name -> homeport.lease.Grant
+	9, // 4: homeport.lease.Grants.shards:type_name -> homeport.lease.Grant
 	6, // 5: homeport.lease.Grants.ended:type_name -> homeport.lease.Claim
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 6: homeport.lease.Grants.decision:type_name -> homeport.lease.TermDate
+	8, // 7: homeport.lease.Grants.disks_vouch:type_name -> homeport.lease.TermDate
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_grants_proto_init() }
@@ -823,7 +913,7 @@ func file_internal_core_region_lease_leasepb_grants_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_lease_leasepb_grants_proto_rawDesc), len(file_internal_core_region_lease_leasepb_grants_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

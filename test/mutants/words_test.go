@@ -1,0 +1,44 @@
+package mutants
+
+// wordMutants take an order that lacks something, or drop a word that was accepted.
+var wordMutants = []mutant{
+	{
+		"words: ask for an order's date only as it is taken",
+		[]edit{{"region/lease/requests.go", "k.order != nil && !k.order.decided", "k.order != nil && false"}},
+		catcher{"internal/core/region/lease", "TestAnOrderThatComesToNeedADateIsRefused"},
+	},
+	{
+		"words: let a plain order strand what the feed has shown",
+		[]edit{{"region/lease/takeover.go", ", k.refusesWithoutOutage())", ")"}},
+		catcher{"test/stories/feed", "TestAnOrderStrandsWhatTheFeedHasShownOnlyIfThatIsGivenUp"},
+	},
+	{
+		"words: drop a word with a shard's leader",
+		[]edit{{"shard/mirror/words.go", "mr.m.Now().Sub(w.at) >= wordLasts", "true"}},
+		catcher{"test/stories/olddisks", "TestAWordForTheDisksOutlastsTheShardsLeader"},
+	},
+	{
+		"words: drop a word for the disks with the directory's leader",
+		[]edit{wordsForgotten},
+		catcher{"test/stories/olddisks", "TestAWordForTheDisksOutlastsTheDirectorysLeader"},
+	},
+	{
+		"words: drop a recovery with the directory's leader",
+		[]edit{wordsForgotten},
+		catcher{"test/stories/olddisks", "TestTheWordsOfARecoveryOutlastTheDirectorysLeader"},
+	},
+	{
+		"words: date a word for the disks only by its age",
+		[]edit{{"region/lease/grantor.go", "g.dateOf(disksVouchDatesName, asked)", "nil"}},
+		catcher{"test/stories/olddisks", "TestAWordForTheDisksHoldsForNodesThatHearItsDateLate"},
+	},
+	{
+		"words: date a decision only by its age",
+		[]edit{{"region/lease/grantor.go", "g.dateOf(decisionDatesName, asked)", "nil"}},
+		catcher{"test/stories/olddisks", "TestADecisionHoldsForNodesThatHearOfItLate"},
+	},
+}
+
+var wordsForgotten = edit{"region/lease/words.go", "now.Sub(w.at) >= recoveryLasts", "now > w.at"}
+
+func init() { mutants = append(mutants, wordMutants...) }
