@@ -123,6 +123,7 @@ func TestATenantGetsItsResetIfItsNamesSecondDeletionIsStranded(t *testing.T) {
 	c.Kill(East)
 	c.AwaitOwner("demo", West)
 	c.Must(West, Put("demo", "a", "1", ""))
+	c.Run(200 * time.Millisecond) // A follower may answer the feed, and applies the write after it is acknowledged.
 	k.equalsStore(West)
 }
 

@@ -27,6 +27,7 @@ func TestASurvivorsDeadShardDoesNotFenceTheSoundCopyForEver(t *testing.T) {
 	if c.Do(East, Put(tenant, "a", "2", "")).GetError() == nil {
 		return
 	}
+	c.Must(East, Vouch("disks"))
 	back, over := c.Do(West, Failback(East)), c.Do(East, Failover(West))
 	c.Run(10 * time.Minute)
 	if e := c.Do(East, Put(tenant, "a", "2", "")).GetError(); e != nil {

@@ -149,11 +149,13 @@ func TestTheWordsOfARecoveryOutlastTheDirectorysLeader(t *testing.T) {
 	c.BlackOut(10*time.Second, East, West)
 	c.Run(20 * time.Second)
 	c.Sever()
-	for _, region := range []pb.Region{East, West} {
+	speakTo := func(region pb.Region) {
 		c.Must(region, FormerMachinesOff())
 		c.Must(region, c.Dated(Vouch("recovery")))
 	}
+	speakTo(East)
 	replaceDirectorysLeader(c, East)
+	speakTo(West)
 	c.Heal()
 	c.Run(30 * time.Second)
 	c.Must(East, Put("acme", "a", "1", ""))

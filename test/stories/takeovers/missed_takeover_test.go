@@ -61,6 +61,7 @@ func TestASurvivorsDeadShardDoesNotFenceTheSoundCopyAfterTermsWereLeftOut(t *tes
 	c.Thaw(East)
 	c.Run(time.Minute)
 
+	c.Must(East, Vouch("disks"))
 	over := c.Do(East, Failover(West))
 	c.Run(time.Minute)
 	if e := c.Do(East, Put(tenant, "a", "1", "")).GetError(); e != nil {
@@ -126,6 +127,7 @@ func TestAShardThatNeverHeardOfATakeoverPassesItsEpochsAndLosesNothing(t *testin
 	c.Run(time.Minute)
 	c.Expect(pb.Code_CODE_FENCED, East, Put(tenant, "a", "2", ""))
 
+	c.Must(East, Vouch("disks"))
 	c.Must(East, Failover(West))
 	Equal(c, "that the epoch has risen", c.EpochOfAWrite(East, tenant) > earlier, true)
 	for _, n := range down {
