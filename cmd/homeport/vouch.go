@@ -31,13 +31,16 @@ read of them goes to the ledger, record by record. That includes a shard that st
 nothing of a shard, all its tenants will be gone until their creations are replayed.`,
 	"recovery": `You are saying that what the running nodes of %[1]s and %[2]s have is all that is left, and that this
 machine's date is right. Writes that neither has are lost. If the date is too early, epochs may fall.`,
+	"gone": `You are saying that %[2]s has not taken over from %[1]s, and will not before it has rejoined. %[1]s will
+drop the log that it keeps for %[2]s, once that is over its budget. If both regions do so, the loser's
+deletes and overwritten puts will be lost.`,
 	"fork": `You are choosing %[1]s's side of every shard that has forked. The writes that only %[2]s's side has
 will be out of force, and go to the ledger.`,
 }
 
 func vouchCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "vouch region|disks|replaced|damage|recovery|fork|credentials --region REGION",
+		Use:   "vouch region|disks|replaced|damage|recovery|fork|credentials|gone --region REGION",
 		Short: "Let a waiting region or waiting shards go on, on your word",
 		Long: `Gives one word. It says what is risked, and asks first. Prefer "homeport recover", which works out
 the words that are needed, and their order.
@@ -53,9 +56,10 @@ the words that are needed, and their order.
   recovery both regions restarted on disks that may be old
   fork     a shard has writes in each region that the other lacks, and this region's are to stay
   credentials
-           a region took over on disks that may be old, and refuses every token but the bootstrap one`,
+           a region took over on disks that may be old, and refuses every token but the bootstrap one
+  gone     a region took over with --confirm-down, and the log that it keeps for the other fills its disks`,
 		Example:   "  homeport vouch region --region east\n  homeport vouch disks --region west",
-		ValidArgs: []string{"region", "disks", "replaced", "damage", "recovery", "fork", "credentials"},
+		ValidArgs: []string{"region", "disks", "replaced", "damage", "recovery", "fork", "credentials", "gone"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}
 	// Off, since a false word gives two writers. Give it only once you have seen those machines off. Gain not measured.

@@ -47,6 +47,7 @@ const (
 	OnlyCopy              Code = "only_copy"
 	FilesKept             Code = "files_kept"
 	DiskFull              Code = "disk_full"
+	LogOverBudget         Code = "log_over_budget"
 	NoRoomToRebuild       Code = "no_room_to_rebuild"
 	SettingsDiffer        Code = "settings_differ"
 	ReleaseMismatch       Code = "release_mismatch"

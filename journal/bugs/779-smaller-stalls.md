@@ -1,6 +1,8 @@
 # 779. Smaller stalls
 
-One of five is fixed.
+Three are fixed, one stands, and two are open.
+
+## An order for a frozen leader
 
 **How it showed.** An order that was passed to the directory's leader just as that froze was answered after 15 s.
 
@@ -10,11 +12,33 @@ One of five is fixed.
 
 **Test.** `TestAnOrderDoesNotWaitForALeaderThatIsReplaced`.
 
-**Still open,** with no marked test.
+## A large entry looked like a stall
 
-- A shard that is damaged on all three replicas can wait for `vouch damage`, though each page is sound on one of them.
-- A bad link stalls shards for up to two minutes, and an entry that needs over 6 s to cross looks like a stall.
-- A feed starts a shard again whenever one tenant's records take longer than the retention.
-- A shard stays at two replicas although another cell has room.
+**How it showed.** An entry that needed over 6 s to cross raised `link_stalled`, and its shard changed leader. So did shards whose entries waited behind it.
+
+**Fix.** The sender gives a large batch the time that it needs at 4 Mbit/s, once, and tells the receiver (`allowForSize` in `mirror/stall.go`).
+
+**Cost.** A path that loses large packets is found that much later, if a batch of over 64 KiB is the first to meet it.
+
+**Test.** `TestLargeEntriesOnANarrowLinkAreNoStall`.
+
+## A shard stayed at two replicas
+
+**Cause.** A lost replica was rebuilt only in the shard's cell, though another had room.
+
+**Fix.** It is then rebuilt on any node that has room, and moves to its cell once that has.
+
+**Cost.** Meanwhile the shard spans two cells, and `no_room_to_rebuild` stays.
+
+**Test.** `TestAReplicaIsRebuiltInAnotherCellIfItsOwnHasNoRoom`.
+
+## A bad link stands
+
+It stalls shards for up to two minutes if only one of nine pairs of nodes can exchange large packets. Only a trial tells such a path from a slow one. The wait ends by itself, has an alarm, and breaks no promise.
+
+## Open
+
+- **A shard that is damaged on all three replicas can wait for `vouch damage`,** though each page is sound on one of them. Their checkpoints differ, and the older replica needs its lost page to reach the other's. The word sends the unreplicated writes to the ledger. No fix was tried. `TestAShardWhoseEveryPageIsSoundSomewhereNeedsNoWord` is marked.
+- **A feed starts a shard again whenever a busy tenant's records take longer than the retention.** The logs wait at that tenant's next write, and are trimmed meanwhile. A fix must let the replica that holds the tenant's moment hold the leader's trimming back. None was tried. `TestAResetEndsThoughItTakesLongerThanTheRetention` is marked.
 
 **Found by** the project's own tests.

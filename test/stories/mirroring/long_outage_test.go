@@ -9,7 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
-	"tidewell.dev/homeport/test/knownissue"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -52,10 +52,20 @@ func TestASurvivorOutlastsAnOutageOfAnyLength(t *testing.T) {
 }
 
 func TestASurvivorOutlastsAnOutageOfAnyLengthBetweenTwoSites(t *testing.T) {
-	knownissue.Expect(t, 778, "MiB that east may not have yet")
 	outlastAnOutage(t, TwoSites, func(c *Cluster) {
 		c.Run(5 * time.Second)
+		c.Expect(pb.Code_CODE_CONFLICT, West, Vouch("gone"))
 		c.Must(West, ConfirmDown(East))
+		c.AwaitOwner("acme", West)
+		document := c.Noise(30_000)
+		for written := 0; c.Do(West, Put("acme", "k", document, "")).GetError() == nil; written += len(document) {
+			Equal(c, "that the log is kept until the word", written < 12<<20, true)
+			c.Run(100 * time.Millisecond)
+		}
+		Equal(c, "that an alarm names the word", c.HasAlarm(West, "vouch gone"), true)
+		c.Must(West, Vouch("gone"))
+		c.Run(90 * time.Second)
+		Equal(c, "that the alarm stays", c.HasAlarm(West, "vouch gone"), false)
 	})
 }
 
@@ -97,4 +107,23 @@ func TestAReseedKeepsAWindowOfPiecesInFlight(t *testing.T) {
 	Equal(c, "that it ended in 3 s", c.RunUntil(3*time.Second, func() bool { return !seeding() }), true)
 	Equal(c, "the replicas that are sound", replicasIn(c.Nodes[East][0], ownership.Phase_PHASE_SOUND), 1)
 	c.Converge()
+}
+
+func TestRivalsThatBothAbandonedTheirLogsKeepEveryRecordAndListALoss(t *testing.T) {
+	c := NewCluster(t, TwoSites, TinyBudget)
+	c.Create("acme", East)
+	c.Converge()
+	c.Cut()
+	for _, region := range []pb.Region{East, West} {
+		c.Must(region, ConfirmDown(region.Other()))
+		c.Run(10 * time.Second)
+		c.Must(region, Vouch("gone"))
+		c.Must(region, Put("acme", region.Name(), "1", ""))
+		c.Overspend(region, "acme")
+	}
+	c.Heal()
+	c.Converge()
+	c.WantInForceOrFiled(East, "acme", "east")
+	c.WantInForceOrFiled(East, "acme", "west")
+	Equal(c, "that a loss is listed", len(c.Losses(East)) > 0, true)
 }

@@ -95,6 +95,28 @@ func TestRebuildingFillsNoDiskAndGoesOnOnceThereIsRoom(t *testing.T) {
 	})
 }
 
+func TestAReplicaIsRebuiltInAnotherCellIfItsOwnHasNoRoom(t *testing.T) {
+	c := NewClusterOf(t, 7, func(config *core.Config) { config.Shards, config.ReplaceAfter = 6, 5*time.Second })
+	c.Run(10 * time.Second)
+	var cell []uint32
+	for _, route := range c.Routes(East).Shards {
+		if slices.Contains(route.Copies, 6) {
+			cell = append(cell, route.Copies...)
+		}
+	}
+	for i, tenant := range tenantsOfEachShard(c) {
+		c.Must(East, Put(tenant, "catalogue", Noise(i, 400<<10), ""))
+	}
+	c.Checkpoint()
+	for _, n := range cell {
+		c.Nodes[East][n].Disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: 4<<20 + 500<<10, TotalBytes: 64 << 20})
+	}
+	lacksAReplica := func(route *pb.Route) bool { return slices.Contains(route.Copies, 6) }
+	Equal(c, "that the node has replicas", len(cell) > 0, true)
+	c.Nodes[East][6].Kill()
+	c.Eventually("all are rebuilt", func() bool { return !slices.ContainsFunc(c.Routes(East).Shards, lacksAReplica) })
+}
+
 func TestTheStatusNamesTheNodesThatHoldNothing(t *testing.T) {
 	c := NewClusterOf(t, 6, func(config *core.Config) { config.Shards = 1 })
 	Equal(c, "the unused nodes", fmt.Sprint(c.Status(East).NodesUnused), "[east-3 east-4 east-5]")

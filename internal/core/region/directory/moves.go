@@ -28,6 +28,13 @@ type goal struct {
 	handedOverAt map[uint32]machine.Instant
 }
 
+func (g *goal) names() (names []string) {
+	for _, n := range g.nodes {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
 func (st *controller) aim() {
 	c, g := st.clusterMap(), &st.goal
 	var nodes []placement.Node
@@ -112,6 +119,11 @@ func (st *controller) step(g *group, target []string, repairing bool, busy copyi
 	}
 	free := func(name string) bool { return st.hasRoom(name, g, busy) && busy[name].allowAnother(repairing) }
 	coming := st.newcomer(staying, target, repairing, free)
+	mayHaveRoom := func(name string) bool { return !st.cramped[name] }
+	if repairing && coming == "" && !slices.ContainsFunc(st.candidates(staying, target), mayHaveRoom) {
+		// A replica outside its cell is better than none. It moves on to the target once that has room.
+		coming = st.newcomer(staying, st.goal.names(), repairing, free)
+	}
 	if coming == "" || !busy[s.node].allowAnother(repairing) {
 		return nil
 	}
@@ -175,16 +187,22 @@ func (st *controller) leaver(g *group, target []string) []string {
 	return surplus[len(surplus)-1:]
 }
 
-// newcomer returns a node of the target that can take a replica now, or "". So that the group is no
-// less spread while it moves, it is of a zone that those who stay lack, if the target has such a node.
-func (st *controller) newcomer(staying, target []string, repairing bool, free func(string) bool) string {
+// candidates returns the nodes of the target that a group may gain next. So that it is no less spread while it moves,
+// they are of a zone that those who stay lack, if the target has such a node.
+func (st *controller) candidates(staying, target []string) []string {
 	zone := func(name string) string { return findMember(st.clusterMap(), name).GetZone() }
 	candidates := without(target, staying)
 	if apart := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool {
 		return slices.ContainsFunc(staying, func(other string) bool { return zone(other) == zone(name) })
 	}); len(apart) > 0 {
-		candidates = apart
+		return apart
 	}
+	return candidates
+}
+
+// newcomer returns one of those that can take a replica now, or "".
+func (st *controller) newcomer(staying, target []string, repairing bool, free func(string) bool) string {
+	candidates := st.candidates(staying, target)
 	if !repairing && candidates[0] == target[0] && st.up(target[0]) {
 		candidates = candidates[:1] // The next leader comes first, so that leadership moves only once.
 	}

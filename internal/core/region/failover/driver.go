@@ -174,6 +174,8 @@ func describeWord(region pb.Region, word *pb.VouchRequest) string {
 		what = "that the machines which were replaced are stopped"
 	case "credentials":
 		what = "that the list of credentials lacks no revocation"
+	case "gone":
+		what = "that " + region.Other().Name() + " is gone"
 	case "recovery":
 		what = "that what the running nodes have is all that is left"
 	}

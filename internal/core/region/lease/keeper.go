@@ -304,6 +304,7 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		Recovery:         k.leaseRecord.GetRecovery(),
 		AgreedEpochBumps: k.leaseRecord.GetReservation().GetAgreed(),
 		DisksVouchedIn:   k.leaseRecord.GetDisksVouchedIn(),
+		OtherGoneIn:      k.leaseRecord.GetOtherGoneIn(),
 		Settings:         k.leaseRecord.GetSettings(),
 		Overlapped:       now < k.share.overlapUntil,
 		WordHeldUp:       k.wordProposed != 0 && now.Sub(k.wordProposed) >= contactTimeout,

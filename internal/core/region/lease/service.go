@@ -128,6 +128,7 @@ func (s *Service) Standing() Standing {
 		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(), RestartEpochBumps: min(v.share.restartEpochBumps, failoverTerm.GetEpochBumps()),
 		NamesakeMayRun: bulletin.GetNamesakeMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
 
+		MayAbandonLog:      v.share.mayAbandonLog(),
 		MayLackOutage:      bulletin.GetMayLackOutage(),
 		WitnessKeepsNoFile: bulletin.GetWitnessKeepsNoFile(),
 

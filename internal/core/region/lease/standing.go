@@ -17,6 +17,8 @@ type Standing struct {
 	Reason string
 	// Elected says that it had the witness's vote. Until it reinstates the other, no rival can have that.
 	Elected bool
+	// MayAbandonLog says that this region is the survivor, and may leave the other to be re-seeded. See gone.go.
+	MayAbandonLog bool
 	// EpochBumps counts the times that a takeover may have been lost with a region's disks. A shard may write
 	// only once it has raised its tenants' epochs for every one of them.
 	EpochBumps uint64

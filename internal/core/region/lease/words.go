@@ -80,7 +80,7 @@ func (k *keeper) hasRecoveryWord(now machine.Instant) bool {
 }
 
 // Hear takes an operator's word for the "region", for the machines that were "replaced", for the "credentials",
-// or for a "recovery". Call it at the directory's leader.
+// for a "recovery", or that the other region is "gone". Call it at the directory's leader.
 func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
 	l, word := s.leadership(), wordOf(r)
 	if l == nil {
@@ -106,6 +106,8 @@ func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
 		s.Vouch(done)
 	case "replaced":
 		s.VouchReplaced(done)
+	case "gone":
+		l.vouchGone(done)
 	case "credentials":
 		s.directory.RecordCredentialsWhole(answerOnceRecorded(done))
 	default:
@@ -116,7 +118,7 @@ func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
 
 // refuseWordForOthers answers a word that does not name this history. Most kinds may be for shards alone.
 func (k *keeper) refuseWordForOthers(kind string) *pb.Error {
-	if kind != "region" && kind != "replaced" && kind != "credentials" {
+	if !slices.Contains([]string{"region", "replaced", "credentials", "gone"}, kind) {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_CONFLICT, "the word does not name the present history of %s's directory, "+

@@ -1,9 +1,13 @@
 package mirror
 
 import (
+	"math"
 	"slices"
 
+	"tidewell.dev/homeport/internal/alarm"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
 // A node's replicas share two budgets: one for the logs that a deposed region has yet to get, and one for the replay window.
@@ -51,4 +55,27 @@ func (s *stream) logBudget() uint64 {
 		total = min(total, uint64(max(room/logsShare, space.Kept/logsShare)))
 	}
 	return s.shareOf(total, (*shard.Shard).OwedBytes)
+}
+
+// countOwed has a tick count what is kept for a deposed region that is silent, and abandon that if it may.
+func (s *stream) countOwed(tick *shardpb.Tick, standing lease.Standing) {
+	tick.OwedBytes, tick.BudgetBytes = s.grown, math.MaxUint64
+	if !standing.MayAbandonLog {
+		return
+	}
+	tick.BudgetBytes = s.logBudget()
+	if s.shard.OwedBytes() > tick.BudgetBytes {
+		tick.OwedBytes = max(s.grown, 1) // Only a tick that adds something abandons, and writes may be refused by now.
+	}
+}
+
+// logAlarms tells of a log that is over its budget, and may not be abandoned.
+func (s *stream) logAlarms() []string {
+	standing, here := s.mirror.lease.Standing(), s.mirror.region
+	kept := s.shard.ShardState().Alone(standing.Deposed) && !standing.MayAbandonLog && !standing.LinkUp
+	if !kept || s.shard.OwedBytes() <= s.logBudget() {
+		return nil
+	}
+	return []string{alarm.LogOverBudget.Sayf("%[1]s keeps all that it writes for %[2]s, and will refuse writes once "+
+		"that fills its disks. Start %[2]s, or see `homeport vouch gone --region %[1]s`", here.Name(), here.Other().Name())}
 }

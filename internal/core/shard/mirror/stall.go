@@ -61,8 +61,11 @@ type stall struct {
 	lacksRoom bool
 	// peerStarved is the peer shard's latest word that what this stream sends does not arrive.
 	peerStarved bool
-	// peerQueued is its word that it sends nothing because it waits its turn (largebatches.go), so the path is not at fault.
+	// peerQueued is its word that it waits its turn (largebatches.go), or for a large batch to cross.
+	// The path is then not at fault.
 	peerQueued bool
+	// allowedFor is the last offset of the latest large batch that was given time to cross.
+	allowedFor uint64
 	// peerLeader is the node that leads the peer shard, as one of its followers said at referredAt.
 	peerLeader string
 	referredAt machine.Instant
@@ -81,8 +84,28 @@ func (s *stream) stalled() bool {
 	return s.flowing() && (s.starved() || s.peerStarved)
 }
 
+// allowForSize gives a large batch time to cross, and with it all that queues behind it on the way to the same node.
+// One that is sent again gets no more, or a path that loses large packets would never be found.
+func (s *stream) allowForSize() {
+	if len(s.flights) == 0 || s.flights[0].size <= largeBatchBytes || s.flights[0].last == s.allowedFor {
+		return
+	}
+	s.allowedFor = s.flights[0].last
+	bytes := 0
+	for _, other := range s.mirror.streams {
+		if other.peer == s.peer {
+			bytes += other.flying
+		}
+	}
+	s.peer.crossingUntil = s.m.Now().Add(limits.TimeForSize(bytes))
+}
+
+// queued is what the peer shard takes for peerQueued.
+func (s *stream) queued() bool { return s.wanted+s.allotted > 0 || s.m.Now() < s.peer.crossingUntil }
+
 // watchStall runs at every heartbeat.
 func (s *stream) watchStall(linkUp bool) {
+	s.allowForSize()
 	now, a := s.m.Now(), s.shard.ShardState()
 	if !s.flowing() || a.Halted || s.missing() == 0 || s.peerQueued || s.proposals > 0 || s.holding() || a.Inbox.End != s.fedTo {
 		s.fedAt, s.fedTo = now, a.Inbox.End
@@ -137,6 +160,7 @@ func (mr *Mirror) Alarms() (alarms []string) {
 		alarms = append(alarms, s.standInAlarms()...)
 		alarms = append(alarms, s.grantAlarms()...)
 		alarms = append(alarms, s.emptyAlarms()...)
+		alarms = append(alarms, s.logAlarms()...)
 		if s.setAsideFailedAt != 0 && s.needsSeed() {
 			alarms = append(alarms, alarm.ReseedBlocked.Sayf("shard %d waits for its re-seed, since %s cannot set aside the writes that only this region has; "+
 				"make room on its disk, and see its log", s.shard.ID, mr.m.Self().Name))

@@ -185,7 +185,7 @@ func (s *stream) beat() *mirrorpb.Beat {
 		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(), InboxKey: a.InboxKey,
 		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.ledAt()), Starved: s.starved(),
 		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: s.holding(),
-		Queued: s.wanted+s.allotted > 0,
+		Queued: s.queued(),
 	}
 	s.acknowledged, s.gap = a.Inbox.End, nil
 	return b

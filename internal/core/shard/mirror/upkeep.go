@@ -318,9 +318,8 @@ func (s *stream) tick(standing lease.Standing) {
 		OutboxLost: s.outboxLost(),
 	}
 	s.ticked = now
-	// If rivals both abandoned their logs, a re-seed would wipe the only copy of one side's writes.
-	if !s.heardWithin(limits.PeerShardLostAfter) && standing.Elected && standing.Deposed == a.Region.Other() {
-		tick.OwedBytes, tick.BudgetBytes = s.grown, s.logBudget()
+	if !s.heardWithin(limits.PeerShardLostAfter) && standing.Deposed == a.Region.Other() {
+		s.countOwed(tick, standing)
 	}
 	s.grown = 0
 	if s.shard.Retains() {

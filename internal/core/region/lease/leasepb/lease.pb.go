@@ -340,6 +340,8 @@ type LeaseRecord struct {
 	RemoteNamesakeMayRun bool `protobuf:"varint,81,opt,name=remote_namesake_may_run,json=remoteNamesakeMayRun,proto3" json:"remote_namesake_may_run,omitempty"`
 	// The last term in which this region, as the survivor, was given an operator's word for its disks. See takeover_on_old_disks.go.
 	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
+	// The last term in which it was told that the deposed region is gone. See gone.go.
+	OtherGoneIn uint64 `protobuf:"varint,778,opt,name=other_gone_in,json=otherGoneIn,proto3" json:"other_gone_in,omitempty"`
 	// A choice of the other region's that the witness has found to be earlier than an operator's word for this incarnation. See word_age.go.
 	WordOverrules *Choice `protobuf:"bytes,73,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
 	// The count of epoch bumps with which this incarnation was confirmed, or that its vouch owed.
@@ -623,6 +625,13 @@ func (x *LeaseRecord) GetRemoteNamesakeMayRun() bool {
 func (x *LeaseRecord) GetDisksVouchedIn() uint64 {
 	if x != nil {
 		return x.DisksVouchedIn
+	}
+	return 0
+}
+
+func (x *LeaseRecord) GetOtherGoneIn() uint64 {
+	if x != nil {
+		return x.OtherGoneIn
 	}
 	return 0
 }
@@ -2522,6 +2531,8 @@ type Bulletin struct {
 	HasMoved      bool `protobuf:"varint,72,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
 	// As in Standing.
 	MayLackOutage bool `protobuf:"varint,940,opt,name=may_lack_outage,json=mayLackOutage,proto3" json:"may_lack_outage,omitempty"`
+	// As in the lease record.
+	OtherGoneIn uint64 `protobuf:"varint,778,opt,name=other_gone_in,json=otherGoneIn,proto3" json:"other_gone_in,omitempty"`
 	// From the lease record.
 	DisksVouchedIn   uint64    `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
 	NamesakeMayRun   bool      `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
@@ -2720,6 +2731,13 @@ func (x *Bulletin) GetMayLackOutage() bool {
 	return false
 }
 
+func (x *Bulletin) GetOtherGoneIn() uint64 {
+	if x != nil {
+		return x.OtherGoneIn
+	}
+	return 0
+}
+
 func (x *Bulletin) GetDisksVouchedIn() uint64 {
 	if x != nil {
 		return x.DisksVouchedIn
@@ -2851,7 +2869,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\"\n" +
 	"\frecovered_in\x18\x9c\x04 \x01(\x04R\vrecoveredIn\x12\x1c\n" +
 	"\tunchecked\x18* \x01(\bR\tunchecked\x12!\n" +
-	"\vundelivered\x18\xac\a \x01(\bR\vundelivered\"\xea\f\n" +
+	"\vundelivered\x18\xac\a \x01(\bR\vundelivered\"\x8f\r\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12!\n" +
 	"\vinitialized\x18\xc4\x04 \x03(\x06R\vinitialized\x12\x14\n" +
@@ -2895,7 +2913,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eafter_blackout\x18H \x01(\bR\rafterBlackout\x12(\n" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x125\n" +
 	"\x17remote_namesake_may_run\x18Q \x01(\bR\x14remoteNamesakeMayRun\x12)\n" +
-	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12=\n" +
+	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12#\n" +
+	"\rother_gone_in\x18\x8a\x06 \x01(\x04R\votherGoneIn\x12=\n" +
 	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\x12/\n" +
 	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x125\n" +
 	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12$\n" +
@@ -3077,7 +3096,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12+\n" +
 	"\x05asked\x18\x03 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12*\n" +
 	"\x03ask\x18\x04 \x01(\v2\x18.homeport.lease.GrantAskR\x03ask\x12.\n" +
-	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\x98\t\n" +
+	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\xbd\t\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -3105,7 +3124,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eawaits_witness\x18F \x01(\bR\rawaitsWitness\x12%\n" +
 	"\x0eafter_blackout\x18G \x01(\bR\rafterBlackout\x12\x1b\n" +
 	"\thas_moved\x18H \x01(\bR\bhasMoved\x12'\n" +
-	"\x0fmay_lack_outage\x18\xac\a \x01(\bR\rmayLackOutage\x12)\n" +
+	"\x0fmay_lack_outage\x18\xac\a \x01(\bR\rmayLackOutage\x12#\n" +
+	"\rother_gone_in\x18\x8a\x06 \x01(\x04R\votherGoneIn\x12)\n" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12(\n" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x12-\n" +
 	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\x125\n" +

@@ -93,6 +93,7 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.NamesakeMayRun = m.NamesakeMayRun
 	r.RemoteNamesakeMayRun = m.RemoteNamesakeMayRun
 	r.DisksVouchedIn = m.DisksVouchedIn
+	r.OtherGoneIn = m.OtherGoneIn
 	r.WordOverrules = m.WordOverrules.CloneVT()
 	r.RestartEpochBumps = m.RestartEpochBumps
 	r.Recovery = m.Recovery.CloneVT()
@@ -703,6 +704,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.AfterBlackout = m.AfterBlackout
 	r.HasMoved = m.HasMoved
 	r.MayLackOutage = m.MayLackOutage
+	r.OtherGoneIn = m.OtherGoneIn
 	r.DisksVouchedIn = m.DisksVouchedIn
 	r.NamesakeMayRun = m.NamesakeMayRun
 	r.AgreedEpochBumps = m.AgreedEpochBumps
@@ -962,6 +964,13 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3a
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.OtherGoneIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherGoneIn))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Vouches != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Vouches))
@@ -3226,6 +3235,13 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.OtherGoneIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherGoneIn))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Recovery != nil {
 		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3791,6 +3807,9 @@ func (m *LeaseRecord) SizeVT() (n int) {
 	}
 	if m.Vouches != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Vouches))
+	}
+	if m.OtherGoneIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OtherGoneIn))
 	}
 	if m.CaughtUpIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CaughtUpIn))
@@ -4613,6 +4632,9 @@ func (m *Bulletin) SizeVT() (n int) {
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OtherGoneIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OtherGoneIn))
 	}
 	if m.MayLackOutage {
 		n += 3
@@ -6147,6 +6169,25 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Vouches |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 778:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherGoneIn", wireType)
+			}
+			m.OtherGoneIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherGoneIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11113,6 +11154,25 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 778:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherGoneIn", wireType)
+			}
+			m.OtherGoneIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherGoneIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 940:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayLackOutage", wireType)
