@@ -6,15 +6,16 @@ West gave way, and served the rehearsal's writes.
 **Cause.** A fork needed each side to lack something. West only seemed to have forgotten entries, though it had never restarted.
 
 **Fix.** It is a fork too if a shard has served all along, and its peer turns up with entries from behind a later recovery (`missedRecovery`). An operator chooses, as for any other.
+So it is if that peer has restarted on unproved disks, and the shard has restarted too or serves on a vouch. It then looks exactly like a shard on old disks, so the status names the side that merely has more.
 Commands of earlier releases are judged as before.
 
 **Attempts that failed.** The choice of West is itself a later recovery. That ended the fork, and West gave way after all. The choice now keeps the fork until the other side is re-seeded.
-And a side on old disks that served on a false vouch passed for current, so the operator was offered a choice that undid `both` writes (seed 6126064). A word no longer counts for that.
+And a side on old disks that served on a false vouch passed for current, so the operator was offered a choice that undid `both` writes (seed 6126064). The simulator's operator, who kept whichever side served, now follows the status's advice.
 
-**Cost.** Former machines that were left running, and meet the other region just after it has restarted, need `recover --keep` too.
+**Cost.** Former machines that were left running, and meet the other region just after it has restarted, need `recover --keep` too. So do disks from before a recovery, if the other region has lost power as well.
 
-**What is left.** If West also restarts on unproved disks before the two meet, it looks exactly like a region on old disks. Both wait, and the word that these disks are all that is left keeps the copies' writes.
+**What stands.** If the rehearsal's own machines stay up, and meet a region that has just lost power, they confirm it. That is a region's return on old disks while the other remembers, which must need nobody. `homeport rehearse` renames the copies, and so rules it out.
 
-**Test.** `TestTheWritesOfARehearsalComeIntoForceOnlyIfItsSideIsChosen`.
+**Tests.** `test/stories/olddisks/unrenamed_rehearsal_test.go`.
 
 **Found by** the project's own review of its admitted limits, made by a model.

@@ -63,11 +63,18 @@ func ordersTakeover(step recovery.Step) bool {
 	return slices.ContainsFunc(step.Orders, func(o recovery.Order) bool { return o.Request.GetFailover() != nil })
 }
 
-// recoveryOptions keeps the side of a fork that serves, which is the one that does not wait.
+// recoveryOptions keeps the side of a fork that serves, which is the one that does not wait. But it follows the
+// advice for a side that merely has more, since no run has a rehearsal.
 func (r *run) recoveryOptions(statuses recovery.Statuses) recovery.Options {
 	options := recovery.Options{Date: r.date(), Keep: pb.East}
 	if slices.ContainsFunc(statuses[pb.East].GetWaits(), func(w *pb.Wait) bool { return w.Code == pb.WaitForked }) {
 		options.Keep = pb.West
+	}
+	for _, region := range []pb.Region{pb.East, pb.West} {
+		advises := func(w *pb.Wait) bool { return strings.Contains(w.Detail, "Keep "+region.Name()) }
+		if slices.ContainsFunc(statuses[region].GetWaits(), advises) {
+			options.Keep = region
+		}
 	}
 	return options
 }

@@ -12,6 +12,8 @@ type Judgement struct {
 	Forked bool
 	// AwaitsChoice says that an operator must choose between those.
 	AwaitsChoice bool
+	// MerelyHasMore says that this side has all that the other knows both regions to have had, and more.
+	MerelyHasMore bool
 	// AwaitsRecovery says that the shard may have forgotten, and that its peer shard cannot make up for that.
 	AwaitsRecovery bool
 	// Recovers says that it goes on all the same, by an operator's word.
@@ -40,6 +42,7 @@ func judge(state *shardpb.State, m *shardpb.Reconcile, beforeThirdRelease bool) 
 		j.Verdict = a.ReconcileFork(b, fresh, m.PeerStanding.HoldsLease)
 		j.Forked = true
 		j.AwaitsChoice = a.AwaitsChoice(b)
+		j.MerelyHasMore = a.MerelyHasMore(b)
 	case !bothForgot(a.ShardState, m):
 	case m.Word != nil:
 		j.Recovers = true

@@ -11,16 +11,22 @@ import (
 // Nobody has written since the copy, so the rehearsal's disks lack nothing that West has.
 func TestTheWritesOfARehearsalComeIntoForceOnlyIfItsSideIsChosen(t *testing.T) {
 	for name, story := range map[string]struct {
-		keep         pb.Region
-		westRestarts bool
+		keep              pb.Region
+		westRestarts      bool
+		westRestartsFirst bool
 	}{
-		"West is kept":                 {keep: West},
-		"West is kept after a restart": {keep: West, westRestarts: true},
-		"East is kept":                 {keep: East},
+		"West is kept":                   {keep: West},
+		"West is kept after a restart":   {keep: West, westRestarts: true},
+		"West restarts before they meet": {keep: West, westRestartsFirst: true},
+		"East is kept after that":        {keep: East, westRestartsFirst: true},
+		"East is kept":                   {keep: East},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := NewCluster(t, TwoSites)
 			c.RestartWith(East, c.Rehearse(func(*Cluster) {}))
+			if story.westRestartsFirst {
+				c.RestartWith(West, c.Disks(West))
+			}
 			c.Attend()
 			c.Run(30 * time.Second)
 			Equal(c, "that the rehearsal's write is in force", c.InForce(West, "zenith", "rehearsed"), false)
@@ -35,4 +41,19 @@ func TestTheWritesOfARehearsalComeIntoForceOnlyIfItsSideIsChosen(t *testing.T) {
 			Equal(c, "that it is in the ledger", len(c.ItemsFor("rehearsed")) == 1, story.keep == West)
 		})
 	}
+}
+
+// West's vouch is true, but to the shard it is as one that was given for old disks.
+func TestTheWritesOfARehearsalDoNotComeIntoForceAfterAVouch(t *testing.T) {
+	c := NewCluster(t, TwoSites)
+	copies := c.Rehearse(func(*Cluster) {})
+	c.Kill(East)
+	c.RestartWith(West, c.Disks(West))
+	c.Run(10 * time.Second)
+	c.Must(West, Vouch("region"))
+	c.Run(10 * time.Second)
+	c.RestartWith(East, copies)
+	c.Attend()
+	c.Run(40 * time.Second)
+	Equal(c, "that the rehearsal's write is in force", c.InForce(West, "zenith", "rehearsed"), false)
 }

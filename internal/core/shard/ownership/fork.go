@@ -42,12 +42,19 @@ func (a Side) ForkedFrom(b Side) bool {
 // missedRecovery reports whether a has served all along, and b has turned up with entries from behind a recovery that a
 // never saw. If a has had no write since the disks were copied, it seems only to have forgotten those. But it has not
 // restarted, so they were made by copies of both regions, which may have been a rehearsal.
+//
+// If a has restarted too, or rests on a vouch, nothing says whether a is on old disks or b on such copies.
 func (a Side) missedRecovery(b Side) bool {
-	turnedUp := b.Forked || (b.Waiting || b.PresumedCurrent) && a.stayedCurrent()
-	// The choice of a's side is itself a later recovery, and must not end the fork before b has given way.
-	missed := turnedUp && b.Recovery.laterThan(a.Recovery) || a.WasKeptOver(b.ShardState)
+	neitherRemembers := (a.Waiting || a.PresumedCurrent) && b.Waiting && b.MayHaveForgotten()
+	turnedUp := b.Forked || neitherRemembers || (b.Waiting || b.PresumedCurrent) && a.stayedCurrent()
+	// A vouch is itself a later recovery. So is the choice of a's side, which must not end the fork before b gives way.
+	unseen := b.Recovery.laterThan(a.Recovery) || a.PresumedCurrent && b.Recovery != nil
+	missed := turnedUp && unseen || a.WasKeptOver(b.ShardState)
 	return missed && a.forgot(b) && !a.BeforeThirdRelease
 }
+
+// MerelyHasMore reports whether to keep a's side of a fork would undo nothing that both regions had.
+func (a Side) MerelyHasMore(b Side) bool { return b.forgot(a) && !a.forgot(b) && !b.tookOverUnawares(a) }
 
 // stayedCurrent reports whether the shard is known to have forgotten nothing, on nobody's word.
 func (a Side) stayedCurrent() bool {
