@@ -76,6 +76,7 @@ func (o *outboxWriter) announceRestart(c *change) {
 // are refused unless they carry the new key, which no earlier run can have heard.
 func (rc *recovery) notePeerRestart(c *change, r *shardpb.PeerRestart) {
 	c.shardState.PeerIncarnation, c.shardState.InboxKey, c.restated = r.Incarnation, r.InboxKey, true
+	c.shardState.InboxKeyFor = r.History
 }
 
 func (rc *recovery) vouch(c *change, v *shardpb.Vouch) {

@@ -12,7 +12,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -219,9 +218,8 @@ func TestAMoveThatACutCaughtOutlivesARestartAndANewLeader(t *testing.T) {
 	}
 }
 
-// West draws an inbox key for East's new run, and the cut begins before East has heard it.
-func TestAMoveOutlivesACutThatCatchesItsSendersConfirmation(t *testing.T) {
-	knownissue.Expect(t, 110, "the tenant has no writer")
+// cutAsTheSenderIsConfirmed has West draw an inbox key for East's new run. The cut begins before East has heard it.
+func cutAsTheSenderIsConfirmed(t *testing.T) *Cluster {
 	c := NewCluster(t, ManualFailover, WithOneLog)
 	c.Create("acme", East)
 	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
@@ -238,6 +236,22 @@ func TestAMoveOutlivesACutThatCatchesItsSendersConfirmation(t *testing.T) {
 	c.StopFor(0, c.Crash, East)
 	c.RunUntil(time.Minute, func() bool { return inboxKey() != before })
 	c.Sever()
+	return c
+}
+
+// East may be on copies of its disks, beside the run that the key is for.
+func TestNoHistoryUsesAnInboxKeyThatWasDrawnForAnother(t *testing.T) {
+	c := cutAsTheSenderIsConfirmed(t)
+	c.RestartWith(East, c.Disks(East))
+	c.Run(10 * time.Second)
+	c.Must(East, Vouch("region"))
+	c.Run(40 * time.Second)
+	Equal(c, "the owner in West", c.Tenant(West, "acme").Owner, East)
+	Equal(c, "the tenants in transit", c.Status(East).TenantsInTransit, 1)
+}
+
+func TestAMoveOutlivesACutThatCatchesItsSendersConfirmation(t *testing.T) {
+	c := cutAsTheSenderIsConfirmed(t)
 	c.Run(time.Minute)
 	if c.Do(West, Put("acme", "a", "1", "")).GetCommit() == nil {
 		t.Error("a minute into the cut, the tenant has no writer")

@@ -40,6 +40,7 @@ func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 		CannotSeed: s.shard.CannotSeed(), Founding: s.founding(),
 		LostItsDisks: s.lostItsDisks(), MayHaveLostItsDisks: !s.knowsWhetherNew() && s.shard.ShardState().Hollow,
 		Standing: s.standing(),
+		History:  s.shard.History(),
 		Losses:   shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
 	}
 }
@@ -77,7 +78,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	s.hearLosses(h, sent)
 	s.mergeLosses() // before any entry that follows a loss is taken, so that a log's readers are told of it
 	s.hearInboxKey(peerShard.InboxKey)
-	s.recordRestart(peerShard)
+	s.recordRestart(peerShard, h.History)
 	reconcile := &shardpb.Reconcile{PeerShard: peerShard, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
 	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding)
 	reconcile.LongBehind = s.beforeRestart.at == 0 || s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
@@ -128,12 +129,12 @@ func (p *peer) isFormerMachine() bool {
 }
 
 // recordRestart commits the incarnation of a peer shard that waits to be confirmed, and only then answers it.
-func (s *stream) recordRestart(peerShard *ownership.ShardState) {
+func (s *stream) recordRestart(peerShard *ownership.ShardState, history uint64) {
 	if s.recording || !peerShard.Waiting && !peerShard.Regaining() || peerShard.Incarnation == s.shard.ShardState().PeerIncarnation {
 		return
 	}
 	s.recording = true
-	restart := &shardpb.PeerRestart{Incarnation: peerShard.Incarnation, InboxKey: s.m.Random() | 1}
+	restart := &shardpb.PeerRestart{Incarnation: peerShard.Incarnation, InboxKey: s.m.Random() | 1, History: history}
 	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_PeerRestart{PeerRestart: restart}}, func(shard.Result) {
 		if s.recording = false; !s.ended {
 			s.dropHeld() // they would be refused

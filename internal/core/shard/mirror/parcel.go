@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -29,8 +30,9 @@ import (
 // gave out over the link, so the witness can only lose, delay or repeat them.
 //
 // Either shard may change its leader in the cut, so all that the sender needs is in its shard's state. The seal's key derives from the
-// receiver's token key and possible losses, which came over the link. The inbox key was recorded with the move, and again with each confirmation. No receipt tells a newer one, since
-// that is drawn to shut out an earlier run of the sender (shard/takeover.go).
+// receiver's token key and possible losses, which came over the link. The inbox key was recorded with the move, and again with each confirmation.
+// A receipt tells the present one. That was drawn to shut out other histories of the sender (shard/takeover.go), so
+// only the one that it was drawn for may use it.
 //
 // A receiver that restarts in the cut on disks that may be old has a new seal, so that no held parcel opens. Searches
 // carry no entries, and have a seal that outlasts that. Their receipts tell the new one.
@@ -53,6 +55,8 @@ type parcels struct {
 	posted    machine.Instant
 	// seal is the peer shard's key, if a receipt has told it in this cut.
 	seal []byte
+	// toldInboxKey is its inbox key, if a receipt has told one that this history may use.
+	toldInboxKey uint64
 	// unpacking says that a parcel's batch is being proposed.
 	unpacking bool
 }
@@ -73,7 +77,7 @@ func (s *stream) postMove() {
 	mr, now := s.mirror, s.m.Now()
 	if s.heardWithin(parcelsAfter) {
 		s.receipted, s.addressee = 0, s.peer.address.Address
-		s.seal = nil
+		s.seal, s.toldInboxKey = nil, 0
 		return
 	}
 	move := s.shard.LastMove()
@@ -89,6 +93,7 @@ func (s *stream) postMove() {
 	if s.peer != nil {
 		inboxKey = s.peerShardInboxKey
 	}
+	inboxKey = cmp.Or(s.toldInboxKey, inboxKey)
 	var batch *shardpb.Batch
 	mr.readers.read(func() { batch = s.shard.ReadBatch(first, fetchBytes) }, func() {
 		if batch == nil || s.ended || batch.StrandedBy != 0 {
@@ -157,6 +162,7 @@ func (s *stream) takeParcel(from string, contents *mirrorpb.ParcelContents) {
 		if a := s.shard.ShardState(); !s.ended && a.Readable() && s.granted() {
 			r := &mirrorpb.ParcelContents{Term: a.Term, InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation}
 			r.ParcelKey = s.ownParcelKey()
+			r.InboxKey, r.InboxKeyFor = a.InboxKey, a.InboxKeyFor
 			s.post(from, contents.ParcelKey, r)
 		}
 	}
@@ -179,6 +185,9 @@ func (s *stream) hearReceipt(from string, r *mirrorpb.ParcelContents) {
 	if a := s.shard.ShardState(); r.Term == a.Term && (s.sought || r.InboxEnd > s.arrived()) && a.Outbox.Has(r.InboxIncarnation, r.InboxEnd) {
 		s.receipted, s.addressee, s.sought, s.posted = max(s.receipted, r.InboxEnd), from, false, 0
 		s.seal = slices.Clone(r.ParcelKey)
+		if r.InboxKeyFor == s.shard.History() {
+			s.toldInboxKey = r.InboxKey
+		}
 	}
 }
 

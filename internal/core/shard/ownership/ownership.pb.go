@@ -453,6 +453,8 @@ type ShardState struct {
 	PeerIncarnation uint64 `protobuf:"fixed64,120,opt,name=peer_incarnation,json=peerIncarnation,proto3" json:"peer_incarnation,omitempty"`
 	// Drawn afresh with each peer_incarnation. The inbox takes only batches that carry it.
 	InboxKey uint64 `protobuf:"fixed64,121,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
+	// The history of the peer shard that it was drawn for, or zero if an earlier release drew it.
+	InboxKeyFor uint64 `protobuf:"fixed64,1010,opt,name=inbox_key_for,json=inboxKeyFor,proto3" json:"inbox_key_for,omitempty"`
 	// The restart that set may_have_shown was on proved disks, so the inbox lacks nothing that it once had.
 	ForgotNothing bool `protobuf:"varint,122,opt,name=forgot_nothing,json=forgotNothing,proto3" json:"forgot_nothing,omitempty"`
 	// The last failover term whose takeover was over, though neither this shard nor its peer shard had it.
@@ -674,6 +676,13 @@ func (x *ShardState) GetPeerIncarnation() uint64 {
 func (x *ShardState) GetInboxKey() uint64 {
 	if x != nil {
 		return x.InboxKey
+	}
+	return 0
+}
+
+func (x *ShardState) GetInboxKeyFor() uint64 {
+	if x != nil {
+		return x.InboxKeyFor
 	}
 	return 0
 }
@@ -1042,7 +1051,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xae\v\n" +
+	"incomplete\"\xd3\v\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -1072,7 +1081,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"takeoverId\x12;\n" +
 	"\tentrusted\x18+ \x01(\v2\x1d.homeport.ownership.EntrustedR\tentrusted\x12)\n" +
 	"\x10peer_incarnation\x18x \x01(\x06R\x0fpeerIncarnation\x12\x1b\n" +
-	"\tinbox_key\x18y \x01(\x06R\binboxKey\x12%\n" +
+	"\tinbox_key\x18y \x01(\x06R\binboxKey\x12#\n" +
+	"\rinbox_key_for\x18\xf2\a \x01(\x06R\vinboxKeyFor\x12%\n" +
 	"\x0eforgot_nothing\x18z \x01(\bR\rforgotNothing\x12%\n" +
 	"\x0eforgotten_term\x185 \x01(\x04R\rforgottenTerm\x12)\n" +
 	"\x10needs_epoch_bump\x18\x8c\x01 \x01(\bR\x0eneedsEpochBump\x12.\n" +

@@ -143,6 +143,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Entrusted = m.Entrusted.CloneVT()
 	r.PeerIncarnation = m.PeerIncarnation
 	r.InboxKey = m.InboxKey
+	r.InboxKeyFor = m.InboxKeyFor
 	r.ForgotNothing = m.ForgotNothing
 	r.ForgottenTerm = m.ForgottenTerm
 	r.NeedsEpochBump = m.NeedsEpochBump
@@ -525,6 +526,14 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InboxKeyFor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InboxKeyFor))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.Claimant != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Claimant))
@@ -1284,6 +1293,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.Claimant != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Claimant))
+	}
+	if m.InboxKeyFor != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2799,6 +2811,16 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1010:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKeyFor", wireType)
+			}
+			m.InboxKeyFor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKeyFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4670,6 +4692,16 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1010:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKeyFor", wireType)
+			}
+			m.InboxKeyFor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKeyFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

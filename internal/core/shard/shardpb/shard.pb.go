@@ -1737,6 +1737,7 @@ type PeerRestart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	InboxKey      uint64                 `protobuf:"fixed64,2,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
+	History       uint64                 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1781,6 +1782,13 @@ func (x *PeerRestart) GetIncarnation() uint64 {
 func (x *PeerRestart) GetInboxKey() uint64 {
 	if x != nil {
 		return x.InboxKey
+	}
+	return 0
+}
+
+func (x *PeerRestart) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
@@ -7665,10 +7673,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"ageSeconds\x12\"\n" +
 	"\flate_seconds\x18\xb8\x03 \x01(\x04R\vlateSeconds\x12 \n" +
 	"\vkeys_shared\x18\xb5\x01 \x01(\x04R\n" +
-	"keysShared\"L\n" +
+	"keysShared\"f\n" +
 	"\vPeerRestart\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
-	"\tinbox_key\x18\x02 \x01(\x06R\binboxKey\"\xa3\x02\n" +
+	"\tinbox_key\x18\x02 \x01(\x06R\binboxKey\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\"\xa3\x02\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +

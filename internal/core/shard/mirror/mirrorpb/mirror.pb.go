@@ -251,8 +251,10 @@ type Hello struct {
 	// The sender is hollow, and has yet to hear its directory.
 	MayHaveLostItsDisks bool                  `protobuf:"varint,471,opt,name=may_have_lost_its_disks,json=mayHaveLostItsDisks,proto3" json:"may_have_lost_its_disks,omitempty"`
 	Standing            *shardpb.PeerStanding `protobuf:"bytes,560,opt,name=standing,proto3" json:"standing,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The sender's.
+	History       uint64 `protobuf:"fixed64,110,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -383,6 +385,13 @@ func (x *Hello) GetStanding() *shardpb.PeerStanding {
 	return nil
 }
 
+func (x *Hello) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 // ParcelContents is a batch that leads up to a move, or else the receipt for one. An empty batch only asks for a receipt.
 type ParcelContents struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -395,8 +404,11 @@ type ParcelContents struct {
 	Term             uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	InboxEnd         uint64 `protobuf:"varint,6,opt,name=inbox_end,json=inboxEnd,proto3" json:"inbox_end,omitempty"`
 	InboxIncarnation uint64 `protobuf:"fixed64,7,opt,name=inbox_incarnation,json=inboxIncarnation,proto3" json:"inbox_incarnation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a receipt, as in ShardState.
+	InboxKey      uint64 `protobuf:"fixed64,8,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
+	InboxKeyFor   uint64 `protobuf:"fixed64,9,opt,name=inbox_key_for,json=inboxKeyFor,proto3" json:"inbox_key_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ParcelContents) Reset() {
@@ -467,6 +479,20 @@ func (x *ParcelContents) GetInboxEnd() uint64 {
 func (x *ParcelContents) GetInboxIncarnation() uint64 {
 	if x != nil {
 		return x.InboxIncarnation
+	}
+	return 0
+}
+
+func (x *ParcelContents) GetInboxKey() uint64 {
+	if x != nil {
+		return x.InboxKey
+	}
+	return 0
+}
+
+func (x *ParcelContents) GetInboxKeyFor() uint64 {
+	if x != nil {
+		return x.InboxKeyFor
 	}
 	return 0
 }
@@ -1322,7 +1348,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\akeeping\x18\xca\x05 \x03(\rR\akeeping\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xcc\x04\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xe6\x04\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x12?\n" +
@@ -1339,7 +1365,8 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\bfounding\x18F \x01(\x06R\bfounding\x12%\n" +
 	"\x0elost_its_disks\x18\xd6\x03 \x01(\bR\flostItsDisks\x125\n" +
 	"\x17may_have_lost_its_disks\x18\xd7\x03 \x01(\bR\x13mayHaveLostItsDisks\x129\n" +
-	"\bstanding\x18\xb0\x04 \x01(\v2\x1c.homeport.shard.PeerStandingR\bstandingJ\x04\bG\x10HJ\x04\bH\x10I\"\xdc\x01\n" +
+	"\bstanding\x18\xb0\x04 \x01(\v2\x1c.homeport.shard.PeerStandingR\bstanding\x12\x18\n" +
+	"\ahistory\x18n \x01(\x06R\ahistoryJ\x04\bG\x10HJ\x04\bH\x10I\"\x9d\x02\n" +
 	"\x0eParcelContents\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.homeport.shard.BatchR\x05batch\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x1d\n" +
@@ -1347,7 +1374,9 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"parcel_key\x18\x04 \x01(\fR\tparcelKey\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tinbox_end\x18\x06 \x01(\x04R\binboxEnd\x12+\n" +
-	"\x11inbox_incarnation\x18\a \x01(\x06R\x10inboxIncarnationJ\x04\b\x01\x10\x02\"\xd0\x03\n" +
+	"\x11inbox_incarnation\x18\a \x01(\x06R\x10inboxIncarnation\x12\x1b\n" +
+	"\tinbox_key\x18\b \x01(\x06R\binboxKey\x12\"\n" +
+	"\rinbox_key_for\x18\t \x01(\x06R\vinboxKeyForJ\x04\b\x01\x10\x02\"\xd0\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -117,6 +117,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Founding = m.Founding
 	r.LostItsDisks = m.LostItsDisks
 	r.MayHaveLostItsDisks = m.MayHaveLostItsDisks
+	r.History = m.History
 	if rhs := m.ShardState; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.ShardState }); ok {
 			r.ShardState = vtpb.CloneVT()
@@ -162,6 +163,8 @@ func (m *ParcelContents) CloneVT() *ParcelContents {
 	r.Term = m.Term
 	r.InboxEnd = m.InboxEnd
 	r.InboxIncarnation = m.InboxIncarnation
+	r.InboxKey = m.InboxKey
+	r.InboxKeyFor = m.InboxKeyFor
 	if rhs := m.Batch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shardpb.Batch }); ok {
 			r.Batch = vtpb.CloneVT()
@@ -775,6 +778,14 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.History != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.Founding != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Founding))
@@ -928,6 +939,18 @@ func (m *ParcelContents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InboxKeyFor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InboxKeyFor))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.InboxKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InboxKey))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.InboxIncarnation != 0 {
 		i -= 8
@@ -1935,6 +1958,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.Founding != 0 {
 		n += 10
 	}
+	if m.History != 0 {
+		n += 10
+	}
 	if m.LostItsDisks {
 		n += 3
 	}
@@ -1985,6 +2011,12 @@ func (m *ParcelContents) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InboxEnd))
 	}
 	if m.InboxIncarnation != 0 {
+		n += 9
+	}
+	if m.InboxKey != 0 {
+		n += 9
+	}
+	if m.InboxKeyFor != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -3214,6 +3246,16 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 110:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 470:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostItsDisks", wireType)
@@ -3484,6 +3526,26 @@ func (m *ParcelContents) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.InboxIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKey", wireType)
+			}
+			m.InboxKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKeyFor", wireType)
+			}
+			m.InboxKeyFor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKeyFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -6086,6 +6148,16 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 110:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 470:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostItsDisks", wireType)
@@ -6353,6 +6425,26 @@ func (m *ParcelContents) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.InboxIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKey", wireType)
+			}
+			m.InboxKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKeyFor", wireType)
+			}
+			m.InboxKeyFor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKeyFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
