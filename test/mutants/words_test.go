@@ -37,6 +37,36 @@ var wordMutants = []mutant{
 		[]edit{{"region/lease/grantor.go", "g.dateOf(decisionDatesName, asked)", "nil"}},
 		catcher{"test/stories/olddisks", "TestADecisionHoldsForNodesThatHearOfItLate"},
 	},
+	{
+		"words: abandon a log with neither a vote nor a word",
+		[]edit{{"region/lease/gone.go", "r.GetElected()", "true"}},
+		catcher{"test/stories/mirroring", "TestASurvivorOutlastsAnOutageOfAnyLengthBetweenTwoSites"},
+	},
+	{
+		"parcels: use an inbox key that was drawn for another history",
+		[]edit{{"shard/mirror/parcel.go", "r.InboxKeyFor == s.shard.History()", "true"}},
+		catcher{"test/stories/moves", "TestNoHistoryUsesAnInboxKeyThatWasDrawnForAnother"},
+	},
+	{
+		"stalls: give a large batch no time to cross",
+		[]edit{{"shard/mirror/stall.go", " || s.m.Now() < s.peer.crossingUntil", ""}},
+		catcher{"test/stories/mirroring", "TestLargeEntriesOnANarrowLinkAreNoStall"},
+	},
+	{
+		"stalls: rebuild a replica only in its own cell",
+		[]edit{{"region/directory/moves.go", "staying, st.goal.names(),", "staying, target,"}},
+		catcher{"test/stories/requests", "TestAReplicaIsRebuiltInAnotherCellIfItsOwnHasNoRoom"},
+	},
+	{
+		"forks: keep a rehearsal's writes if both sides have restarted",
+		[]edit{{"shard/ownership/fork.go", "|| neitherRemembers ||", "|| neitherRemembers && false ||"}},
+		catcher{"test/stories/olddisks", "TestTheWritesOfARehearsalComeIntoForceOnlyIfItsSideIsChosen"},
+	},
+	{
+		"forks: keep a rehearsal's writes after a vouch",
+		[]edit{{"shard/ownership/fork.go", " || a.PresumedCurrent && b.Recovery != nil", ""}},
+		catcher{"test/stories/olddisks", "TestTheWritesOfARehearsalDoNotComeIntoForceAfterAVouch"},
+	},
 }
 
 var wordsForgotten = edit{"region/lease/words.go", "now.Sub(w.at) >= recoveryLasts", "now > w.at"}
