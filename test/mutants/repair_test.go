@@ -422,7 +422,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: give up a damaged shard on a word that was meant for a missing machine",
-		[]edit{{"frontdoor/router/words.go", "r.Mirror.VouchDisks(word)", "r.Mirror.VouchDisks(word)\nr.Mirror.VouchDamage(word)"}},
+		[]edit{{"frontdoor/router/words.go", "VouchDisks(word.Covers)", "VouchDisks(word.Covers)\nr.Mirror.VouchDamage(word)"}},
 		catcher{"test/stories/damage", "TestReplicasThatCannotBeMergedGiveEveryRecordToTheLedgerAtAWord"},
 	},
 	{

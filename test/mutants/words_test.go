@@ -64,7 +64,7 @@ var wordMutants = []mutant{
 	},
 	{
 		"forks: keep a rehearsal's writes after a vouch",
-		[]edit{{"shard/ownership/fork.go", " || a.PresumedCurrent && b.Recovery != nil", ""}},
+		[]edit{{"shard/ownership/fork.go", "a.PresumedCurrent && another", "false && another"}},
 		catcher{"test/stories/olddisks", "TestTheWritesOfARehearsalDoNotComeIntoForceAfterAVouch"},
 	},
 }

@@ -118,7 +118,7 @@ func TestRivalsThatBothAbandonedTheirLogsKeepEveryRecordAndListALoss(t *testing.
 		c.Must(region, ConfirmDown(region.Other()))
 		c.Run(10 * time.Second)
 		c.Must(region, Vouch("gone"))
-		c.Must(region, Put("acme", region.Name(), "1", ""))
+		c.Must(region, Put("acme", region.Name(), Scrambled(region.Name()), ""))
 		c.Overspend(region, "acme")
 	}
 	c.Heal()

@@ -48,7 +48,8 @@ func (a Side) missedRecovery(b Side) bool {
 	neitherRemembers := (a.Waiting || a.PresumedCurrent) && b.Waiting && b.MayHaveForgotten()
 	turnedUp := b.Forked || neitherRemembers || (b.Waiting || b.PresumedCurrent) && a.stayedCurrent()
 	// A vouch is itself a later recovery. So is the choice of a's side, which must not end the fork before b gives way.
-	unseen := b.Recovery.laterThan(a.Recovery) || a.PresumedCurrent && b.Recovery != nil
+	another := b.Recovery != nil && b.Recovery.UnixMs != a.Recovery.GetUnixMs()
+	unseen := b.Recovery.laterThan(a.Recovery) || a.PresumedCurrent && another
 	missed := turnedUp && unseen || a.WasKeptOver(b.ShardState)
 	return missed && a.forgot(b) && !a.BeforeThirdRelease
 }
