@@ -30,3 +30,5 @@ had rebooted while parted from another, and the standing word let it go on in a 
   It also says so for the writes that are filed, since those have an unknown outcome and no token.
 - **Whether an open loss covers a lapse is judged by two nodes' calendars** (`LossOfLapse`). In 3075001237 one was weeks behind, so the next leader listed a needless loss.
   The opposite error hid a real loss behind a cleared one: bugs [480](../bugs/480-a-loss-dated-ahead-hid-a-later-one.md) and [481](../bugs/481-a-lapse-dated-behind-is-not-listed.md).
+
+3044002590 later failed in another way. East took over on former disks, and answered a repeat from those records before its first new write. The checker knew that an epoch had begun only from such a write. It now also goes by the dated order (`recoveredAbove`).

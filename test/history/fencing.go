@@ -29,10 +29,11 @@ func (t *tenant) checkFencing() {
 	}
 	// A write that ends in the ledger was still in force if the latest epoch to have begun was built on it.
 	// If that epoch was lost with its disks, no log shows what it was built on, and only the seqs can tell.
-	builtOn := func(w *write, at time.Duration) bool {
+	builtOn := func(w *write, ack *Call) bool {
+		at := ack.Start
 		for _, e := range slices.Backward(epochs) {
 			if latest := began[e]; latest.firstAck().End < at {
-				if w.continuedAbove(e, at) {
+				if w.continuedAbove(e, at) || t.recoveredAbove(w, e, ack) {
 					return true
 				}
 				return latest.seq > w.seq && (latest.line.write(w.seq) == w || t.doubtful(latest.line) && !t.overtaken(w, latest, at))
@@ -45,7 +46,7 @@ func (t *tenant) checkFencing() {
 			// A survivor's answer may be repeated under any later epoch. So may that of a write which
 			// survived for a while, because the takeover that stranded it was lost with its disks,
 			// or was overturned by a rival that was.
-			if w.fate == survived || t.takerLostDisks(w, ack.Start) || t.revivedThenLost(w, ack.Start) || builtOn(w, ack.Start) {
+			if w.fate == survived || t.takerLostDisks(w, ack.Start) || t.revivedThenLost(w, ack.Start) || builtOn(w, ack) {
 				fenced(w, ack, w.sent)
 			} else {
 				fenced(w, ack, ack.Start)
@@ -96,6 +97,20 @@ func (w *write) continuedAbove(epoch uint64, by time.Duration) bool {
 	return slices.ContainsFunc(w.line.writes, func(later *write) bool {
 		return later != nil && later.seq > w.seq && later.epoch > epoch &&
 			later.firstAck() != nil && later.firstAck().End < by
+	})
+}
+
+// recoveredAbove is the same for a repeat that is answered after a recovery's takeover, and before its first write.
+// The order's date shows which epochs are that takeover's. It is not in effect until it has waited out a lease.
+func (t *tenant) recoveredAbove(w *write, epoch uint64, ack *Call) bool {
+	return slices.ContainsFunc(t.checker.calls, func(call *Call) bool {
+		order := call.Request.GetFailover()
+		floor := epochOfDate(order.GetUnixMs())
+		inEffect := order.GetConfirmDown() && !call.NotApplied() && call.End+longestLease < ack.End
+		buildsOn := func(later *write) bool {
+			return later != nil && later.seq > w.seq && later.epoch >= floor && writerOf(later.epoch) == call.Region
+		}
+		return inEffect && call.Region == ack.Region && floor > epoch && slices.ContainsFunc(w.line.writes, buildsOn)
 	})
 }
 
