@@ -55,7 +55,9 @@ func (a Side) missedRecovery(b Side) bool {
 }
 
 // MerelyHasMore reports whether to keep a's side of a fork would undo nothing that both regions had.
-func (a Side) MerelyHasMore(b Side) bool { return b.forgot(a) && !a.forgot(b) && !b.tookOverUnawares(a) }
+func (a Side) MerelyHasMore(b Side) bool {
+	return b.forgot(a) && !a.forgot(b) && !b.tookOverUnawares(a)
+}
 
 // stayedCurrent reports whether the shard is known to have forgotten nothing, on nobody's word.
 func (a Side) stayedCurrent() bool {
