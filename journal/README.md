@@ -589,6 +589,7 @@ what that cost, which test shows it and who found it.
 - [795. Refusals in a drain](bugs/795-refusals-in-a-drain.md)
 - [796. A clean stop of the whole cluster lists a loss](bugs/796-a-clean-stop-lists-a-loss.md)
 - [797. A tenant at the highest epoch could not be restored](bugs/797-a-tenant-at-the-highest-epoch-could-not-be-restored.md)
+- [798. The documents disagreed](bugs/798-the-documents-disagreed.md)
 - [799. A leader without a grant kept leading](bugs/799-a-leader-without-a-grant-kept-leading.md)
 - [901. A log of 0.2.0 applied differently](bugs/901-an-old-log-applies-differently.md)
 - [902. Nothing compared a shard's replicas](bugs/902-nothing-compared-a-shards-replicas.md)
@@ -604,15 +605,22 @@ what that cost, which test shows it and who found it.
 - [952. A stranded token passed for a deleted tenant's](bugs/952-a-stranded-token-passed-for-a-deleted-tenants.md)
 - [953. A reused name kept its deletions running](bugs/953-a-reused-name-kept-deletions-running.md)
 - [954. A deletion that was repeated across the upgrade destroyed the next tenant](bugs/954-a-deletion-repeated-across-the-upgrade.md)
-- [955. A tenant that a survivor creates again inherits from the deleted one](bugs/955-a-tenant-created-again-inherits.md)
+- [955. A tenant that a survivor created again inherited from the deleted one](bugs/955-a-tenant-created-again-inherits.md)
 - [956. A restore took `stranded` for proof of a tenant](bugs/956-a-restore-took-stranded-for-proof.md)
 - [957. A backup without a shard passed for whole](bugs/957-a-backup-without-a-shard-passed-for-whole.md)
 - [958. A restore revives a tenant that its plan missed](bugs/958-a-restore-revives-a-tenant-that-its-plan-missed.md)
 - [970. A deletion beside a lost write stopped its shard](bugs/970-a-deletion-beside-a-lost-write-stopped-its-shard.md)
 - [971. A neighbour's lost record held up a purge](bugs/971-a-neighbours-lost-record-held-up-a-purge.md)
 - [972. A lost stranded write outlived its tenant](bugs/972-a-lost-write-outlived-its-tenant.md)
-- [973. A lost stranded write holds up its shard's purges](bugs/973-a-lost-stranded-write-holds-up-purges.md)
+- [973. A lost stranded write held up its shard's purges](bugs/973-a-lost-stranded-write-holds-up-purges.md)
 - [974. A ledger in a fresh cut passed for current](bugs/974-a-ledger-in-a-fresh-cut-passed-for-current.md)
+- [975. `vouch-after` made two writers](bugs/975-vouch-after-made-two-writers.md)
+- [990. A forced creation met a stranded deletion](bugs/990-a-forced-creation-met-a-stranded-deletion.md)
+- [991. A deletion stayed in an isolated region](bugs/991-a-deletion-stayed-in-an-isolated-region.md)
+- [992. A GET took an empty condition](bugs/992-a-get-took-an-empty-condition.md)
+- [993. Clean items needed force after the upgrade](bugs/993-clean-items-needed-force-after-the-upgrade.md)
+- [1010. A change of leader dropped a word](bugs/1010-a-change-of-leader-dropped-a-word.md)
+- [1011. A plain kill raised `writers_overlapped`](bugs/1011-a-plain-kill-raised-writers-overlapped.md)
 
 ## Old words and new
 

@@ -2,6 +2,7 @@ package olddisks
 
 import (
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -40,4 +41,25 @@ func restoreDespiteTheStandingWord(c *Cluster, westCanTell bool) {
 		c.Expect(pb.Code_CODE_LOST, region, Get("acme", "lost", lost.Token))
 		Equal(c, "that a loss is listed", len(c.Losses(region)) > 0, true)
 	}
+}
+
+// A shard of East returns, in a cut, on disks from before it handed a tenant to West.
+func TestAFalseStandingWordMakesNoSecondWriter(t *testing.T) {
+	c := WithAShardApart(NewClusterOf(t, 6, StandingWord))
+	putBack := c.CopyDisks(East)
+	c.Must(East, Move(West, c.TenantName))
+	c.AwaitOwner(c.TenantName, West)
+	c.Converge()
+	c.Cut()
+	putBack()
+	for range 12 {
+		c.Run(5 * time.Second)
+		c.Must(West, Put(c.TenantName, "x", "1", ""))
+		Equal(c.Cluster, "East's acknowledgement", c.Do(East, Put(c.TenantName, "x", "2", "")).GetCommit(), nil)
+	}
+	Equal(c.Cluster, "that the wait is listed", c.WaitsFor(East, pb.WaitShardUnconfirmed), true)
+
+	c.Heal()
+	c.Converge()
+	c.EpochOfAWrite(East, c.TenantName)
 }

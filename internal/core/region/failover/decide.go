@@ -123,8 +123,10 @@ func (f Facts) provedCurrent() bool {
 }
 
 // presumedCurrent reports whether `vouch-after` stands in for a vouch. It says that the disks are current,
-// and the lease shows that the region was not taken over.
+// and the lease shows that the region was not taken over. Should the word be false, the disks may lack a move, so it
+// counts only where the other region can write nothing.
 func (f Facts) presumedCurrent() bool {
 	a := f.Shard
-	return a.PresumedIntact && !a.Behind() && !a.Forked && f.peerGone() && f.HoldsLease
+	alone := f.Standing.Deposed == a.Region.Other() && f.Standing.OldLeaseExpired
+	return a.PresumedIntact && !a.Behind() && !a.Forked && f.peerGone() && f.HoldsLease && alone
 }
