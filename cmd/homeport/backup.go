@@ -99,6 +99,7 @@ func (s *session) source() (archive.Cluster, error) {
 	cluster.Regions = nil
 	var only *pb.StatusResponse
 	for _, a := range answers {
+		cluster.Term = max(cluster.Term, a.value.GetTerm())
 		if a.value.GetState() == "serving" {
 			cluster.Regions, only = append(cluster.Regions, a.region), a.value
 		}

@@ -34,6 +34,7 @@ A tenant is restored in several commits, so stop its writers first. It is safe t
 few records back, restore the tenant under another name with --as, and copy them.
 
 A tenant that was deleted after the backup is skipped and listed, unless --tenant names it.
+Another tenant that has a saved tenant's name is overwritten only if --tenant names it.
 A tenant that cannot be restored is named, and the command fails, but only after restoring the others.
 For "-", the backup is read from standard input into a temporary file; that needs --yes.`,
 		Example: `  homeport restore monday.backup --dry-run
@@ -62,41 +63,33 @@ func (f *restoreFlags) run(s *session, path string) error {
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	targets, planned, err := chooseTargets(backup, f.tenants, f.as)
+	plan, err := f.plan(s, backup)
 	if err != nil {
 		return err
 	}
-	present, err := f.survey(s, targets)
-	if err != nil {
-		return fmt.Errorf("nothing was changed, since the tenants cannot be listed: %w", err)
+	planned := archive.Totals{Tenants: len(plan.Targets), Skipped: plan.Skipped}
+	for tenant := range plan.Targets {
+		planned.Records += backup.Records[tenant]
 	}
-	planned.Skipped, err = f.toSkip(s, backup)
-	if err != nil {
-		return err
-	}
-	for _, tenant := range planned.Skipped {
-		delete(targets, tenant)
-		planned.Tenants--
-		planned.Records -= backup.Records[tenant]
-	}
-	plan, leftOut := describeRestore(backup, targets, planned), unusable(backup)
+	described := describeRestore(backup, plan.Targets, planned)
+	leftOut := errors.Join(append(plan.Refused, unusable(backup))...)
 	if f.dryRun {
-		s.result(planned, "%s\nThis was a dry run; nothing was changed.", plan)
-		return errors.Join(leftOut, s.archive().Foresee(s.ctx, backup, targets))
+		s.result(planned, "%s\nThis was a dry run; nothing was changed.", described)
+		return errors.Join(leftOut, s.archive().Foresee(s.ctx, backup, plan.Targets))
 	}
-	s.note("%s", plan)
+	s.note("%s", described)
 	if leftOut != nil {
 		s.note("Warning: %v", leftOut)
 	}
 	if err := s.confirm(*f.yes, "restore"); err != nil {
 		return err
 	}
-	totals, err := s.archive().Restore(s.ctx, backup, targets, present)
+	totals, err := s.archive().Restore(s.ctx, backup, plan)
 	if err != nil {
-		return fmt.Errorf("%s of %s restored; mend the cause and run it again for the rest:\n%w",
-			number(totals.Tenants), count(planned.Tenants, "tenant"), errors.Join(err, leftOut))
+		return fmt.Errorf("%s of %s restored; mend the cause and run it again for the rest:\n%w%s",
+			number(totals.Tenants), count(planned.Tenants, "tenant"), errors.Join(err, leftOut),
+			describeSkipped(totals.Skipped))
 	}
-	totals.Skipped = planned.Skipped
 	s.result(totals, "Restored %s: %s put, %s deleted.%s", count(totals.Tenants, "tenant"),
 		count(totals.Records, "record"), number(totals.Deleted), describeSkipped(totals.Skipped))
 	if totals.Token != "" && !s.json {
@@ -105,31 +98,26 @@ func (f *restoreFlags) run(s *session, path string) error {
 	return leftOut
 }
 
-func (f *restoreFlags) survey(s *session, targets map[string]string) (archive.Present, error) {
+// plan only warns in a dry run if it cannot ask, since checking a file needs no cluster.
+func (f *restoreFlags) plan(s *session, backup *archive.Backup) (plan *archive.Plan, _ error) {
+	targets, err := chooseTargets(backup, f.tenants, f.as)
 	switch {
-	case f.dryRun:
-		return archive.Present{}, nil
+	case err != nil:
+		return nil, err
 	case len(f.tenants) == 0:
-		return s.archive().Survey(s.ctx, nil)
-	default:
-		return s.archive().Survey(s.ctx, slices.Collect(maps.Values(targets)))
+		plan, err = s.archive().PlanAll(s.ctx, backup)
+	case !f.dryRun:
+		plan, err = s.archive().PlanNamed(s.ctx, targets)
 	}
-}
-
-// toSkip names the tenants that were deleted after the backup. Checking a file needs no cluster, so a dry run only
-// warns if it cannot ask.
-func (f *restoreFlags) toSkip(s *session, backup *archive.Backup) ([]string, error) {
-	if len(f.tenants) > 0 {
-		return nil, nil
-	}
-	deleted, err := s.archive().DeletedSince(s.ctx, backup)
 	switch {
 	case err != nil && f.dryRun:
 		s.note("Warning: %v", err)
-	case err != nil:
+	case err != nil && len(f.tenants) == 0:
 		return nil, fmt.Errorf("nothing was changed; try again, or name the tenants with --tenant: %w", err)
+	case err != nil:
+		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
-	return deleted, nil
+	return cmp.Or(plan, &archive.Plan{Targets: targets}), nil
 }
 
 func describeSkipped(tenants []string) string {
@@ -151,32 +139,28 @@ func unusable(backup *archive.Backup) error {
 }
 
 // chooseTargets maps the backup's tenants that are to be restored to the names that they get.
-func chooseTargets(
-	backup *archive.Backup, tenants []string, as string,
-) (targets map[string]string, planned archive.Totals, _ error) {
+func chooseTargets(backup *archive.Backup, tenants []string, as string) (map[string]string, error) {
 	if as != "" && len(tenants) != 1 {
-		return nil, planned, errors.New("--as needs exactly one --tenant")
+		return nil, errors.New("--as needs exactly one --tenant")
 	}
 	if refusal := validate.Tenant(cmp.Or(as, "unchanged")); refusal != nil {
-		return nil, planned, fmt.Errorf("--as: %w", refusal)
+		return nil, fmt.Errorf("--as: %w", refusal)
 	}
 	if len(tenants) == 0 {
 		tenants = slices.Collect(maps.Keys(backup.Records))
 	}
-	targets = map[string]string{}
+	targets := map[string]string{}
 	for _, tenant := range tenants {
 		if backup.Unusable[tenant] == nil {
 			targets[tenant] = cmp.Or(as, tenant)
 		}
 	}
 	for tenant := range targets {
-		records, saved := backup.Records[tenant]
-		if !saved {
-			return nil, planned, fmt.Errorf("the backup has no tenant %q; nothing was changed", tenant)
+		if _, saved := backup.Records[tenant]; !saved {
+			return nil, fmt.Errorf("the backup has no tenant %q; nothing was changed", tenant)
 		}
-		planned.Tenants, planned.Records = planned.Tenants+1, planned.Records+records
 	}
-	return targets, planned, nil
+	return targets, nil
 }
 
 func describeRestore(backup *archive.Backup, targets map[string]string, planned archive.Totals) string {

@@ -565,8 +565,10 @@ type SetQuotaRequest struct {
 	MaxBytes *uint64 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	// For an hour, a repeat with this key and the same max_bytes changes nothing, and is answered with the tenant as it then is.
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in CommitRequest.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetQuotaRequest) Reset() {
@@ -618,6 +620,13 @@ func (x *SetQuotaRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *SetQuotaRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type EpochChange struct {
@@ -712,9 +721,13 @@ type CreateTenantRequest struct {
 	// The caller knows the tenant by its name alone, and the key only ties this call's attempts together. If a takeover
 	// undoes the creation, and another such one has the same home, the stranded writes that no tenant's own token made
 	// replay into that without force.
-	ByName        bool `protobuf:"varint,5,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ByName bool `protobuf:"varint,5,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
+	// For a restore: a new tenant is refused with CODE_PRECONDITION_FAILED if one of its name was ever deleted.
+	UnlessDeleted bool `protobuf:"varint,95,opt,name=unless_deleted,json=unlessDeleted,proto3" json:"unless_deleted,omitempty"`
+	// For a restore: it is refused with CODE_CONFLICT while a region that was taken over has yet to say what it deleted.
+	UnlessRegionAway bool `protobuf:"varint,96,opt,name=unless_region_away,json=unlessRegionAway,proto3" json:"unless_region_away,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CreateTenantRequest) Reset() {
@@ -785,6 +798,20 @@ func (x *CreateTenantRequest) GetRestores() bool {
 func (x *CreateTenantRequest) GetByName() bool {
 	if x != nil {
 		return x.ByName
+	}
+	return false
+}
+
+func (x *CreateTenantRequest) GetUnlessDeleted() bool {
+	if x != nil {
+		return x.UnlessDeleted
+	}
+	return false
+}
+
+func (x *CreateTenantRequest) GetUnlessRegionAway() bool {
+	if x != nil {
+		return x.UnlessRegionAway
 	}
 	return false
 }
@@ -2679,11 +2706,12 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05token\x18\xac\a \x01(\tR\x05token\x12 \n" +
 	"\vunconfirmed\x18( \x01(\bR\vunconfirmedB\f\n" +
 	"\n" +
-	"_max_bytes\"\x82\x01\n" +
+	"_max_bytes\"\x98\x01\n" +
 	"\x0fSetQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
 	"\tmax_bytes\x18\x02 \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKeyB\f\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epochB\f\n" +
 	"\n" +
 	"_max_bytes\"\x9a\x01\n" +
 	"\vEpochChange\x12\x14\n" +
@@ -2691,7 +2719,7 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x1b\n" +
 	"\tafter_seq\x18\x03 \x01(\x04R\bafterSeq\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xd5\x01\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xaa\x02\n" +
 	"\x13CreateTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
@@ -2699,7 +2727,9 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"afterEpoch\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
 	"\brestores\x18^ \x01(\bR\brestores\x12\x17\n" +
-	"\aby_name\x18\x05 \x01(\bR\x06byName\"\x8e\x01\n" +
+	"\aby_name\x18\x05 \x01(\bR\x06byName\x12%\n" +
+	"\x0eunless_deleted\x18_ \x01(\bR\runlessDeleted\x12,\n" +
+	"\x12unless_region_away\x18` \x01(\bR\x10unlessRegionAway\"\x8e\x01\n" +
 	"\x14CreateTenantResponse\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12/\n" +

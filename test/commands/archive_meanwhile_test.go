@@ -3,23 +3,35 @@ package commands
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/internal/operate/archive"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 func toolsFor(c *harness.Cluster) archive.Cluster {
 	return archive.Cluster{Client: c.Client(), Regions: []pb.Region{pb.East, pb.West}, Progress: func(archive.Totals) {}}
+}
+
+func planAs(t *testing.T, tools archive.Cluster, tenant, name string) *archive.Plan {
+	t.Helper()
+	plan, err := tools.PlanNamed(t.Context(), map[string]string{tenant: name})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return plan
 }
 
 func TestARestoreNoticesWhatChangedAfterItWasPlanned(t *testing.T) {
@@ -31,10 +43,9 @@ func TestARestoreNoticesWhatChangedAfterItWasPlanned(t *testing.T) {
 	c.Must(err)
 	backup, err := archive.Check(bytes.NewReader(homeport(t, c, "backup", "-")))
 	c.Must(err)
-	present, err := tools.Survey(t.Context(), nil)
-	c.Must(err)
+	plan := planAs(t, tools, "shop", "shop")
 	restore := func() error {
-		_, err := tools.Restore(t.Context(), backup, map[string]string{"shop": "shop"}, present)
+		_, err := tools.Restore(t.Context(), backup, plan)
 		return err
 	}
 
@@ -51,6 +62,30 @@ func TestARestoreNoticesWhatChangedAfterItWasPlanned(t *testing.T) {
 	homeport(t, c, "tenant", "create", "shop", "--home", "east")
 	if err := restore(); !errors.Is(err, archive.ErrGone) {
 		t.Errorf("another tenant has the name, and the restore returned %v", err)
+	}
+}
+
+// The name goes to somebody else after the import's first line.
+func TestAnImportGivesATenantsSuccessorNoRecordAndNoQuota(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{Shards: 1})
+	tools := toolsFor(c)
+	for _, lines := range []string{
+		`{"tenant":"shop","home":"east","max_bytes":1000}`,
+		`{"tenant":"shop","home":"east"}` + "\n" + `{"tenant":"shop","key":"k","value":1}`,
+	} {
+		var deleted, created error
+		replace := sync.OnceFunc(func() {
+			_, deleted = harness.Run(t, "tenant", "delete", "shop", "--yes", "--cluster", c.LayoutPath())
+			_, created = harness.Run(t, "tenant", "create", "shop", "--home", "east", "--cluster", c.LayoutPath())
+		})
+		tools.Progress = func(archive.Totals) { replace() }
+		_, err := tools.Import(t.Context(), strings.NewReader(lines))
+		c.Must(errors.Join(deleted, created))
+		successor := string(homeport(t, c, "export"))
+		if !errors.Is(err, archive.ErrGone) || strings.Contains(successor, "max_bytes") || strings.Contains(successor, "key") {
+			t.Errorf("the import returned %v, and the successor is %s", err, successor)
+		}
 	}
 }
 
@@ -82,7 +117,7 @@ func TestAnExportTellsWhatATakeoverUndidAndMixesNoTwoTenantsOfOneName(t *testing
 	homeport(t, c, "put", "reused", "k", "1", "--both")
 	c.Must(c.Cut())
 	homeport(t, c, "put", "shop", "stranded", "1")
-	homeport(t, c, "tenant", "create", "undone", "--home", "east")
+	homeport(t, c, "tenant", "create", "undone", "usurped", "--home", "east")
 
 	var exported bytes.Buffer
 	var warnings []string
@@ -105,11 +140,13 @@ func TestAnExportTellsWhatATakeoverUndidAndMixesNoTwoTenantsOfOneName(t *testing
 	c.Must(c.Start("east"))
 	homeport(t, c, "status", "--wait", "2m")
 	homeport(t, c, "tenant", "delete", "reused", "--yes")
-	homeport(t, c, "tenant", "create", "reused", "--home", "west")
+	homeport(t, c, "tenant", "create", "reused", "usurped", "--home", "west")
 	close(resume)
 
-	if err := <-ended; !errors.Is(err, archive.ErrLeftOut) || !slices.Contains(totals.LeftOut, "undone") {
-		t.Errorf("a creation was stranded, and the export left out %q: %v", totals.LeftOut, err)
+	err := <-ended
+	named := slices.Contains(totals.LeftOut, "undone") && slices.Contains(totals.LeftOut, "usurped")
+	if !errors.Is(err, archive.ErrLeftOut) || !named {
+		t.Errorf("two creations were stranded, and the export left out %q: %v", totals.LeftOut, err)
 	}
 	if len(warnings) != 1 || !strings.Contains(warnings[0], "shop") || !strings.Contains(exported.String(), "survives") {
 		t.Errorf("a write of shop was stranded, and the warnings are %q", warnings)
@@ -150,8 +187,10 @@ func TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade(t *testing.T)
 					return c.Do("west-0", "PUT", "/v1/tenants/shop/records/k", "2").OK()
 				})
 			}
-			if names, err := tools.DeletedSince(t.Context(), backup); err != nil || len(names) != skipped {
-				t.Errorf("a restore of the first cluster's backup would skip %q: %v", names, err)
+			plan, err := tools.PlanAll(t.Context(), backup)
+			c.Must(err)
+			if len(plan.Skipped) != skipped || len(plan.Refused) > 0 {
+				t.Errorf("a restore of the first cluster's backup would skip %q, and refuse %v", plan.Skipped, plan.Refused)
 			}
 		})
 	}
@@ -164,6 +203,7 @@ func TestAnExportDoesWithoutAShardThatHasNoLeaderInOneRegion(t *testing.T) {
 	homeport(t, c, "put", "shop", "k", "1")
 	tools, warnings := toolsFor(c), 0
 	tools.Warn = func(string) { warnings++ }
+	tools.Term = math.MaxUint64 // East takes over meanwhile, which has a warning of its own.
 	c.Must(c.Kill("west-0"))
 	c.Must(c.Kill("west-1"))
 	if totals, err := tools.Export(t.Context(), io.Discard, nil); err != nil || totals.Records != 1 || warnings != 1 {
@@ -171,16 +211,64 @@ func TestAnExportDoesWithoutAShardThatHasNoLeaderInOneRegion(t *testing.T) {
 	}
 }
 
-func TestARestoreLeavesATenantDeletedThatItsPlanDidNotSee(t *testing.T) {
+func TestARestoreJudgesTheTenantsThatItsPlanDidNotSee(t *testing.T) {
 	t.Parallel()
-	knownissue.Expect(t, 958, "the deleted tenant is back")
 	c := harness.Start(t, local.Options{Shards: 1})
-	homeport(t, c, "tenant", "create", "shop", "--home", "east")
+	homeport(t, c, "tenant", "create", "deleted", "kept", "reused", "--home", "east")
 	backup, err := archive.Check(bytes.NewReader(homeport(t, c, "backup", "-")))
 	c.Must(err)
-	homeport(t, c, "tenant", "delete", "shop", "--yes")
-	plannedInACut := archive.Present{}
-	if _, err := toolsFor(c).Restore(t.Context(), backup, map[string]string{"shop": "shop"}, plannedInACut); err == nil {
-		t.Error("the deleted tenant is back")
+	homeport(t, c, "tenant", "delete", "deleted", "--yes")
+	homeport(t, c, "tenant", "delete", "reused", "--yes")
+	homeport(t, c, "tenant", "create", "reused", "--home", "west")
+	plannedInACut := &archive.Plan{Targets: map[string]string{"deleted": "deleted", "kept": "kept", "reused": "reused"}}
+	tools := toolsFor(c)
+	totals, err := tools.Restore(t.Context(), backup, plannedInACut)
+	if totals.Tenants != 1 || !slices.Equal(totals.Skipped, []string{"deleted"}) || !errors.Is(err, archive.ErrAnother) {
+		t.Errorf("the restore returned %+v and %v", totals, err)
+	}
+
+	// Only its owner can say whose a reused name is. That holds up no other tenant.
+	homeport(t, c, "put", "reused", "k", "1", "--both")
+	backup, err = archive.Check(bytes.NewReader(homeport(t, c, "backup", "-")))
+	c.Must(err)
+	c.Must(c.Cut())
+	tools.Regions = []pb.Region{pb.East}
+	impatient, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	if plan, err := tools.PlanAll(impatient, backup); err != nil || plan.Targets["kept"] == "" || len(plan.Refused) != 1 {
+		t.Errorf("in a cut the plan is %+v: %v", plan, err)
+	}
+}
+
+// East writes one tenant and creates two in a cut, and is taken over. West gives one of the names to somebody else.
+func TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{Shards: 1})
+	homeport(t, c, "tenant", "create", "shop", "--home", "east")
+	homeport(t, c, "put", "shop", "k", "1", "--both")
+	c.Must(c.Cut())
+	homeport(t, c, "put", "shop", "stranded", "1")
+	homeport(t, c, "tenant", "create", "undone", "usurped", "--home", "east")
+	backup, err := archive.Check(bytes.NewReader(homeport(t, c, "backup", "-")))
+	c.Must(err)
+	homeport(t, c, "failover", "--from", "east", "--yes")
+	homeport(t, c, "tenant", "create", "usurped", "--home", "east", "--region", "west")
+
+	// This lists what an export would if the takeover came between its two listings.
+	tools, warnings := toolsFor(c), ""
+	tools.Warn = func(warning string) { warnings += warning }
+	_, err = tools.Export(t.Context(), io.Discard, nil)
+	if err != nil || !strings.Contains(warnings, "tenant shop lacks") || !strings.Contains(warnings, "a takeover came") {
+		t.Errorf("the export's warnings are %q: %v", warnings, err)
+	}
+
+	tools.Client, tools.Regions = tools.Client.In(pb.West), []pb.Region{pb.West}
+	plan, err := tools.PlanAll(t.Context(), backup)
+	c.Must(err)
+	if plan.Targets["usurped"] != "" || !errors.Is(errors.Join(plan.Refused...), archive.ErrAnother) {
+		t.Errorf("somebody else has a name, and the plan is %+v", plan)
+	}
+	if totals, err := tools.Restore(t.Context(), backup, plan); totals.Tenants != 1 || !errors.Is(err, client.ErrConflict) {
+		t.Errorf("East may have deleted a tenant, and the restore returned %+v and %v", totals, err)
 	}
 }

@@ -32,7 +32,7 @@ func TestWorkThatATakeoverUndidIsNotReportedAsDone(t *testing.T) {
 	t.Parallel()
 	for name, work := range map[string]func(*testing.T, archive.Cluster, *archive.Backup) (archive.Totals, error){
 		"restore": func(t *testing.T, tools archive.Cluster, backup *archive.Backup) (archive.Totals, error) {
-			return tools.Restore(t.Context(), backup, map[string]string{"shop": "shop"}, nil)
+			return tools.Restore(t.Context(), backup, planAs(t, tools, "shop", "shop"))
 		},
 		"import": func(t *testing.T, tools archive.Cluster, _ *archive.Backup) (archive.Totals, error) {
 			return tools.Import(t.Context(), threeCommits(1))

@@ -63,7 +63,7 @@ func TestALargeTenantIsSavedThoughItsNodesRestartAndRestoredWithinItsQuota(t *te
 	backup, err := archive.Check(bytes.NewReader(file.Bytes()))
 	c.Must(err)
 	for _, name := range []string{"large", "copy"} {
-		_, err := tools.Restore(t.Context(), backup, map[string]string{"large": name}, nil)
+		_, err := tools.Restore(t.Context(), backup, planAs(t, tools, "large", name))
 		c.Must(err)
 		own, got, _ := strings.Cut(string(homeport(t, c, "export", name)), "\n")
 		if strings.ReplaceAll(got, name, "large") != want || !strings.Contains(own, fmt.Sprint(`"max_bytes":`, largeQuota)) {

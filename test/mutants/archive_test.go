@@ -19,8 +19,38 @@ var archiveMutants = []mutant{
 	},
 	{
 		"archive: know a tenant by its creation alone",
-		[]edit{{"../operate/archive/deleted.go", "saved.Token == \"\"", "true"}},
+		[]edit{{"../operate/archive/identity.go", "saved.Token == \"\"", "true"}},
 		catcher{"test/commands", "TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade"},
+	},
+	{
+		"archive: create a tenant that was deleted unseen",
+		[]edit{{"shard/handover.go", "case r.UnlessDeleted &&", "case false &&"}},
+		catcher{"test/commands", "TestARestoreJudgesTheTenantsThatItsPlanDidNotSee"},
+	},
+	{
+		"archive: create a tenant that a deposed region may have deleted",
+		[]edit{{"shard/handover.go", "case r.UnlessRegionAway &&", "case false &&"}},
+		catcher{"test/commands", "TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce"},
+	},
+	{
+		"archive: overwrite whoever has a saved name",
+		[]edit{{"../operate/archive/plan.go", "saved.sharesCreation(t) ||", "true ||"}},
+		catcher{"test/commands", "TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce"},
+	},
+	{
+		"archive: take a takeover between two listings for a move",
+		[]edit{{"../operate/archive/sources.go", "s.rival == nil", "true"}},
+		catcher{"test/commands", "TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce"},
+	},
+	{
+		"archive: save the namesake of a stranded creation in its place",
+		[]edit{{"../operate/archive/sources.go", "err == nil && !sameTenant", "false && !sameTenant"}},
+		catcher{"test/commands", "TestAnExportTellsWhatATakeoverUndidAndMixesNoTwoTenantsOfOneName"},
+	},
+	{
+		"archive: set a quota under any epoch",
+		[]edit{{"shard/quota.go", "asked != 0 &&", "false &&"}},
+		catcher{"test/stories/requests", "TestAQuotaIsSetOnlyUnderTheEpochThatItNames"},
 	},
 }
 

@@ -38,6 +38,9 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 		if c.current(keyspace.Uncreated).Owner != c.here {
 			return Result{Elsewhere: true}
 		}
+		if e := c.mayRevive(r); e != nil {
+			return refused(e)
+		}
 		if e := w.takeRoom(c, r); e != nil {
 			return refused(e)
 		}
@@ -72,6 +75,18 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 		answer.Offset = t.LastOffset // its owner cannot write it before it has heard of it
 	}
 	return answer
+}
+
+// mayRevive refuses a restore's creation that may bring back a deleted tenant.
+func (c *change) mayRevive(r *shardpb.Create) *pb.Error {
+	switch {
+	case r.UnlessDeleted && (c.hasCondemned(r.Tenant) || c.DeletionOf(r.Tenant) != nil):
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "a tenant named %q was deleted", r.Tenant)
+	case r.UnlessRegionAway && !c.shardState.LedgerComplete():
+		return pb.Errorf(pb.Code_CODE_CONFLICT,
+			"a region that was taken over may have deleted %q; wait until it has rejoined, or name the tenant", r.Tenant)
+	}
+	return nil
 }
 
 // describeCreation returns the token of a tenant's creation. It is nil after the first write, which the tenant's row

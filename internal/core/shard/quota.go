@@ -126,6 +126,9 @@ func (cm *committer) setQuota(c *change, command *shardpb.SetQuota) Result {
 	// A repeat must not be made again: it would undo a quota that was set after its first attempt.
 	var offset uint64
 	if first := c.findIdempotencyRecord(name, quotaKey(e)); first == nil {
+		if asked := command.Request.Epoch; asked != 0 && asked != t.Epoch {
+			return refused(StaleEpoch(asked, t.Epoch, t.Owner))
+		}
 		if refusal := c.awaitsBump(); refusal != nil {
 			return refused(refusal)
 		}

@@ -25,6 +25,8 @@ type Cluster struct {
 	Client *client.Client
 	// Regions are those that may be asked.
 	Regions []pb.Region
+	// Term is the highest that a region had when a backup or an export began.
+	Term uint64
 	// Progress is given the totals as they grow.
 	Progress func(Totals)
 	// Warn is told of acknowledged writes that a backup or an export may lack.

@@ -87,7 +87,7 @@ func (im *importer) settleQuotas(ctx context.Context, quotas map[string]*line) {
 	for _, own := range quotas {
 		im.working.Go(func() error {
 			if b := (&batch{tenant: own.Tenant, first: own.number, last: own.number}); !im.stop.precedes(b) {
-				im.stop.note(b, im.settleQuota(ctx, own))
+				im.stop.note(b, im.settleQuota(ctx, im.made.tenant(own.Tenant), own))
 			}
 			return nil
 		})
@@ -130,7 +130,7 @@ func (im *importer) drain(ctx context.Context, tenant string) {
 	})
 	for {
 		// A queue that is found empty is given up, and its successor would know nothing of what is under way.
-		for len(under) > 0 && (!allowAnother(under) || !im.waits(tenant) || hasQuota()) {
+		for len(under) > 0 && (!allowAnother(under) || !im.waits(tenant) || hasQuota() || im.made.tenant(tenant) == nil) {
 			<-under[0].done
 			under = under[1:]
 		}
@@ -275,25 +275,41 @@ func split(r io.Reader, take func(*batch) bool) error {
 }
 
 func (im *importer) importBatch(ctx context.Context, b *batch) error {
+	t, err := im.tenantOf(ctx, b)
+	if err != nil {
+		return err
+	}
 	if b.create != nil {
-		if err := im.ensure(ctx, b.create, limits.AfterEpoch); err != nil {
+		if err := im.widenQuota(ctx, t, b.create); err != nil {
 			return err
 		}
-		if err := im.widenQuota(ctx, b.create); err != nil {
-			return err
-		}
-		im.made.keep(b.tenant, nil)
 		im.done.add(Totals{Tenants: 1})
 	}
 	if len(b.ops) == 0 {
 		return nil
 	}
-	return im.put(ctx, b.tenant, b.ops)
+	return im.put(ctx, t, b.ops)
+}
+
+// tenantOf returns the tenant that the first batch of a name found or created. All its lines go to that one.
+func (im *importer) tenantOf(ctx context.Context, b *batch) (t *pb.Tenant, err error) {
+	if t := im.made.tenant(b.tenant); t != nil {
+		return t, nil
+	}
+	if b.create != nil {
+		t, _, err = im.ensure(ctx, b.create, &pb.CreateTenantRequest{})
+	} else {
+		t, err = im.atOwner(ctx, b.tenant, "")
+	}
+	if err == nil {
+		im.made.keepTenant(t)
+	}
+	return t, err
 }
 
 // put commits the operations, in halves if need be: only the cluster knows how much they replace.
-func (im *importer) put(ctx context.Context, tenant string, ops []*pb.Op) error {
-	_, err := im.commit(ctx, tenant, ops)
+func (im *importer) put(ctx context.Context, tenant *pb.Tenant, ops []*pb.Op) error {
+	_, err := im.commitTo(ctx, tenant, ops)
 	half := len(ops) / 2
 	if !errors.Is(err, client.ErrTooLarge) || half == 0 {
 		return err
@@ -304,18 +320,36 @@ func (im *importer) put(ctx context.Context, tenant string, ops []*pb.Op) error 
 	return im.put(ctx, tenant, ops[half:])
 }
 
-// ensure creates a tenant above the epoch that its line gives. One that exists keeps its home and epoch.
-func (c Cluster) ensure(ctx context.Context, l *line, highestEpoch uint64) error {
-	_, err := c.glance(ctx, l.Tenant)
-	if !errors.Is(err, client.ErrTenantNotFound) {
-		return err
+// ensure returns a line's tenant as its owner has it. If there is none, it completes the request, and creates it above
+// the epoch that the line gives. One that exists keeps its home and epoch.
+func (c Cluster) ensure(
+	ctx context.Context, l *line, create *pb.CreateTenantRequest,
+) (t *pb.Tenant, created bool, err error) {
+	t, err = c.glance(ctx, l.Tenant)
+	if errors.Is(err, client.ErrTenantNotFound) {
+		var made *pb.CreateTenantResponse
+		made, err = c.create(ctx, l, create)
+		t, created = made.GetTenant(), made.GetCreated()
+	}
+	if err == nil {
+		t, err = c.again(ctx, t)
+	}
+	return t, created, err
+}
+
+func (c Cluster) create(
+	ctx context.Context, l *line, create *pb.CreateTenantRequest,
+) (*pb.CreateTenantResponse, error) {
+	highestEpoch := uint64(limits.AfterEpoch)
+	if create.Restores {
+		highestEpoch = limits.RestoredEpoch
 	}
 	if err := l.creatable(highestEpoch); err != nil {
-		return err
+		return nil, err
 	}
-	request := l.request()
-	create := request.GetCreateTenant()
-	create.AfterEpoch, create.Restores = l.Epoch, l.Epoch > limits.AfterEpoch
-	_, err = c.Client.Do(ctx, request)
-	return err
+	create.Tenant = l.Tenant
+	create.Home = l.home
+	create.AfterEpoch = l.Epoch
+	response, err := c.Client.Do(ctx, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}})
+	return response.GetCreateTenant(), err
 }

@@ -31,10 +31,11 @@ type line struct {
 	Home       string
 	Epoch, Seq uint64
 	MaxBytes   *uint64
-	// Creation tells a backup's tenant from others of its name, and Token from those of other clusters. Exports lack
-	// both, as do backups from before 0.3.0.
-	Creation *uint64
-	Token    string
+	// Creation and FirstHome tell a backup's tenant from others of its name, and Token from those of other clusters.
+	// Exports lack them, as do backups from before 0.3.0.
+	FirstHome string
+	Creation  *uint64
+	Token     string
 	// LeftOut says why a backup lacks the tenant.
 	LeftOut string
 
@@ -61,6 +62,8 @@ func (l *line) member(name string) any {
 		return &l.MaxBytes
 	case "creation":
 		return &l.Creation
+	case "first_home":
+		return &l.FirstHome
 	case "token":
 		return &l.Token
 	case "left_out":
@@ -92,7 +95,8 @@ func (l *line) request() *pb.Request {
 // exists.
 func (l *line) creatable(highestEpoch uint64) error {
 	if l.Epoch > highestEpoch {
-		return fmt.Errorf("no tenant can be created above epoch %d; if a lower one will do, create the tenant first", l.Epoch)
+		return fmt.Errorf("no tenant can be created above epoch %d; if a lower one will do, create the tenant first, "+
+			"and have a restore name it", l.Epoch)
 	}
 	return nil
 }
@@ -104,7 +108,7 @@ func ownLine(t *pb.Tenant, at snapshot.Point, ofBackup bool) []byte {
 		b = fmt.Appendf(b, `,"max_bytes":%d`, t.GetMaxBytes())
 	}
 	if ofBackup {
-		b = fmt.Appendf(b, `,"creation":%d,"token":"%s"`, t.Creation, at.Token)
+		b = fmt.Appendf(b, `,"creation":%d,"first_home":"%s","token":"%s"`, t.Creation, t.FirstHome.Name(), at.Token)
 	}
 	return append(b, "}\n"...)
 }
@@ -238,7 +242,7 @@ func parseLine(text []byte) (*line, error) {
 		l.home, err = pb.ParseRegion(l.Home)
 	case l.Home != "" || l.Epoch != 0 || l.Seq != 0 || l.MaxBytes != nil:
 		err = errors.New(`a record takes no "home", "epoch", "seq" or "max_bytes"; give its tenant a line of its own`)
-	case l.Creation != nil || l.Token != "":
+	case l.Creation != nil || l.FirstHome != "" || l.Token != "":
 		err = errors.New(`a record takes no "creation"`)
 	case (l.Value == nil) == (l.Text == ""):
 		err = errors.New(`a record needs one of "value" and "text"`)

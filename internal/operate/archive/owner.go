@@ -99,21 +99,44 @@ type receipts struct {
 	mu      sync.Mutex
 	tenants map[string]map[span]*pb.CommitResponse
 	quotas  map[string]uint64
+	// found has each tenant as it was first found, which says who it is.
+	found map[string]*pb.Tenant
 }
 
 // Of the writes of one span, the last survives only if all do.
 type span struct{ epoch, id uint64 }
 
-// keep notes a tenant, and one of its writes unless that is nil.
-func (r *receipts) keep(tenant string, write *pb.CommitResponse) {
+// keepTenant must come before the tenant's writes. It forgets those of an earlier pass.
+func (r *receipts) keepTenant(t *pb.Tenant) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.tenants == nil {
 		r.tenants = map[string]map[span]*pb.CommitResponse{}
+		r.found = map[string]*pb.Tenant{}
 	}
-	if r.tenants[tenant] == nil {
-		r.tenants[tenant] = map[span]*pb.CommitResponse{}
+	r.tenants[t.Name] = map[span]*pb.CommitResponse{}
+	r.found[t.Name] = t
+}
+
+// tenant returns what keepTenant was given, or nil.
+func (r *receipts) tenant(name string) *pb.Tenant {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.found[name]
+}
+
+func (r *receipts) lastEpoch(tenant string) (epoch uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for of := range r.tenants[tenant] {
+		epoch = max(epoch, of.epoch)
 	}
+	return epoch
+}
+
+func (r *receipts) keep(tenant string, write *pb.CommitResponse) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if of := (span{write.GetEpoch(), write.GetSpan()}); write.GetSeq() > r.tenants[tenant][of].GetSeq() {
 		r.tenants[tenant][of] = write
 	}
@@ -182,7 +205,7 @@ func (c Cluster) confirmOnce(ctx context.Context, r *receipts) (failures []error
 func (c Cluster) confirmTenant(ctx context.Context, name string, r *receipts) (err error) {
 	var t *pb.Tenant
 	if len(r.tenants[name]) == 0 {
-		t, err = c.atOwner(ctx, name, "")
+		t, err = c.again(ctx, r.found[name])
 	}
 	for _, write := range r.tenants[name] {
 		t, err = c.atOwner(ctx, name, write.Token)
@@ -190,7 +213,7 @@ func (c Cluster) confirmTenant(ctx context.Context, name string, r *receipts) (e
 			break
 		}
 	}
-	if errors.Is(err, client.ErrStranded) || errors.Is(err, client.ErrLost) || errors.Is(err, client.ErrTenantNotFound) {
+	if isUndone(err) || errors.Is(err, client.ErrTenantNotFound) {
 		return fmt.Errorf("a takeover or a loss of disks has undone some of the work: %w", err)
 	}
 	if maxBytes, set := r.quotas[name]; set && err == nil && !hasQuota(t, maxBytes) {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,10 +37,18 @@ func (t *restoration) take(ctx context.Context, s *slice) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.lastToken = t.token
-	if err != nil {
-		t.failed, t.lastToken = true, ""
-		t.made.drop(t.own.Tenant)
-		t.failures = append(t.failures, fmt.Errorf("tenant %s: %w", t.own.Tenant, err))
+	if err == nil {
+		return
+	}
+	t.failed, t.lastToken = true, ""
+	t.made.drop(t.own.Tenant)
+	if errors.Is(err, errDeleted) {
+		t.skipped = append(t.skipped, t.own.Tenant)
+		return
+	}
+	t.failures = append(t.failures, fmt.Errorf("tenant %s: %w", t.own.Tenant, err))
+	if errors.Is(err, ErrAnother) || errors.Is(err, ErrGone) || errors.Is(err, client.ErrConflict) {
+		t.spared++
 	}
 }
 
@@ -66,7 +75,7 @@ func (t *restoration) restore(ctx context.Context, s *slice) error {
 	if err := t.change(ctx, kept, s.records); err != nil || s.end != "" {
 		return err
 	}
-	if err := t.settleQuota(ctx, &t.own); err != nil {
+	if err := t.settleQuota(ctx, t.tenant, &t.own); err != nil {
 		return err
 	}
 	t.done.add(Totals{Tenants: 1})
@@ -80,6 +89,7 @@ func (t *restoration) begin(ctx context.Context) error {
 		return err
 	}
 	t.tenant = present
+	t.made.keepTenant(present)
 	t.reader, t.weight = t.Client, weightOfTenant(present)
 	if slices.Contains(t.Regions, present.Owner) {
 		t.reader = t.Client.In(present.Owner)
@@ -88,35 +98,66 @@ func (t *restoration) begin(ctx context.Context) error {
 		return errors.New("the cluster runs an earlier release; restore with that release's program")
 	}
 	t.token = present.Token
-	return t.widenQuota(ctx, &t.own)
+	return t.widenQuota(ctx, t.tenant, &t.own)
 }
 
 func (t *restoration) findOrCreate(ctx context.Context) (*pb.Tenant, error) {
-	if was := t.present[t.own.Tenant]; was != nil {
+	if was := t.plan.present[t.own.Tenant]; was != nil {
 		return t.again(ctx, was)
 	}
-	if err := t.ensure(ctx, &t.own, limits.RestoredEpoch); err != nil {
-		return nil, err
+	found, created, err := t.ensure(ctx, &t.own, &pb.CreateTenantRequest{
+		IdempotencyKey: t.own.restoreKey(), Restores: true,
+		UnlessDeleted: !t.plan.Named, UnlessRegionAway: !t.plan.Named && !t.plan.rebuilds,
+	})
+	switch {
+	case errors.Is(err, client.ErrPreconditionFailed):
+		return nil, errDeleted
+	case err != nil || created || t.own.isRestoredAs(found):
+		return found, err
+	case t.plan.Named:
+		return nil, errors.New("it was created after the restore was planned; run that again to overwrite it")
 	}
-	return t.atOwner(ctx, t.own.Tenant, "")
+	if same, sure := t.backup.isOf(found); !same || !sure {
+		return nil, ErrAnother
+	}
+	if has, err := t.hasWrite(ctx, &t.own); !has {
+		return nil, cmp.Or(err, ErrAnother)
+	}
+	return found, nil
 }
 
 // pastDamage repeats a read of the records that are to become the wanted ones, and replaces those that fail it. A
-// refusal names only one, and takes long to come, so after the first it puts all that are wanted.
+// refusal names only one, and takes long to come, so it puts all that are wanted. If the quota has no room for those
+// yet, it puts that one, or else deletes it.
 func pastDamage(wanted map[string][]byte, read func() error, change func(from, to map[string][]byte) error) error {
-	replaced := map[string]bool{}
-	for toPut := wanted; ; toPut = nil {
+	replaced := map[string][]byte{}
+	for {
 		err := read()
 		refusal, _ := errors.AsType[*pb.Error](err)
 		key := refusal.GetDamagedKey()
-		if key == "" || replaced[key] || toPut == nil && wanted[key] != nil {
+		if _, again := replaced[key]; key == "" || again {
 			return err
 		}
-		replaced[key] = true
-		if err := change(map[string][]byte{key: nil}, toPut); err != nil {
+		for _, toPut := range []map[string][]byte{wanted, {key: wanted[key]}, nil} {
+			err = change(map[string][]byte{key: nil}, without(toPut, replaced))
+			if !errors.Is(err, client.ErrQuotaExceeded) {
+				maps.Copy(replaced, toPut)
+				break
+			}
+		}
+		if err != nil {
 			return err
 		}
+		replaced[key] = nil
 	}
+}
+
+func without(records, others map[string][]byte) map[string][]byte {
+	records = maps.Clone(records)
+	for key := range others {
+		delete(records, key)
+	}
+	return records
 }
 
 // freeRoom goes through the records that the tenant has in a slice's range, and makes the changes that shrink it.

@@ -33,3 +33,25 @@ func TestARestorePutsOrDeletesTheRecordsThatCannotBeRead(t *testing.T) {
 		t.Errorf("the store has %s: %v", got, err)
 	}
 }
+
+func TestARestoreGetsPastDamageInATenantThatIsAtItsQuota(t *testing.T) {
+	for room, want := range []string{"", "1"} {
+		damaged := "damaged"
+		read := func() error {
+			if damaged == "damaged" {
+				return &pb.Error{Code: pb.Code_CODE_UNAVAILABLE, DamagedKey: "a"}
+			}
+			return nil
+		}
+		err := pastDamage(map[string][]byte{"a": []byte("1"), "b": []byte("2")}, read, func(_, to map[string][]byte) error {
+			if len(to) > room {
+				return &pb.Error{Code: pb.Code_CODE_QUOTA_EXCEEDED}
+			}
+			damaged = string(to["a"])
+			return nil
+		})
+		if err != nil || damaged != want {
+			t.Errorf("with room for %d records, the damaged one is %q: %v", room, damaged, err)
+		}
+	}
+}

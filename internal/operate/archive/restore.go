@@ -19,20 +19,21 @@ import (
 // as a cluster that is down, and each may take half a minute to fail.
 const mostFailures = 100
 
-// Restore makes tenants' records what they are in the backup, and gives them the quotas that it has. The map says which
-// tenants, and under what name each. One tenant's failure does not stop the others; the error names each that failed.
+// Restore makes the planned tenants' records what they are in the backup, and gives them the quotas that it has.
+// One tenant's failure does not stop the others; the error names each that failed.
 // Only what differs is written, so a restore that stopped is finished by repeating it.
-// A tenant that was present is never created again.
-func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string, present Present) (Totals, error) {
-	r := &restorer{writer: c.newWriter(), present: present, compared: newWindow(heldBytes)}
-	err := r.makeRoom(ctx, b, as)
+// A tenant that the plan saw is never created again.
+func (c Cluster) Restore(ctx context.Context, b *Backup, plan *Plan) (Totals, error) {
+	r := &restorer{writer: c.newWriter(), backup: b, plan: plan, compared: newWindow(heldBytes)}
+	err := r.makeRoom(ctx)
 	if err == nil {
-		err = r.pass(ctx, b, as)
+		err = r.pass(ctx, plan.Targets)
 	}
 	undone := c.confirm(ctx, &r.made)
 	totals := r.done.totals
 	totals.Tenants -= len(undone)
-	if len(as) == 1 {
+	totals.Skipped = slices.Sorted(slices.Values(append(r.skipped, plan.Skipped...)))
+	if len(plan.Targets) == 1 {
 		totals.Token = r.lastToken
 	}
 	return totals, errors.Join(append(append(r.failures, undone...), err)...)
@@ -41,22 +42,26 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string, p
 // restorer is what the tenants of one restore share.
 type restorer struct {
 	*writer
-	present Present
+	backup *Backup
+	plan   *Plan
 	// compared bounds what is held of the records that the tenants have now.
 	compared window
 	// onlyFreeing has a pass make no change that takes room.
 	onlyFreeing bool
 
-	mu        sync.Mutex
-	failures  []error
+	mu       sync.Mutex
+	failures []error
+	// spared counts the failures that only kept a tenant from harm. They come at once, and say nothing of the rest.
+	spared    int
+	skipped   []string
 	lastToken string
 }
 
 // makeRoom is for the tenants that have a quota and several slices. What their last slices free, their first may need.
-func (r *restorer) makeRoom(ctx context.Context, b *Backup, as map[string]string) error {
+func (r *restorer) makeRoom(ctx context.Context) error {
 	tight := map[string]string{}
-	for _, tenant := range b.sliced {
-		if name, wanted := as[tenant]; wanted {
+	for _, tenant := range r.backup.sliced {
+		if name, wanted := r.plan.Targets[tenant]; wanted {
 			if t, err := r.glance(ctx, name); err == nil && t.MaxBytes != nil && t.Records > 0 {
 				tight[tenant] = name
 			}
@@ -66,17 +71,17 @@ func (r *restorer) makeRoom(ctx context.Context, b *Backup, as map[string]string
 		return nil
 	}
 	// A tenant that fails here is tried again in the full pass, which has the last word.
-	freeing := &restorer{writer: r.writer, present: r.present, compared: r.compared, onlyFreeing: true}
-	return freeing.pass(ctx, b, tight)
+	freeing := &restorer{writer: r.writer, backup: r.backup, plan: r.plan, compared: r.compared, onlyFreeing: true}
+	return freeing.pass(ctx, tight)
 }
 
 // pass reads the backup once. Tenants are restored side by side, and the slices of one in turn.
-func (r *restorer) pass(ctx context.Context, b *Backup, as map[string]string) error {
+func (r *restorer) pass(ctx context.Context, as map[string]string) error {
 	var working errgroup.Group
 	working.SetLimit(tenantsAtOnce)
 	var tenant *restoration
 	var lastDone chan struct{}
-	err := b.slices(func(s *slice) bool {
+	err := r.backup.slices(func(s *slice) bool {
 		name, wanted := as[s.name]
 		if !wanted {
 			return ctx.Err() == nil
@@ -103,7 +108,7 @@ func (r *restorer) pass(ctx context.Context, b *Backup, as map[string]string) er
 		})
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return ctx.Err() == nil && len(r.failures) < mostFailures
+		return ctx.Err() == nil && len(r.failures)-r.spared < mostFailures
 	})
 	return errors.Join(working.Wait(), err)
 }

@@ -23,6 +23,8 @@ type source struct {
 	tenant *pb.Tenant
 	region *client.Client
 	reader *snapshot.Reader
+	// rival is the tenant as the other region listed it, if that was under another epoch.
+	rival *pb.Tenant
 	// forBackup is false in an export.
 	forBackup bool
 	// undone says that the last write which the tenant had when it was listed is no longer in force.
@@ -32,12 +34,15 @@ type source struct {
 // begin takes a snapshot after that write, whose token no other tenant of the name accepts. If the write has been
 // undone, it takes what is left.
 func (s *source) begin(ctx context.Context) (*snapshot.Snapshot, error) {
+	if err := s.weighRival(ctx); err != nil {
+		return nil, err
+	}
 	moment, err := s.reader.Including(ctx, s.tenant)
-	if !errors.Is(err, client.ErrStranded) && !errors.Is(err, client.ErrLost) {
+	if !isUndone(err) {
 		return moment, err
 	}
 	response, err := s.region.Do(ctx, latestTenant(s.tenant.Name, ""))
-	if errors.Is(err, client.ErrTenantNotFound) {
+	if errors.Is(err, client.ErrTenantNotFound) || err == nil && !sameTenant(s.tenant, response.GetTenant()) {
 		return nil, errors.New("a takeover or a loss of disks has undone its creation; see `homeport stranded`")
 	}
 	if err != nil {
@@ -45,6 +50,21 @@ func (s *source) begin(ctx context.Context) (*snapshot.Snapshot, error) {
 	}
 	s.tenant, s.undone = response.GetTenant(), true
 	return s.reader.Including(ctx, s.tenant)
+}
+
+// weighRival tells a move between the two listings from a takeover, whose higher epoch may lack the other's writes.
+func (s *source) weighRival(ctx context.Context) error {
+	if s.rival == nil {
+		return nil
+	}
+	_, err := s.region.Do(ctx, latestTenant(s.rival.Name, s.rival.Token))
+	switch {
+	case isUndone(err):
+		s.undone = true
+	case !errors.Is(err, client.ErrTenantNotFound): // That one was deleted.
+		return err
+	}
+	return nil
 }
 
 // shardWait outlasts a few elections.
@@ -82,14 +102,10 @@ func (c Cluster) sources(ctx context.Context, names []string) (_ map[string]sour
 			gaps[what] = append(gaps[what], fmt.Errorf("%s: %w", region.Name(), why))
 		}
 		for _, t := range listed.tenants {
-			known := sources[t.Name].tenant
-			// A change of home raises neither number, and the owner has it first.
-			if order := cmp.Or(cmp.Compare(t.Epoch, known.GetEpoch()), cmp.Compare(t.Seq, known.GetSeq())); order > 0 ||
-				order == 0 && t.Owner == region {
-				sources[t.Name] = source{tenant: t, region: in, reader: reader}
-			}
+			sources[t.Name] = later(sources[t.Name], source{tenant: t, region: in, reader: reader}, region)
 		}
 	}
+	c.warnOfTakeover(ctx)
 	for _, name := range names {
 		if sources[name].tenant == nil && len(gaps["tenant "+name]) < len(c.Regions) {
 			missing := pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "there is no tenant %q", name)
@@ -104,6 +120,34 @@ func (c Cluster) sources(ctx context.Context, names []string) (_ map[string]sour
 		}
 	}
 	return sources, unlisted, nil
+}
+
+// warnOfTakeover is for the writes that a takeover undid before any listing showed them.
+func (c Cluster) warnOfTakeover(ctx context.Context) {
+	for _, region := range c.Regions {
+		inTime, cancel := context.WithTimeout(ctx, regionWait)
+		status, _ := c.Client.In(region).Status(inTime, &pb.StatusRequest{}) // A survivor answers.
+		cancel()
+		if status.GetTerm() > max(c.Term, 1) { // The first follows no takeover.
+			c.Warn("a takeover came while the tenants were being listed, and the writes that it undid may be missing")
+			return
+		}
+	}
+}
+
+// later chooses between what is known of a tenant, which may be nothing, and what a region has listed.
+func later(known, listed source, in pb.Region) source {
+	t := listed.tenant
+	order := cmp.Or(cmp.Compare(t.Epoch, known.tenant.GetEpoch()), cmp.Compare(t.Seq, known.tenant.GetSeq()))
+	chosen, other := known, listed
+	// A change of home raises neither number, and the owner has it first.
+	if order > 0 || order == 0 && t.Owner == in {
+		chosen, other = listed, known
+	}
+	if other.tenant.GetEpoch() != chosen.tenant.Epoch {
+		chosen.rival = other.tenant
+	}
+	return chosen
 }
 
 // describe lists those of the named tenants that a region has, or all that it has. These are quorum reads, since a

@@ -50,16 +50,23 @@ func (w *writer) commit(
 	return saved, nil
 }
 
-// commitTo names the tenant's epoch, which no later tenant of its name can have.
-func (w *writer) commitTo(ctx context.Context, t *pb.Tenant, ops []*pb.Op) (*pb.CommitResponse, error) {
-	for {
-		saved, err := w.commit(ctx, t.Name, ops, client.Epoch(t.Epoch))
-		if !errors.Is(err, client.ErrStaleEpoch) {
-			return saved, err
-		}
+func (w *writer) commitTo(ctx context.Context, t *pb.Tenant, ops []*pb.Op) (saved *pb.CommitResponse, err error) {
+	err = w.underEpoch(ctx, t, func(epoch uint64) (err error) {
+		saved, err = w.commit(ctx, t.Name, ops, client.Epoch(epoch))
+		return err
+	})
+	return saved, err
+}
+
+// underEpoch has a write name the tenant's epoch, which no later tenant of its name can have.
+func (w *writer) underEpoch(ctx context.Context, t *pb.Tenant, write func(epoch uint64) error) error {
+	err := write(max(t.Epoch, w.made.lastEpoch(t.Name)))
+	for errors.Is(err, client.ErrStaleEpoch) {
 		t, err = w.again(ctx, t)
 		if err != nil {
-			return nil, err
+			return err
 		}
+		err = write(t.Epoch)
 	}
+	return err
 }

@@ -127,3 +127,16 @@ func TestAChangeOfQuotaIsNotAnsweredAsDoneUntilItIsAudited(t *testing.T) {
 		t.Errorf("the change is missing from the audit trail: %v", trail)
 	}
 }
+
+func TestAQuotaIsSetOnlyUnderTheEpochThatItNames(t *testing.T) {
+	c := NewCluster(t)
+	c.Create("acme", East)
+	change := SetQuota("acme", new(uint64(10)))
+	change.GetSetQuota().Epoch = c.Tenant(East, "acme").Epoch
+	c.Must(East, change)
+	c.Must(East, Move(West, "acme"))
+	c.AwaitOwner("acme", West)
+	change.GetSetQuota().MaxBytes = new(uint64(20))
+	c.Expect(pb.Code_CODE_STALE_EPOCH, East, change)
+	c.Holds("acme", 0, 0, 10)
+}

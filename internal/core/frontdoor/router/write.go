@@ -264,6 +264,8 @@ func (w *writer) command(j *job) *shardpb.Command {
 	case *pb.Request_CreateTenant:
 		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed, AboveStranded: true, OnOneScale: true}
 		create.Actor, create.RoomBytes, create.Creation = j.Actor, uint64(w.handoverBytes), shard.CreationOf(body.CreateTenant)
+		create.UnlessDeleted = body.CreateTenant.UnlessDeleted
+		create.UnlessRegionAway = body.CreateTenant.UnlessRegionAway
 		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
 	case *pb.Request_SetQuota:
 		// A takeover must not undo a quota that was acknowledged. But a cut is when a runaway tenant fills the disks

@@ -1186,9 +1186,12 @@ type Create struct {
 	AboveStranded bool `protobuf:"varint,120,opt,name=above_stranded,json=aboveStranded,proto3" json:"above_stranded,omitempty"`
 	OnOneScale    bool `protobuf:"varint,210,opt,name=on_one_scale,json=onOneScale,proto3" json:"on_one_scale,omitempty"`
 	// As in the Handover.
-	Creation      uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Creation uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
+	// As in the request.
+	UnlessDeleted    bool `protobuf:"varint,95,opt,name=unless_deleted,json=unlessDeleted,proto3" json:"unless_deleted,omitempty"`
+	UnlessRegionAway bool `protobuf:"varint,96,opt,name=unless_region_away,json=unlessRegionAway,proto3" json:"unless_region_away,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Create) Reset() {
@@ -1282,6 +1285,20 @@ func (x *Create) GetCreation() uint64 {
 		return x.Creation
 	}
 	return 0
+}
+
+func (x *Create) GetUnlessDeleted() bool {
+	if x != nil {
+		return x.UnlessDeleted
+	}
+	return false
+}
+
+func (x *Create) GetUnlessRegionAway() bool {
+	if x != nil {
+		return x.UnlessRegionAway
+	}
+	return false
 }
 
 type SetQuota struct {
@@ -7619,7 +7636,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0edocument_bytes\x18\x04 \x01(\rR\rdocumentBytes\"6\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xab\x02\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x80\x03\n" +
 	"\x06Create\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12#\n" +
@@ -7632,7 +7649,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0eabove_stranded\x18x \x01(\bR\raboveStranded\x12!\n" +
 	"\fon_one_scale\x18\xd2\x01 \x01(\bR\n" +
 	"onOneScale\x12\x1b\n" +
-	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\"i\n" +
+	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12%\n" +
+	"\x0eunless_deleted\x18_ \x01(\bR\runlessDeleted\x12,\n" +
+	"\x12unless_region_away\x18` \x01(\bR\x10unlessRegionAway\"i\n" +
 	"\bSetQuota\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
 	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\xb5\x02\n" +

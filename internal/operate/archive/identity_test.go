@@ -22,9 +22,23 @@ func TestABackupIsOfOneTenantOfItsName(t *testing.T) {
 		"a later one, beside an older backup": {nil, 5, taken + 1, false},
 	} {
 		b := &Backup{Taken: time.UnixMilli(taken), own: map[string]*line{"acme": {Epoch: 5, Creation: c.savedCreation}}}
-		history := []*pb.EpochChange{{Epoch: c.epoch, UnixMs: c.createdMs}}
-		if got := b.isOf(&pb.Tenant{Name: "acme", Epoch: c.epoch, Creation: 7, History: history}); got != c.same {
+		history := []*pb.EpochChange{{Epoch: c.epoch, UnixMs: c.createdMs, Cause: pb.KindCreation}}
+		got, sure := b.isOf(&pb.Tenant{Name: "acme", Epoch: c.epoch, Creation: 7, History: history})
+		if got != c.same || !sure {
 			t.Errorf("%s: taken for the backup's tenant: %v", name, got)
 		}
+	}
+}
+
+func TestAHistoryThatHasLostItsBeginningDoesNotDateATenant(t *testing.T) {
+	b := &Backup{Taken: time.UnixMilli(1000), own: map[string]*line{"acme": {Epoch: 5}}}
+	history := []*pb.EpochChange{{Epoch: 45, UnixMs: 2000, Cause: "move"}}
+	moved := &pb.Tenant{Name: "acme", Epoch: 45, FirstEpoch: 5, History: history}
+	if same, sure := b.isOf(moved); !same || sure {
+		t.Errorf("a tenant that has moved often: the same: %v, sure: %v", same, sure)
+	}
+	moved.FirstEpoch = 7
+	if same, sure := b.isOf(moved); same || !sure {
+		t.Errorf("one that began above the saved epoch: the same: %v, sure: %v", same, sure)
 	}
 }

@@ -1,0 +1,157 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Plan says what a restore is to do. It may be made in a cut, and long before it runs. So it only ever narrows what may
+// be written: whatever it did not see is judged in its turn.
+type Plan struct {
+	// Targets maps the backup's tenants that are to be restored to the names that they get.
+	Targets map[string]string
+	// Named says that the operator has named them, and so wants them whatever has become of them.
+	Named bool
+	// Skipped names the tenants that were deleted after the backup, in order.
+	Skipped []string
+	// Refused says why other tenants are left alone.
+	Refused []error
+
+	// present has the tenants that were seen, by their names.
+	present map[string]*pb.Tenant
+	// rebuilds says that the cluster had no tenants but those that a restore of this backup had created.
+	rebuilds bool
+}
+
+var errDeleted = errors.New("it was deleted after the backup")
+
+// PlanNamed plans to restore some tenants, each into the tenant that has its target's name now, or else into a new one.
+func (c Cluster) PlanNamed(ctx context.Context, targets map[string]string) (*Plan, error) {
+	p := &Plan{Targets: targets, Named: true, present: map[string]*pb.Tenant{}}
+	for _, name := range targets {
+		switch t, err := c.glance(ctx, name); {
+		case err == nil:
+			p.present[name] = t
+		case !errors.Is(err, client.ErrTenantNotFound):
+			return nil, fmt.Errorf("tenant %s: %w", name, err)
+		}
+	}
+	c.findUncrossed(ctx, p)
+	return p, nil
+}
+
+// findUncrossed adds the targets that only one region has yet. It does without a region that does not answer.
+func (c Cluster) findUncrossed(ctx context.Context, p *Plan) {
+	for _, region := range []pb.Region{pb.East, pb.West} {
+		for _, name := range p.Targets {
+			if p.present[name] != nil {
+				continue
+			}
+			response, err := c.askRegion(ctx, region, name, "")
+			if err != nil && !errors.Is(err, client.ErrTenantNotFound) {
+				break
+			}
+			p.present[name] = response.GetTenant()
+		}
+	}
+}
+
+// PlanAll plans to restore a whole backup, but for the tenants that were deleted or whose names others may have.
+func (c Cluster) PlanAll(ctx context.Context, b *Backup) (*Plan, error) {
+	p := &Plan{Targets: map[string]string{}, present: map[string]*pb.Tenant{}, rebuilds: true}
+	for t, err := range c.Client.Tenants(ctx, pb.Region_REGION_UNSPECIFIED) {
+		if err != nil {
+			return nil, fmt.Errorf("the tenants cannot be listed: %w", err)
+		}
+		p.present[t.Name] = t
+		saved := b.own[t.Name]
+		p.rebuilds = p.rebuilds && saved != nil && saved.isRestoredAs(t)
+	}
+	deleted := map[string]*pb.Tenant{}
+	for t, err := range c.Client.DeletedTenants(ctx) { // They come second, so that no successor is seen without them.
+		if err != nil {
+			return nil, fmt.Errorf("cannot tell which tenants were deleted since the backup: %w", err)
+		}
+		deleted[t.Name] = t
+	}
+	names := slices.Sorted(maps.Keys(b.own))
+	verdicts := make([]error, len(names))
+	var judging errgroup.Group
+	judging.SetLimit(confirmationsAtOnce)
+	for i, name := range names {
+		judging.Go(func() error {
+			if deleted[name] != nil {
+				verdicts[i] = c.judgeReused(ctx, b, deleted[name])
+			} else if t := p.present[name]; t != nil {
+				verdicts[i] = c.judgePresent(ctx, b, t)
+			}
+			return nil
+		})
+	}
+	_ = judging.Wait()
+	for i, name := range names {
+		p.add(name, verdicts[i])
+	}
+	return p, nil
+}
+
+func (p *Plan) add(name string, verdict error) {
+	switch {
+	case verdict == nil:
+		p.Targets[name] = name
+	case errors.Is(verdict, errDeleted):
+		p.Skipped = append(p.Skipped, name)
+	default:
+		p.Refused = append(p.Refused, fmt.Errorf("tenant %s: %w", name, verdict))
+	}
+}
+
+// judgePresent returns nil if a tenant, whose name has had no deletion, is the backup's.
+func (c Cluster) judgePresent(ctx context.Context, b *Backup, t *pb.Tenant) error {
+	if saved := b.own[t.Name]; saved.sharesCreation(t) || saved.isRestoredAs(t) {
+		return nil
+	}
+	response, err := c.Client.Do(ctx, latestTenant(t.Name, "")) // A listing has no history.
+	if err != nil {
+		return err
+	}
+	if same, _ := b.isOf(response.GetTenant()); !same || !sameTenant(t, response.GetTenant()) {
+		return ErrAnother
+	}
+	return nil
+}
+
+// judgeReused returns nil if the last deletion under a name came before the backup, which is of the tenant that has
+// the name now. Epochs alone cannot tell, since the backup may be another cluster's.
+func (c Cluster) judgeReused(ctx context.Context, b *Backup, deleted *pb.Tenant) error {
+	saved := b.own[deleted.Name]
+	if saved.Epoch <= deleted.Epoch {
+		return errDeleted
+	}
+	t, err := c.atOwner(ctx, deleted.Name, "")
+	if errors.Is(err, client.ErrTenantNotFound) {
+		return errDeleted
+	}
+	if err != nil {
+		return err
+	}
+	switch same, sure := b.isOf(t); {
+	case !same:
+		return errDeleted
+	case !sure:
+		return ErrAnother
+	}
+	has, err := c.hasWrite(ctx, saved)
+	if err == nil && !has {
+		return errDeleted
+	}
+	return err
+}
