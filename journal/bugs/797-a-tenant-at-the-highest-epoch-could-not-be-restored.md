@@ -6,7 +6,11 @@
 
 **Fix.** A restore may go 2⁶¹ higher.
 
-**Cost.** One more field of a creation. A caller who uses it to begin at that second limit has the same trouble.
+**Cost.** One more field of a creation.
+
+**What no fix can do.** A caller who uses that field to begin at the second limit has the same trouble. Epochs have 63
+bits and a restore must go above the saved one, so any limit leaves a highest tenant. That breaks no promise: the
+restore and its dry run name the tenant and fail, and `--tenant` restores it into one that was created by hand.
 
 **Test.** `TestATenantWithTheHighestEpochsIsRestoredOrNamedByADryRun`.
 

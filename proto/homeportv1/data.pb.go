@@ -201,6 +201,8 @@ type Error struct {
 	LinkCut bool `protobuf:"varint,9,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
 	// With CODE_PRECONDITION_FAILED: each operation that its record does not allow.
 	Failed []*FailedOp `protobuf:"bytes,10,rep,name=failed,proto3" json:"failed,omitempty"`
+	// So many of the last of those have no etag, whatever their records have. The status of a unary call had no room.
+	EtagsOmitted uint32 `protobuf:"varint,941,opt,name=etags_omitted,json=etagsOmitted,proto3" json:"etags_omitted,omitempty"`
 	// The region that answered may have been taken over, so this may be of any age.
 	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -314,6 +316,13 @@ func (x *Error) GetFailed() []*FailedOp {
 	return nil
 }
 
+func (x *Error) GetEtagsOmitted() uint32 {
+	if x != nil {
+		return x.EtagsOmitted
+	}
+	return 0
+}
+
 func (x *Error) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
@@ -325,9 +334,9 @@ type FailedOp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its index in the commit.
 	Op uint32 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
-	// In the status of a unary call, which has little room, the last of many have neither key nor etag.
+	// In the status of a unary call, which has little room, the last of many have no key.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// The record's, or empty if there is no record.
+	// The record's, or empty if there is no record. See etags_omitted.
 	Etag          string `protobuf:"bytes,3,opt,name=etag,proto3" json:"etag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2665,7 +2674,7 @@ var File_proto_homeportv1_data_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\x88\x03\n" +
+	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xae\x03\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.homeport.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12 \n" +
@@ -2679,7 +2688,8 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x19\n" +
 	"\blink_cut\x18\t \x01(\bR\alinkCut\x12-\n" +
 	"\x06failed\x18\n" +
-	" \x03(\v2\x15.homeport.v1.FailedOpR\x06failed\x12 \n" +
+	" \x03(\v2\x15.homeport.v1.FailedOpR\x06failed\x12$\n" +
+	"\retags_omitted\x18\xad\a \x01(\rR\fetagsOmitted\x12 \n" +
 	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"@\n" +
 	"\bFailedOp\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +

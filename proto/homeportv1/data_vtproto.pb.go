@@ -36,6 +36,7 @@ func (m *Error) CloneVT() *Error {
 	r.Seq = m.Seq
 	r.Provisional = m.Provisional
 	r.LinkCut = m.LinkCut
+	r.EtagsOmitted = m.EtagsOmitted
 	r.Unconfirmed = m.Unconfirmed
 	if rhs := m.Failed; rhs != nil {
 		tmpContainer := make([]*FailedOp, len(rhs))
@@ -802,6 +803,13 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EtagsOmitted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EtagsOmitted))
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.DamagedKey) > 0 {
 		i -= len(m.DamagedKey)
@@ -3026,6 +3034,9 @@ func (m *Error) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EtagsOmitted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EtagsOmitted))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4191,6 +4202,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DamagedKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 941:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EtagsOmitted", wireType)
+			}
+			m.EtagsOmitted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EtagsOmitted |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9941,6 +9971,25 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DamagedKey = stringValue
 			iNdEx = postIndex
+		case 941:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EtagsOmitted", wireType)
+			}
+			m.EtagsOmitted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EtagsOmitted |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,14 +51,14 @@ func statusOf(refusal *pb.Error) error {
 const (
 	// trailerBytes leaves room for the trailers' names, and for the other headers.
 	trailerBytes = 7600
-	// statusOverhead is the code and the name of the detail's type.
+	// statusOverhead is the code, the name of the detail's type, and the count of omitted ETags.
 	statusOverhead = 64
 	// shortDetail leaves room for the numbers of 1,000 operations.
 	shortDetail = 128
 )
 
-// abridged returns a refusal that fits. It gives up the end of the detail, and then the keys and ETags of the last
-// operations that failed. It still has the number of each.
+// abridged returns a refusal that fits. It gives up the end of the detail, then the keys of the operations that
+// failed, which the caller has, and then the last ETags. It still has the number of each operation.
 func abridged(refusal *pb.Error) *pb.Error {
 	if excess(refusal) <= 0 {
 		return refusal
@@ -67,16 +67,24 @@ func abridged(refusal *pb.Error) *pb.Error {
 	if len(refusal.Detail) > shortDetail {
 		refusal.Detail = strings.ToValidUTF8(refusal.Detail[:shortDetail], "") + "..."
 	}
+	omit(refusal, func(failed *pb.FailedOp) { failed.Key = "" })
+	refusal.EtagsOmitted = omit(refusal, func(failed *pb.FailedOp) { failed.Etag = "" })
+	return refusal
+}
+
+// omit strips the last operations of a refusal until it fits, and counts them.
+func omit(refusal *pb.Error, strip func(*pb.FailedOp)) (stripped uint32) {
 	over := excess(refusal)
 	for _, failed := range slices.Backward(refusal.Failed) {
 		if over <= 0 {
 			break
 		}
 		whole := failed.SizeVT()
-		failed.Key, failed.Etag = "", ""
+		strip(failed)
 		over -= whole - failed.SizeVT()
+		stripped++
 	}
-	return refusal
+	return stripped
 }
 
 // excess returns by how many bytes a refusal is too long. Its words go twice: in the status, and percent-encoded.

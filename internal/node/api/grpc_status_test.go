@@ -31,5 +31,11 @@ func TestARefusalFitsInTheTrailersOfAStockClient(t *testing.T) {
 		if len(failed) != ops || failed[0].Etag != "e" || int(failed[ops-1].Op) != ops-1 {
 			t.Errorf("of %d failed operations, the caller heard of %v", ops, failed)
 		}
+		omitted := int(status.Convert(err).Details()[0].(*pb.Error).EtagsOmitted)
+		for i, op := range failed {
+			if (op.Etag == "") != (i >= ops-omitted) || ops <= 100 && omitted > 0 {
+				t.Fatalf("operation %d of %d has the ETag %q, and %d are said to be omitted", i, ops, op.Etag, omitted)
+			}
+		}
 	}
 }

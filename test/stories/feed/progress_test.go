@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -209,4 +212,24 @@ func TestALostRecordHoldsUpOnlyItsTenantAndOnlyUntilItIsReplaced(t *testing.T) {
 
 	c.Eventually("the record is replaced", func() bool { return c.Do(East, InBoth("acme", "c")).GetError() == nil })
 	k.equalsStore(East)
+}
+
+func TestManyLostRecordsHoldUpNoSoundTenant(t *testing.T) {
+	knownissue.Expect(t, 764, "the sound tenant got no reset")
+	c := Stocked(t)
+	for i := range 18 {
+		long := fmt.Sprintf("d%0*d", limits.NameLength-1, i)
+		c.Create(long, East)
+		c.Must(East, Put(long, long, Scrambled("c"), ""))
+	}
+	c.Create("zeta", East)
+	c.Checkpoint()
+	c.SpoilEverywhere("c", East, West)
+	k := follow(c, &pb.ChangesRequest{})
+	for range 30 {
+		if slices.ContainsFunc(k.page(East).Items, func(item *pb.Change) bool { return item.Tenant == "zeta" }) {
+			return
+		}
+	}
+	t.Error("the sound tenant got no reset")
 }
