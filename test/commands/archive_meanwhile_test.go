@@ -83,7 +83,8 @@ func TestAnImportGivesATenantsSuccessorNoRecordAndNoQuota(t *testing.T) {
 		_, err := tools.Import(t.Context(), strings.NewReader(lines))
 		c.Must(errors.Join(deleted, created))
 		successor := string(homeport(t, c, "export"))
-		if !errors.Is(err, archive.ErrGone) || strings.Contains(successor, "max_bytes") || strings.Contains(successor, "key") {
+		touched := strings.Contains(successor, "max_bytes") || strings.Contains(successor, "key")
+		if !errors.Is(err, archive.ErrGone) || touched {
 			t.Errorf("the import returned %v, and the successor is %s", err, successor)
 		}
 	}
@@ -233,7 +234,7 @@ func TestARestoreJudgesTheTenantsThatItsPlanDidNotSee(t *testing.T) {
 	c.Must(err)
 	c.Must(c.Cut())
 	tools.Regions = []pb.Region{pb.East}
-	impatient, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	impatient, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	if plan, err := tools.PlanAll(impatient, backup); err != nil || plan.Targets["kept"] == "" || len(plan.Refused) != 1 {
 		t.Errorf("in a cut the plan is %+v: %v", plan, err)
@@ -268,7 +269,8 @@ func TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce(t *testing.T) {
 	if plan.Targets["usurped"] != "" || !errors.Is(errors.Join(plan.Refused...), archive.ErrAnother) {
 		t.Errorf("somebody else has a name, and the plan is %+v", plan)
 	}
-	if totals, err := tools.Restore(t.Context(), backup, plan); totals.Tenants != 1 || !errors.Is(err, client.ErrConflict) {
+	totals, err := tools.Restore(t.Context(), backup, plan)
+	if totals.Tenants != 1 || !errors.Is(err, client.ErrConflict) {
 		t.Errorf("East may have deleted a tenant, and the restore returned %+v and %v", totals, err)
 	}
 }

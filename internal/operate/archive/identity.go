@@ -18,7 +18,7 @@ import (
 var ErrGone = errors.New("it has been deleted or undone since the command began")
 
 // ErrAnother means that a restore has left alone the tenant that has a name, since it may be somebody else's.
-var ErrAnother = errors.New("the tenant that has this name may not be the backup's; --tenant overwrites it all the same")
+var ErrAnother = errors.New("the tenant of this name may not be the backup's; --tenant overwrites it all the same")
 
 func sameTenant(a, b *pb.Tenant) bool { return a.Creation == b.Creation && a.FirstHome == b.FirstHome }
 
