@@ -6,7 +6,7 @@
 
 **Fix.** They are always compared (`archive/identity.go`). A restore creates a tenant under an idempotency key that is made from the saved identity, so a repeat knows its own work.
 
-**Cost.** A tenant that was created by hand in a new cluster, or by a restore of 0.2.0, is overwritten only if `--tenant` names it. A backup has one more member, `first_home`.
+**Cost.** A tenant that was created by hand in a new cluster, or by a restore of 0.2.0, is overwritten only if `--tenant` names it, or if it was never written and the cluster has had no takeover or loss. A backup has one more member, `first_home`.
 
 **Test.** `TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce`.
 

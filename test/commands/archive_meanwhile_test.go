@@ -157,6 +157,13 @@ func TestAnExportTellsWhatATakeoverUndidAndMixesNoTwoTenantsOfOneName(t *testing
 	}
 }
 
+func expectTargets(t *testing.T, tools archive.Cluster, backup *archive.Backup, want int) {
+	t.Helper()
+	if plan, err := tools.PlanAll(t.Context(), backup); err != nil || len(plan.Targets) != want {
+		t.Errorf("the plan should have %d tenants, and is %+v: %v", want, plan, err)
+	}
+}
+
 // Both clusters give their second shop the same creation and epoch.
 func TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade(t *testing.T) {
 	t.Parallel()
@@ -171,6 +178,11 @@ func TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade(t *testing.T)
 				c.Must(err)
 			}
 			create()
+			if name == 1 { // An application may create its tenants before a restore, but they must be unused.
+				expectTargets(t, tools, backup, 1)
+				homeport(t, c, "put", "shop", "k", "1")
+				expectTargets(t, tools, backup, 0)
+			}
 			homeport(t, c, "tenant", "delete", "shop", "--yes")
 			create()
 			if name == 0 { // Its log is then longer than the others'.

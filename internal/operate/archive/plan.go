@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -84,6 +85,7 @@ func (c Cluster) PlanAll(ctx context.Context, b *Backup) (*Plan, error) {
 	}
 	names := slices.Sorted(maps.Keys(b.own))
 	verdicts := make([]error, len(names))
+	intact := sync.OnceValue(func() bool { return c.hasUndoneNothing(ctx) })
 	var judging errgroup.Group
 	judging.SetLimit(confirmationsAtOnce)
 	for i, name := range names {
@@ -91,7 +93,7 @@ func (c Cluster) PlanAll(ctx context.Context, b *Backup) (*Plan, error) {
 			if deleted[name] != nil {
 				verdicts[i] = c.judgeReused(ctx, b, deleted[name])
 			} else if t := p.present[name]; t != nil {
-				verdicts[i] = c.judgePresent(ctx, b, t)
+				verdicts[i] = c.judgePresent(ctx, b, t, intact)
 			}
 			return nil
 		})
@@ -114,8 +116,8 @@ func (p *Plan) add(name string, verdict error) {
 	}
 }
 
-// judgePresent returns nil if a tenant, whose name has had no deletion, is the backup's.
-func (c Cluster) judgePresent(ctx context.Context, b *Backup, t *pb.Tenant) error {
+// judgePresent returns nil if a tenant, whose name has had no deletion, is the backup's or was made ready for it.
+func (c Cluster) judgePresent(ctx context.Context, b *Backup, t *pb.Tenant, intact func() bool) error {
 	if saved := b.own[t.Name]; saved.sharesCreation(t) || saved.isRestoredAs(t) {
 		return nil
 	}
@@ -123,10 +125,28 @@ func (c Cluster) judgePresent(ctx context.Context, b *Backup, t *pb.Tenant) erro
 	if err != nil {
 		return err
 	}
-	if same, _ := b.isOf(response.GetTenant()); !same || !sameTenant(t, response.GetTenant()) {
+	if same, _ := b.isOf(response.GetTenant()); same && sameTenant(t, response.GetTenant()) {
+		return nil
+	}
+	if t.Seq > 0 || !intact() {
 		return ErrAnother
 	}
-	return nil
+	// The saved tenant was never here. An application may create its tenants in a new cluster before the restore.
+	t, err = c.again(ctx, t)
+	if err == nil && t.Seq > 0 {
+		return ErrAnother
+	}
+	return err
+}
+
+// hasUndoneNothing reports whether the cluster is known to have had no takeover and no loss.
+func (c Cluster) hasUndoneNothing(ctx context.Context) bool {
+	takeovers, err := c.Client.Takeovers(ctx)
+	if err != nil || len(takeovers) > 0 {
+		return false
+	}
+	losses, err := c.Client.Losses(ctx)
+	return err == nil && len(losses) == 0
 }
 
 // judgeReused returns nil if the last deletion under a name came before the backup, which is of the tenant that has
