@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,8 +16,8 @@ func verifyCommand() *cobra.Command {
 		Short: "Compare the regions tenant by tenant, and name what differs",
 		Long: `Has both regions scan their records, ownership and ledger. A tenant that is being written is compared
 at one and the same write, so traffic need not stop. The command fails if anything differs, as it
-will while the link is cut or a backlog drains. Each shard's replicas within a region are compared too,
-and one that differs is rebuilt.`,
+will while the link is cut or a backlog drains. The replicas within each region are compared too, and one
+that differs is rebuilt. The command also fails if a replica is down, behind or damaged, and cannot be compared.`,
 		Example: "  homeport verify\n  homeport verify --json",
 		Args:    cobra.NoArgs,
 	}
@@ -33,23 +32,25 @@ and one that differs is rebuilt.`,
 		if err != nil {
 			return err
 		}
-		if len(report.Unread) > 0 {
-			defer s.say("Replicas on %s were not compared, since they are down, behind or damaged.",
-				strings.Join(report.Unread, ", "))
-		}
-		if len(report.Differences) == 0 {
-			s.result(report, "The regions are identical: %s, %s.", count(report.Tenants, "tenant"),
-				count(report.Records, "record"))
-			return nil
-		}
-		s.result(report, "%s of %s differ:", number(len(report.Differences)), count(report.Tenants, "tenant"))
-		for _, d := range report.Differences {
-			s.say("  %s: %s", cmp.Or(d.Tenant, "(no tenant)"), d.What)
-		}
-		if report.Apart != "" {
-			return fmt.Errorf("the regions differ, as is to be expected while %s. Verify again after `homeport status --wait 10m`", report.Apart)
-		}
-		return errors.New("the regions differ although they had caught up. " +
-			"If they still do on a second run, keep this output and the nodes' logs, and report it")
+		showVerified(s, report)
+		return report.Verdict()
 	})
+}
+
+func showVerified(s *session, report *verify.Report) {
+	tenants, records := count(report.Tenants, "tenant"), count(report.Records, "record")
+	switch {
+	case len(report.Differences) > 0:
+		s.result(report, "%s of %s differ:", number(len(report.Differences)), tenants)
+	case len(report.Unread) > 0:
+		s.result(report, "The replicas that could be read agree: %s, %s.", tenants, records)
+	default:
+		s.result(report, "The regions are identical: %s, %s.", tenants, records)
+	}
+	for _, d := range report.Differences {
+		s.say("  %s: %s", cmp.Or(d.Tenant, "(no tenant)"), d.What)
+	}
+	if len(report.Unread) > 0 {
+		s.say("Replicas on %s were not compared, since they are down, behind or damaged.", strings.Join(report.Unread, ", "))
+	}
 }

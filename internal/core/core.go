@@ -244,6 +244,9 @@ func (c *Core) Vitals() Vitals {
 // Replicas visits this node's replicas of shards, for a look inside. It runs on the loop.
 func (c *Core) Replicas(visit func(*shard.Shard) bool) { c.router.Replicas(visit) }
 
+// DirectoryDiffers reports whether this node's replica of the directory differs from another. It runs on the loop.
+func (c *Core) DirectoryDiffers() bool { return c.directory.Differs() }
+
 // Operation returns one as this node's replica of the directory has it, or nil, for a look inside. It runs on the loop.
 func (c *Core) Operation(id string) *pb.Operation { return c.driver.Operation(id).GetOperation() }
 

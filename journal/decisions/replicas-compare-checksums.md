@@ -10,7 +10,12 @@
 - A comparison: an entry at which each replica notes that checksum, and scans its keys. It follows a mismatch, the first start on an earlier release's keys, and `verify`.
 
 `replica/divergence.go` has the rules for who is wrong. A leader is right against followers that agreed with it earlier in its term, since clients and the other region have had its outcomes. Otherwise the majority is.
-The odd replica keeps a copy of its files, and takes a snapshot.
+The odd replica keeps a copy of its files, and takes a snapshot. The directory is compared as a shard is.
+
+A replica that may be the odd one answers nobody meanwhile, even if it leads. That is one whose keys an earlier release wrote, or one that differs from another while none sides with it.
+It goes on once a comparison finds a second replica like it.
+
+A reader's token may ask for a comparison, since it could always run `verify`. So a node's scans take turns at one worker, which is idle half of the time. A scan whose read hangs for 30 s is given up, and its replica counts as unread.
 
 **Not chosen.**
 
@@ -21,6 +26,5 @@ The odd replica keeps a copy of its files, and takes a snapshot.
 **Limits.**
 
 - The odd replica's writes do not go to the ledger. They have the same offsets as the group's, and the ledger knows a write by its offset. That matters only if it led after it diverged, as one under 0.2.0 may have.
-- An odd leader answers until the comparison ends. So does an odd follower just after an upgrade. That needs all three nodes, and a whole scan unless their logs end differently.
+- A replica that misapplies an entry answers until heartbeats show it: one for a follower, and about three for one that is elected at that moment. No fault that the promises cover makes one do so. To rule it out, every answer would have to wait until a second replica had applied its entry.
 - The running checksum leaves out the tenants' rows, the undos and the shard's state. A scan has the rows and the ends of the logs. The simulator compares the whole state.
-- The directory is not compared. Its commands read nothing but its own state, all of which it loads at a start.

@@ -3168,7 +3168,7 @@ type DigestRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only this shard, and with a digest for each of its tenants.
 	Shard *uint32 `protobuf:"varint,1,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
-	// Compare that shard's replicas in this region with its leader, and give no digest.
+	// Compare this region's replicas of that shard, or of the directory if none is named, and give no digest.
 	Replicas      bool `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

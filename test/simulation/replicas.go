@@ -21,6 +21,9 @@ func (r *run) checkDivergence() {
 		if p.core == nil || p.machine.Failure != nil || len(r.errs) > 0 {
 			continue
 		}
+		if p.core.DirectoryDiffers() {
+			r.failf("the checksum of the directory on %s is not its leader's", p.label)
+		}
 		for s := range p.core.Replicas {
 			if s.Differs() {
 				r.failf("the checksum of shard %d on %s is not its leader's", s.ID, p.label)

@@ -19,8 +19,6 @@ type written struct {
 	counted  bool
 }
 
-func pairChecksum(key, value []byte) uint64 { return xxh3.HashSeed(value, xxh3.Hash(key)) }
-
 // storedAlike reports whether sound replicas have the same keys in a table, once they have applied the same entries.
 func storedAlike(t schema.Table) bool {
 	return t >= schema.First && t != schema.EastLog && t != schema.WestLog && t != schema.Undo
@@ -29,7 +27,7 @@ func storedAlike(t schema.Table) bool {
 // noteWritten is told of each key that is set, and with no value of each that is deleted.
 func (c *change) noteWritten(key, value []byte) {
 	if t := c.TableOf(key); storedAlike(t) && t != schema.Tenants {
-		c.effects.checksum += pairChecksum(key, value)
+		c.effects.checksum += replica.PairChecksum(key, value)
 	}
 }
 
@@ -49,9 +47,9 @@ func (s *Shard) ChecksumOf(key, value []byte) uint64 {
 	case t == schema.Tenants:
 		row := keyspace.ParseRow(value)
 		row.Largest = 0
-		return pairChecksum(key, row.AppendTo(nil))
+		return replica.PairChecksum(key, row.AppendTo(nil))
 	case storedAlike(t):
-		return pairChecksum(key, value)
+		return replica.PairChecksum(key, value)
 	default:
 		return 0
 	}

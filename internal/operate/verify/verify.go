@@ -8,6 +8,7 @@ package verify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,7 +41,22 @@ type Report struct {
 	Unread []string `json:"unread,omitempty"`
 }
 
-// Difference is a tenant that the regions disagree on or, with no tenant, a shard's tables or replicas.
+// Verdict returns nil only if every replica was read, and nothing differs.
+func (r *Report) Verdict() error {
+	switch {
+	case len(r.Differences) > 0 && r.Apart != "":
+		return fmt.Errorf("the regions differ, as is to be expected while %s. "+
+			"Verify again after `homeport status --wait 10m`", r.Apart)
+	case len(r.Differences) > 0:
+		return errors.New("the regions differ although they had caught up. " +
+			"If they still do on a second run, keep this output and the nodes' logs, and report it")
+	case len(r.Unread) > 0:
+		return errors.New("not every replica was compared. See `homeport status`, and verify again once it has no alarm")
+	}
+	return nil
+}
+
+// Difference is a tenant that the regions disagree on or, with no tenant, a shard's tables or a replica.
 type Difference struct {
 	Tenant string `json:"tenant"`
 	What   string `json:"what"`
@@ -75,6 +91,8 @@ func Regions(ctx context.Context, cluster *client.Client, progress func(done, sh
 	}
 	working, ctx := errgroup.WithContext(ctx)
 	working.SetLimit(shardsAtOnce)
+	working.Go(func() error { return c.compareReplicas(ctx, c.east, nil) })
+	working.Go(func() error { return c.compareReplicas(ctx, c.west, nil) })
 	for shard := range c.shards {
 		working.Go(func() error { return c.compareShard(ctx, uint32(shard)) })
 		progress(max(0, shard+1-shardsAtOnce), c.shards)
@@ -133,25 +151,10 @@ type pair struct{ east, west *pb.TenantDigest }
 
 func (c *comparison) compareShard(ctx context.Context, shard uint32) error {
 	working, ctx := errgroup.WithContext(ctx)
-	working.Go(func() error { return c.compareReplicas(ctx, c.east, shard) })
-	working.Go(func() error { return c.compareReplicas(ctx, c.west, shard) })
+	working.Go(func() error { return c.compareReplicas(ctx, c.east, &shard) })
+	working.Go(func() error { return c.compareReplicas(ctx, c.west, &shard) })
 	working.Go(func() error { return c.compareLeaders(ctx, shard) })
 	return working.Wait()
-}
-
-func (c *comparison) compareReplicas(ctx context.Context, r region, shard uint32) error {
-	found, err := r.client.Digest(ctx, &pb.DigestRequest{Shard: &shard, Replicas: true})
-	if err != nil {
-		return fmt.Errorf("%s, the replicas of shard %d: %w", r.name, shard, err)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, node := range found.DifferingReplicas {
-		what := fmt.Sprintf("the replica of shard %d on %s differs from its leader's", shard, node)
-		c.report.Differences = append(c.report.Differences, Difference{What: what})
-	}
-	c.report.Unread = append(c.report.Unread, found.UnreadReplicas...)
-	return nil
 }
 
 func (c *comparison) compareLeaders(ctx context.Context, shard uint32) error {

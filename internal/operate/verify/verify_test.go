@@ -29,6 +29,9 @@ type scripted struct {
 	// settings is the digest of that table.
 	settings          string
 	differingReplicas []string
+	// Its directory has a replica that cannot be read, the first so many times that it is compared.
+	unreadFor int64
+	compared  atomic.Int64
 	// It says that the link is down the first so many times that it is asked.
 	linkDownFor int64
 	asked       atomic.Int64
@@ -58,6 +61,9 @@ func (s *scripted) Submit(_ string, requests []*pb.Request, reply func(*pb.Respo
 			response.GetDigest().Tables = []*pb.TableDigest{{Table: "settings", Digest: s.settings}}
 			if request.GetDigest().Replicas {
 				response.GetDigest().DifferingReplicas = s.differingReplicas
+			}
+			if request.GetDigest().Shard == nil && s.compared.Add(1) <= s.unreadFor {
+				response.GetDigest().UnreadReplicas = []string{"west-2"}
 			}
 		case *pb.Request_GetTenant:
 			response.Body = &pb.Response_Tenant{Tenant: tenant}
@@ -101,18 +107,33 @@ func TestASecondLookClearsOnlyATenantThatIsAlike(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster, err := client.New(client.Config{East: (&scripted{seq: 2}).start(t), West: c.west.start(t), Token: adminToken})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer cluster.Close()
-			report, err := Regions(t.Context(), cluster, func(int, int) {})
-			if err != nil {
-				t.Fatal(err)
-			}
+			report := against(t, c.west)
 			if found := report.Differences; (len(found) == 0) != (c.want == "") || len(found) > 0 && !strings.Contains(found[0].What, c.want) {
 				t.Errorf("the differences are %q, want %q", found, c.want)
 			}
 		})
+	}
+}
+
+func against(t *testing.T, west *scripted) *Report {
+	cluster, err := client.New(client.Config{East: (&scripted{seq: 2}).start(t), West: west.start(t), Token: adminToken})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	report, err := Regions(t.Context(), cluster, func(int, int) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func TestAReplicaThatStaysUnreadIsNoSuccess(t *testing.T) {
+	t.Parallel()
+	if err := against(t, &scripted{seq: 2, unreadFor: 1}).Verdict(); err != nil {
+		t.Errorf("a replica that was read at the second look: %v", err)
+	}
+	if report := against(t, &scripted{seq: 2, unreadFor: 1000}); report.Verdict() == nil {
+		t.Errorf("this passes for success: %+v", report)
 	}
 }

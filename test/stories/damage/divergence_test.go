@@ -8,21 +8,27 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
 
+// misinform changes a text in the Raft entries that a node is sent.
+func misinform(c *Cluster, n *Node, text, by string) {
+	c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		if to == n.Peer && (topic == machine.TopicRaft || topic == machine.TopicLeaseRaft) {
+			copy(body, bytes.ReplaceAll(body, []byte(text), []byte(by)))
+		}
+	}
+}
+
 // withAnOddFollower has one put the record "wrong" where the others put "right", as a bug in applying might.
 func withAnOddFollower(c *Cluster) *Node {
 	_, followers := c.LeaderOf(East, "acme")
 	odd := followers[0]
-	c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
-		if to == odd.Peer && topic == machine.TopicRaft {
-			copy(body, bytes.ReplaceAll(body, []byte("right"), []byte("wrong")))
-		}
-	}
+	misinform(c, odd, "right", "wrong")
 	c.Must(East, Put("acme", "right", "1", ""))
 	c.Run(20 * time.Millisecond)
 	c.Must(East, Put("acme", "later", "1", ""))
@@ -73,4 +79,29 @@ func TestAComparisonOfReplicasNamesTheOddOne(t *testing.T) {
 	for range c.Nodes[East] {
 		Equal(c, "who differs", strings.Join(compare().DifferingReplicas, " "), odd.Name)
 	}
+}
+
+func TestAReplicaOfTheDirectoryThatDiffersIsNamedAndRebuilt(t *testing.T) {
+	c := NewCluster(t)
+	c.Create("right", East)
+	compare := func() *pb.DigestResponse {
+		request := &pb.DigestRequest{Replicas: true}
+		return c.Must(East, &pb.Request{Body: &pb.Request_Digest{Digest: request}}).GetDigest()
+	}
+	Equal(c, "what a comparison finds", compare().String(), "")
+	odd := c.Nodes[East][2]
+	if odd == c.Leader(East, replica.DirectoryGroup) {
+		odd = c.Nodes[East][1]
+	}
+	misinform(c, odd, "right may hold", "wrong may hold") // in the audit trail
+	c.Must(East, SetQuota("right", new(uint64(1000))))
+	c.Run(20 * time.Millisecond)
+	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicSnapshot })
+	c.Run(3 * time.Second)
+	Equal(c, "that an alarm names it", c.HasAlarm(East, "the replica of the directory on "+odd.Name+" differs"), true)
+	Equal(c, "who differs", strings.Join(compare().DifferingReplicas, " "), odd.Name)
+	c.Heal()
+	c.Eventually("it is rebuilt", func() bool { return !c.HasAlarm(East, "replica_differs") })
+	c.Converge()
+	Equal(c, "what a comparison then finds", compare().String(), "")
 }

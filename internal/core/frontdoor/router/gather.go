@@ -74,6 +74,10 @@ func (g *gatherer) digest(actor string, request *pb.Request, reply func(*pb.Resp
 		g.jobs.askShard(actor, *id, request, reply)
 		return
 	}
+	if request.GetDigest().Replicas {
+		g.jobs.askGroup(directoryGroup, actor, request, reply)
+		return
+	}
 	g.gather(actor, request, reply, func(responses []*pb.Response) {
 		var digests []*pb.DigestResponse
 		for _, response := range responses {

@@ -3,6 +3,8 @@ package replica
 import (
 	"math/bits"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
@@ -22,6 +24,9 @@ type Checksummer interface {
 	// ChecksumOfMemory runs on the loop, and covers the state that only Settle would store.
 	ChecksumOfMemory() uint64
 }
+
+// PairChecksum is what a key and its value add to a checksum.
+func PairChecksum(key, value []byte) uint64 { return xxh3.HashSeed(value, xxh3.Hash(key)) }
 
 // checksumAt is the running checksum after an entry.
 type checksumAt struct {

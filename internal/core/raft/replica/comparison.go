@@ -5,14 +5,11 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
-	"tidewell.dev/homeport/internal/core/storage"
 )
 
 // This file carries a comparison out. divergence.go says what follows from one.
 
 const (
-	// scanStepBytes of keys and values are summed up by one job.
-	scanStepBytes = 1 << 20
 	// A comparison that settles nothing is repeated after a pause, which doubles between these.
 	shortestComparisonPause = 2 * second
 	longestComparisonPause  = 600 * second
@@ -39,7 +36,7 @@ type comparisons struct {
 
 // Compare has a leader's voters compare all their keys. The state machine must be a Checksummer.
 func (g *Group) Compare(done func(Compared, error)) {
-	if g.lead == nil || !g.status.Leading {
+	if !g.established() {
 		done(Compared{}, ErrNotLeader)
 		return
 	}
@@ -54,7 +51,7 @@ func (ck *checker) failComparisons() {
 	}
 }
 
-// tendComparisons runs once a tick, while the replica is Leading.
+// tendComparisons runs once a tick, while the replica is an established leader.
 func (ck *checker) tendComparisons() {
 	c := &ck.lead.comparisons
 	if !c.running {
@@ -92,13 +89,16 @@ func (ck *checker) outcome() (found Compared, ended bool) {
 	return found, true
 }
 
-// compareIfWanted repeats a comparison unasked only once every voter is up, since it would end as the last one did.
+// compareIfWanted repeats a comparison unasked only once every voter is up, since it would end as the last one did, or
+// for a voter that has missed that one.
 func (ck *checker) compareIfWanted() {
 	wanted, allUp := ck.wantsComparison(), true
+	missed := false
 	for _, node := range ck.membership().GetVoters() {
 		if node != ck.host.name {
 			s, _ := ck.prover.standingOf(node)
 			wanted = wanted || s.GetWantsComparison()
+			missed = missed || s.GetWantsComparison() && ck.partIn(s) == nil && ck.host.Up(node)
 			allUp = allUp && ck.host.Up(node)
 		}
 	}
@@ -107,6 +107,8 @@ func (ck *checker) compareIfWanted() {
 		ck.proposeComparison()
 	case !wanted:
 		c.pause = 0
+	case missed && c.pause != 0 && ck.host.now >= c.proposedAt+shortestComparisonPause:
+		ck.proposeComparison()
 	case c.pause == 0 || allUp && ck.host.now >= c.proposedAt+c.pause:
 		c.pause = min(max(2*c.pause, shortestComparisonPause), longestComparisonPause)
 		ck.proposeComparison()
@@ -125,18 +127,10 @@ func (ck *checker) proposeComparison() {
 	ck.wake()
 }
 
-// keyScan sums up a replica's keys, as they were at a comparison.
-type keyScan struct {
-	view     *storage.Snapshot
-	next     []byte // nil after the last key
-	checksum uint64
-	reading  bool // off the loop
-}
-
 // takePart runs when a comparison is the last entry that is applied.
 func (ck *checker) takePart(nonce uint64) {
 	state, can := ck.state.(Checksummer)
-	if !can || !ck.status.Ready {
+	if !can || !ck.comparable() {
 		return
 	}
 	ck.endScan()
@@ -145,56 +139,5 @@ func (ck *checker) takePart(nonce uint64) {
 		Nonce: nonce, Running: max(1, ck.applied.Checksum+memory), Scanning: true,
 		Proposed: ck.lead != nil && ck.lead.comparisons.nonce == nonce, Agreed: ck.agreedIn == ck.applied.Term,
 	}
-	ck.scan = &keyScan{view: ck.keys.Snapshot(), next: ck.id.Prefix(), checksum: memory}
-	ck.continueScan(state, ck.scan)
-}
-
-// continueScan rests for as long as it has worked.
-func (ck *checker) continueScan(state Checksummer, s *keyScan) {
-	if ck.scan != s {
-		return
-	}
-	m := ck.host.m
-	began := m.Now()
-	s.reading = true
-	ck.host.offLoop(func() error { return s.step(state, ck.id.prefixEnd()) }, func(err error) {
-		s.reading = false
-		switch {
-		case ck.scan != s:
-			s.view.Close()
-		case err != nil: // The store has noted the damage, and repair.go sees to it.
-			ck.endScan()
-		case s.next == nil:
-			ck.endScan()
-			ck.compared.Keys = max(1, s.checksum)
-		default:
-			m.After(m.Now().Sub(began), func() { ck.continueScan(state, s) })
-		}
-	})
-}
-
-func (s *keyScan) step(state Checksummer, end []byte) error {
-	start, left := s.next, scanStepBytes
-	s.next = nil
-	return s.view.Scan(start, end, func(key, value []byte) bool {
-		if left <= 0 {
-			s.next = slices.Clone(key)
-			return false
-		}
-		left -= len(key) + len(value)
-		s.checksum += state.ChecksumOf(key, value)
-		return true
-	})
-}
-
-func (ck *checker) endScan() {
-	s := ck.scan
-	if s == nil {
-		return
-	}
-	if !s.reading || ck.host.closed {
-		s.view.Close()
-	}
-	ck.scan = nil
-	ck.compared.Scanning = false
+	ck.beginScan(state, memory)
 }

@@ -238,7 +238,7 @@ func (pv *prover) proveCurrent() {
 	if pv.status.Ready {
 		pv.checker.followLeader()
 	}
-	if !pv.status.Ready || pv.checker.disputed() {
+	if !pv.status.Ready || pv.checker.silenced() {
 		pv.currentUntil.Store(0)
 		pv.unapplied = nil
 		return

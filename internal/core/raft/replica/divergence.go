@@ -9,15 +9,18 @@ import (
 )
 
 // A comparison is an entry at which each replica notes its running checksum (checksum.go), and begins to sum up all its
-// keys (comparison.go). Heartbeats carry the results, and each replica judges only itself. It has diverged if:
+// keys (key_scan.go). Heartbeats carry the results, and each replica judges only itself. It has diverged if:
 //
 //   - Its running checksum differs from the proposer's, and was the same earlier in that term. Clients and the other
 //     region have had the leader's outcomes since, so the leader is right even against all its followers.
 //   - Or it differs from all the other voters, which agree, and the first rule condemns none of them.
 //   - Or it differs from all of them, and one of them is the proposer.
 //
-// So one comparison never condemns them all. Two that differ while the third is down wait for it, and only the leader
-// answers meanwhile.
+// So one comparison never condemns them all. Two that differ while the third is down wait for it.
+//
+// A replica that may be the odd one does not wait for that verdict. If an earlier release wrote its keys, or it differs
+// from a voter and no other sides with it, it is unbacked: it is neither current nor Leading, until a comparison finds
+// another voter like it.
 //
 // A replica that has diverged records that in its log's head, and is held until a snapshot replaces it (hold.go). It
 // may once have led, and then have writes that the others lack under the same offsets. So it keeps its files
@@ -35,6 +38,10 @@ type checker struct {
 	scan     *keyScan
 	// keysDiffer says that its keys were last found not to be its leader's.
 	keysDiffer bool
+	// contradicted says that it is unbacked because a voter differs from it.
+	unbacked, contradicted bool
+	// needed says that its leader wants a comparison, and that it had no part in that leader's last.
+	needed bool
 }
 
 // open marks keys that an earlier release wrote. No running checksum says whether they have diverged already.
@@ -43,6 +50,7 @@ func (ck *checker) open() {
 	if can && ck.applied.Index != 0 && ck.applied.Checksum == 0 && !ck.holder.stateless {
 		ck.log.head.Uncompared = true
 	}
+	ck.unbacked = ck.log.head.Uncompared
 	ck.holdIfDiverged()
 }
 
@@ -56,15 +64,22 @@ func (ck *checker) forget() {
 // disputed reports whether the replica follows a leader that has another state.
 func (ck *checker) disputed() bool { return ck.lead == nil && (ck.differs || ck.keysDiffer) }
 
+func (ck *checker) silenced() bool { return ck.disputed() || ck.unbacked }
+
 func (ck *checker) wantsComparison() bool { return ck.disputed() || ck.log.head.Uncompared }
 
+// comparable spares an unbacked replica that is catching up the wait for a second comparison.
+func (ck *checker) comparable() bool { return ck.status.Ready || ck.unbacked && ck.usable() }
+
 // Differs reports whether the replica answers nobody because its state is not its leader's, or not its group's.
-func (g *Group) Differs() bool { return g.checker.disputed() || g.log.head.Diverged }
+func (g *Group) Differs() bool {
+	return g.checker.disputed() || g.checker.contradicted || g.log.head.Diverged
+}
 
 func (ck *checker) describe(s *replicapb.Standing) {
 	s.Diverged = ck.log.head.Diverged
 	if ck.status.Ready {
-		s.Comparison, s.WantsComparison = ck.compared, ck.wantsComparison()
+		s.Comparison, s.WantsComparison = ck.compared, ck.wantsComparison() || ck.needed
 	}
 	if s.Commit != 0 {
 		s.AppliedIndex, s.Checksum = ck.applied.Index, ck.applied.Checksum
@@ -74,17 +89,34 @@ func (ck *checker) describe(s *replicapb.Standing) {
 // followLeader brings disputed up to date. The replica is ready.
 func (ck *checker) followLeader() {
 	if ck.leader == nil {
+		ck.needed = false
 		return
 	}
 	leader, _ := ck.prover.standingOf(ck.leader.name)
+	ck.needed = leader.GetWantsComparison() && ck.partIn(leader) == nil
 	if theirs := ck.partIn(leader); theirs.GetKeys() != 0 && ck.compared.Keys != 0 {
 		ck.keysDiffer = theirs.Keys != ck.compared.Keys
 	}
-	if ck.keysDiffer && !ck.log.head.Uncompared { // Nothing else would show it again, after a restart or an election.
+	ck.followChecksums(leader)
+	if ck.disputed() {
+		ck.recordDoubt()
+	}
+}
+
+// recordDoubt is for a difference that nothing else would show again, after a restart or an election.
+func (ck *checker) recordDoubt() {
+	if !ck.log.head.Uncompared {
 		ck.log.head.Uncompared = true
 		ck.syncHead()
 	}
-	ck.followChecksums(leader)
+}
+
+// beginLeading keeps a replica silent that differed from its last leader.
+func (ck *checker) beginLeading() {
+	if ck.differs || ck.keysDiffer {
+		ck.endScan()
+		*ck = checker{Group: ck.Group, unbacked: true} // Its last comparison may be older than the difference.
+	}
 }
 
 // partIn returns a member's part in this replica's last comparison, or nil.
@@ -97,11 +129,11 @@ func (ck *checker) partIn(s *replicapb.Standing) *replicapb.Comparison {
 
 // tendChecks runs once a tick.
 func (ck *checker) tendChecks() {
-	if !ck.status.Ready {
+	if !ck.comparable() {
 		ck.endScan()
 		return
 	}
-	if ck.status.Leading && ck.lead != nil {
+	if ck.established() {
 		ck.tendComparisons()
 	}
 	if ck.compared == nil {
@@ -114,10 +146,56 @@ func (ck *checker) tendChecks() {
 	}
 	if hasDiverged(ck.compared, others) {
 		ck.diverge()
-	} else if !slices.ContainsFunc(others, func(c *replicapb.Comparison) bool { return !alike(ck.compared, c) }) {
-		ck.log.head.Uncompared = false
+		return
+	}
+	ck.reviewBacking(others)
+	if !slices.ContainsFunc(others, func(c *replicapb.Comparison) bool { return !alike(ck.compared, c) }) {
+		ck.log.head.Uncompared = ck.differs // which may be of a later entry
 		ck.keysDiffer = false
 	}
+}
+
+func (ck *checker) reviewBacking(others []*replicapb.Comparison) {
+	switch {
+	case isContradicted(ck.compared, others):
+		ck.unbacked, ck.contradicted = true, true
+		ck.recordDoubt()
+	case ck.unbacked && isBacked(ck.compared, others):
+		ck.unbacked, ck.contradicted = false, false
+	default:
+		return
+	}
+	ck.publish()
+	ck.prover.proveCurrent()
+	ck.pipeline.touch()
+}
+
+// isContradicted reports whether a voter that may be right differs from a replica, and none sides with the replica.
+func isContradicted(own *replicapb.Comparison, others []*replicapb.Comparison) bool {
+	others = slices.DeleteFunc(slices.Clone(others), func(other *replicapb.Comparison) bool {
+		return own.Proposed && other.GetAgreed() && other.Running != own.Running
+	})
+	aloneBy := func(checksum func(*replicapb.Comparison) uint64) (alone bool) {
+		for _, other := range others {
+			if checksum(own) == 0 || checksum(other) == checksum(own) {
+				return false
+			}
+			alone = alone || checksum(other) != 0
+		}
+		return alone
+	}
+	return aloneBy((*replicapb.Comparison).GetRunning) || aloneBy((*replicapb.Comparison).GetKeys)
+}
+
+// isBacked reports whether another voter is like a replica, as far as the two could read their keys. A value that is
+// lost on all of them must not silence them.
+func isBacked(own *replicapb.Comparison, others []*replicapb.Comparison) bool {
+	return len(others) == 0 || slices.ContainsFunc(others, func(other *replicapb.Comparison) bool {
+		if own.Running != other.GetRunning() || own.Scanning || other.Scanning {
+			return false
+		}
+		return own.Keys == other.Keys || own.Keys == 0 || other.Keys == 0
+	})
 }
 
 func alike(a, b *replicapb.Comparison) bool {

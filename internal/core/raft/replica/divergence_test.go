@@ -15,6 +15,7 @@ import (
 type summedList struct {
 	*list
 	misapplied, different uint64
+	beforeScan            func()
 }
 
 func (l *summedList) TakeEffects() (checksum uint64, counted bool) {
@@ -23,8 +24,14 @@ func (l *summedList) TakeEffects() (checksum uint64, counted bool) {
 }
 
 func (l *summedList) ChecksumOf(_, value []byte) uint64 { return xxh3.Hash(value) + l.different }
-func (l *summedList) ChecksumOfMemory() uint64          { return uint64(l.length) }
 func (l *summedList) Loaded()                           { l.different = 0 }
+
+func (l *summedList) ChecksumOfMemory() uint64 {
+	if l.beforeScan != nil {
+		l.beforeScan()
+	}
+	return uint64(l.length)
+}
 
 func (c *cluster) summed(node string) *summedList {
 	return c.node(node).lists[0].group.state.(*summedList)
@@ -38,6 +45,16 @@ func compared(t *testing.T) *cluster {
 	c.settle()
 	c.write(5)
 	c.Run(time.Second)
+	return c
+}
+
+// upgraded returns a group that has just started on keys with no running checksum.
+func upgraded(t *testing.T) *cluster {
+	c := running(t, 3, 1)
+	c.Run(2 * time.Minute) // for a checkpoint
+	c.killProcess(c.nodes...)
+	c.checksums = true
+	c.start(c.nodes...)
 	return c
 }
 
@@ -115,7 +132,9 @@ func TestTwoThatDifferWaitForTheThird(t *testing.T) {
 	if b := c.summed("b").group; !b.Differs() || b.Current(c.node("b").m.Now()) || b.log.head.Diverged {
 		t.Fatalf("b should neither answer, lead nor be rebuilt\n%s", c)
 	}
-	c.write(1)
+	if c.answers("a") {
+		t.Fatal("a answers, though it may be the odd one")
+	}
 	c.start(c.node("c"))
 	c.wantRebuilt("b")
 }
@@ -125,10 +144,10 @@ func TestAReplicaThatDifferedIsComparedAgainIfItComesToLead(t *testing.T) {
 	c.summed("b").different = 1
 	c.isolate(c.node("c"))
 	c.compare()
-	c.write(1)
 	c.heal()
 	c.isolate(c.node("a"))
-	c.await("b's lead", 10*time.Second, func() bool { return c.summed("b").status.Leading })
+	c.await("b's lead", 10*time.Second, func() bool { return c.summed("b").group.lead != nil })
+	c.wantSilence("b", 20*time.Second)
 	c.kill(c.node("a"))
 	c.heal()
 	c.start(c.node("a"))
@@ -147,14 +166,41 @@ func TestARestartDoesNotForgetADivergence(t *testing.T) {
 
 func TestKeysOfAnEarlierReleaseAreComparedUnasked(t *testing.T) {
 	for _, odd := range []string{"a", "c"} {
-		c := running(t, 3, 1)
-		c.Run(2 * time.Minute) // for a checkpoint
-		c.killProcess(c.nodes...)
-		c.checksums = true
-		c.start(c.nodes...)
+		c := upgraded(t)
 		c.summed(odd).different = 1
+		c.wantSilence(odd, 20*time.Second)
 		c.wantRebuilt(odd)
 	}
+}
+
+func (c *cluster) answers(node string) bool {
+	l := c.summed(node)
+	return l.status.Leading || l.group.Current(c.node(node).m.Now())
+}
+
+// wantSilence demands that a replica answers nobody for so long, or until it has found itself diverged.
+func (c *cluster) wantSilence(node string, limit time.Duration) {
+	c.t.Helper()
+	for ; limit > 0 && !c.summed(node).group.log.head.Diverged; limit -= time.Millisecond {
+		c.Run(time.Millisecond)
+		if c.answers(node) {
+			c.t.Fatalf("%s is the odd one, and would answer", node)
+		}
+	}
+}
+
+func TestAFollowerThatMisappliedAnEntryAndIsThenElectedAnswersNobody(t *testing.T) {
+	c := compared(t)
+	c.compare()
+	c.isolate(c.node("c"))
+	c.summed("b").misapplied = 7
+	c.write(1)
+	c.await("b's doubt", time.Second, c.summed("b").group.Differs)
+	c.heal()
+	c.isolate(c.node("a"))
+	c.wantSilence("b", 20*time.Second)
+	c.heal()
+	c.wantRebuilt("b")
 }
 
 func TestAComparisonCondemnsSomeThatDifferAndNeverAll(t *testing.T) {
@@ -178,5 +224,69 @@ func TestAComparisonCondemnsSomeThatDifferAndNeverAll(t *testing.T) {
 		if same := alike(parts[0], parts[1]) && alike(parts[0], parts[2]); condemned == 3 || same != (condemned == 0) {
 			t.Fatalf("%d of these have diverged: %v", condemned, parts)
 		}
+	}
+}
+
+func TestAComparisonEndsThoughAScanHangs(t *testing.T) {
+	c := compared(t)
+	c.Run(2 * time.Minute) // Nothing is left to write.
+	c.hangScans("c")
+	if found := c.compare(); !slices.Equal(found.Unread, []string{"c"}) {
+		t.Fatalf("a comparison found %+v", found)
+	}
+	c.summed("c").beforeScan = nil
+	c.wantRebuilt()
+}
+
+func TestANodesScansTakeTurns(t *testing.T) {
+	c := newCluster(t, 1, 3, 8)
+	c.checksums = true
+	c.start(c.nodes...)
+	c.settle()
+	n, ended := c.node("c"), 0
+	n.m.Slowness = 20 * time.Millisecond
+	for id := range GroupID(8) {
+		c.leader(id).group.Compare(func(Compared, error) { ended++ })
+	}
+	c.await("the comparisons", time.Minute, func() bool {
+		reading := 0
+		for _, l := range n.lists {
+			if s := l.group.checker.scan; s != nil && s.reading {
+				reading++
+			}
+		}
+		if reading > 1 {
+			t.Fatalf("%d scans have a worker each", reading)
+		}
+		return ended == 8
+	})
+}
+
+func TestTwoReplicasOfAnEarlierReleaseBackEachOther(t *testing.T) {
+	c := upgraded(t)
+	c.summed("c").beforeScan = func() { c.isolate(c.node("c")) }
+	c.await("their answers", 5*time.Second, func() bool { return c.answers("a") && c.answers("b") })
+	c.heal()
+	c.killProcess(c.node("c"))
+	c.start(c.node("c"))
+	c.await("the third's answers", 15*time.Second, func() bool { return c.answers("c") })
+}
+
+func (c *cluster) hangScans(node string) {
+	c.summed(node).beforeScan = func() {
+		n := c.node(node)
+		n.syncTime = time.Hour
+		n.m.Soon(func() { n.syncTime = 0 })
+	}
+}
+
+func TestNoLeaderHandsOverToAReplicaThatIsYetToBeCompared(t *testing.T) {
+	c := upgraded(t)
+	c.hangScans("c")
+	c.await("a's answers", 5*time.Second, func() bool { return c.answers("a") })
+	c.place(0, "c", "a", "b")
+	c.Run(10 * time.Second)
+	if !c.summed("a").status.Leading {
+		t.Fatalf("a has handed over\n%s", c)
 	}
 }

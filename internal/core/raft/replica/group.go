@@ -206,17 +206,31 @@ func (g *Group) tend() bool {
 	return g.snapshotter.incoming != nil
 }
 
+// usable reports whether the replica's state is all that its applied entries have made.
+func (g *Group) usable() bool {
+	return g.holder.serving() && !g.snapshotter.installing && !g.eraser.erasing
+}
+
+func (g *Group) ready() bool { return g.verifier.sound && g.usable() }
+
+// established reports whether the replica is Leading, or would be if another backed it (divergence.go).
+func (g *Group) established() bool {
+	if g.lead == nil {
+		return false
+	}
+	// An earlier leader's Restart may have settled what is owed, though this one's own is yet to end that history.
+	restarting := g.verifier.owed.term != 0 || g.lead.restarted && g.applied.RestartTerm != g.term()
+	return g.ready() && g.applied.Term == g.term() && !restarting
+}
+
 // publish tells the state machine and the host of any change in the replica's standing.
 func (g *Group) publish() {
-	s := Status{Ready: g.verifier.sound && g.holder.serving() && !g.snapshotter.installing &&
-		!g.eraser.erasing, RaftTerm: g.term()}
+	s := Status{Ready: g.ready(), RaftTerm: g.term()}
 	if g.leader != nil {
 		s.Leader = g.leader.name
 	} else if g.lead != nil {
 		s.Leader = g.host.name
-		// An earlier leader's Restart may have settled what is owed, though this one's own is yet to end that history.
-		restarting := g.verifier.owed.term != 0 || g.lead.restarted && g.applied.RestartTerm != g.term()
-		s.Leading = s.Ready && g.applied.Term == g.term() && !restarting
+		s.Leading = g.established() && !g.checker.unbacked
 	}
 	if s != g.status {
 		g.status = s

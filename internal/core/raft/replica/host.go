@@ -95,6 +95,7 @@ type Host struct {
 	lingering  []*Group // for a later one
 	respite    respite
 	readBacks  readBackQueue
+	scans      keyScans
 
 	saves      int // that are under way; see saveLargest
 	compacting bool
@@ -305,6 +306,7 @@ func (h *Host) tick() {
 
 	h.syncer.watch()
 	h.watchWorkers()
+	h.watchScans()
 	h.newlyUnfiled.run()
 	h.saveLargest()
 	h.tendDiskRecords()

@@ -81,6 +81,7 @@ func (rep *replicator) beginLeadership() {
 		began: rep.host.m.Now(), followers: map[string]*follower{}, recentCommit: last, nextRecentCommit: last,
 		reached: map[string]uint64{},
 	}
+	rep.checker.beginLeading()
 	rep.lead.forks = map[string]heardFork{}
 	for _, node := range rep.others() {
 		rep.lead.reached[node] = rep.log.head.Commit // a guess, which is right for a leader that has just stopped

@@ -157,10 +157,11 @@ func (pl *pipeline) send(m *raftpb.Message) {
 		e.anchor = pl.historian.anchorOf(m.GetIndex())
 	}
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
-		e.sound = pl.verifier.sound && pl.holder.serving() && !pl.checker.disputed()
+		sound := pl.verifier.sound && pl.holder.serving()
+		e.sound = sound && !pl.checker.silenced()
 		e.wantsSnapshot, e.restartID = pl.holder.wantsSnapshot(), wal.LastRestartID(pl.applied.Lineage)
 		m.Commit = new(pl.log.head.Commit) // tells the leader when it may fall silent
-		if e.sound && e.suspectedLoss.term == 0 {
+		if sound && e.suspectedLoss.term == 0 {
 			// The voter that suspected it may have been erased before the leader heard. The Restart must not wait until this replica leads.
 			e.suspectedLoss = pl.verifier.owed
 		}

@@ -28,6 +28,7 @@ type amendment struct {
 func (s *Service) propose(c *directorypb.Command, done func(error)) {
 	st, err := s.controller, ErrNotLeader
 	c.Id = s.random()
+	c.AfterSecondRelease = true
 	if st != nil {
 		if len(st.proposals) >= mostWaiting {
 			err = ErrBusy

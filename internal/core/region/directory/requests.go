@@ -35,6 +35,8 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 				reply(&pb.Response{Body: &pb.Response_ListAudit{ListAudit: page}})
 			}
 		})
+	case *pb.Request_Digest:
+		s.state.compareReplicas(reply)
 	case *pb.Request_ChangeNode:
 		c := r.ChangeNode
 		st.order(s.auditRecord(actor, "node "+c.Change, strings.TrimSpace(c.Name+" "+c.Peer)), acknowledge,

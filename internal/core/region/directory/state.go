@@ -37,6 +37,7 @@ type state struct {
 	counters   *directorypb.Counters
 	// outcomes are those of the commands in the batch being applied.
 	outcomes []outcome
+	effects  written
 	loaded   *state // between Load and Loaded
 }
 
@@ -101,6 +102,7 @@ func (s *state) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 		if err := c.UnmarshalVT(e.Data); err != nil {
 			return fmt.Errorf("directory: command: %w", err)
 		}
+		s.effects.counted = s.effects.counted || c.AfterSecondRelease
 		s.outcomes = append(s.outcomes, outcome{c.Id, s.execute(b, c)})
 	}
 	b.Set(key(keyCounters, nil), codec.Encode(s.counters))
@@ -143,16 +145,16 @@ func (s *state) amend(b storage.Batch, change *clusterMap) {
 	s.counters.Levels, s.counters.Refounded = s.clusterMap.Levels, s.clusterMap.Refounded
 	s.counters.Ancestry = s.clusterMap.Ancestry
 	for _, m := range change.Members {
-		b.Set(key(keyMember, []byte(m.Name)), codec.Encode(m))
+		s.set(b, key(keyMember, []byte(m.Name)), codec.Encode(m))
 	}
 	for _, name := range change.Removed {
-		b.Delete(key(keyMember, []byte(name)))
+		s.delete(b, key(keyMember, []byte(name)))
 	}
 	for _, g := range change.Groups {
-		b.Set(key(keyGroup, binary.BigEndian.AppendUint32(nil, g.Id)), codec.Encode(g))
+		s.set(b, key(keyGroup, binary.BigEndian.AppendUint32(nil, g.Id)), codec.Encode(g))
 	}
 	for _, c := range change.Credentials {
-		b.Set(key(keyCredential, append([]byte(c.Name+"\x00"), c.SecretHash...)), codec.Encode(c))
+		s.set(b, key(keyCredential, append([]byte(c.Name+"\x00"), c.SecretHash...)), codec.Encode(c))
 	}
 }
 
@@ -163,21 +165,21 @@ func (s *state) swap(b storage.Batch, swap *directorypb.Swap) error {
 	k := key(keyDocument, []byte(swap.Name))
 	if swap.Value == nil {
 		delete(s.documents, swap.Name)
-		b.Delete(k)
+		s.delete(b, k)
 		return nil
 	}
 	s.counters.DocumentVersion++
 	s.documents[swap.Name] = &directorypb.Document{Version: s.counters.DocumentVersion, Value: swap.Value}
-	b.Set(k, codec.Encode(s.documents[swap.Name]))
+	s.set(b, k, codec.Encode(s.documents[swap.Name]))
 	return nil
 }
 
 func (s *state) record(b storage.Batch, r *pb.AuditRecord) {
 	s.counters.AuditRecords++
 	n := s.counters.AuditRecords
-	b.Set(auditKey(n), codec.Encode(r))
+	s.set(b, auditKey(n), codec.Encode(r))
 	if n > auditRecords {
-		b.Delete(auditKey(n - auditRecords))
+		s.delete(b, auditKey(n-auditRecords))
 	}
 }
 

@@ -58,8 +58,6 @@ func Request(request *pb.Request) *pb.Error {
 		r := body.ListTenants
 		return cmp.Or(Region("owner", cmp.Or(r.Owner, pb.East)), validPage(r.Cursor, r.Limit),
 			That(!r.Deleted || r.Owner == 0, "a deleted tenant has no owner; give only one of owner and deleted"))
-	case *pb.Request_Digest:
-		return That(!body.Digest.GetReplicas() || body.Digest.Shard != nil, "replicas are compared by shard; name one")
 	case *pb.Request_ListLosses:
 		return validPage(body.ListLosses.Cursor, body.ListLosses.Limit)
 	case *pb.Request_ListStranded:

@@ -1813,9 +1813,11 @@ type Command struct {
 	Swap      *Swap                   `protobuf:"bytes,3,opt,name=swap,proto3" json:"swap,omitempty"`
 	Audit     *homeportv1.AuditRecord `protobuf:"bytes,4,opt,name=audit,proto3" json:"audit,omitempty"`
 	// Begins that history, as a restart on unproved disks would.
-	BeginHistory  uint64 `protobuf:"fixed64,500,opt,name=begin_history,json=beginHistory,proto3" json:"begin_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BeginHistory uint64 `protobuf:"fixed64,500,opt,name=begin_history,json=beginHistory,proto3" json:"begin_history,omitempty"`
+	// Releases after 0.2.0 set it on every command. The running checksum begins with the first that has it.
+	AfterSecondRelease bool `protobuf:"varint,5,opt,name=after_second_release,json=afterSecondRelease,proto3" json:"after_second_release,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -1881,6 +1883,13 @@ func (x *Command) GetBeginHistory() uint64 {
 		return x.BeginHistory
 	}
 	return 0
+}
+
+func (x *Command) GetAfterSecondRelease() bool {
+	if x != nil {
+		return x.AfterSecondRelease
+	}
+	return false
 }
 
 type Swap struct {
@@ -2249,13 +2258,14 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x05_pull\"s\n" +
 	"\x05Saved\x122\n" +
 	"\x04near\x18\x01 \x01(\v2\x1e.homeport.directory.ClusterMapR\x04near\x126\n" +
-	"\x06remote\x18\x02 \x01(\v2\x1e.homeport.directory.ClusterMapR\x06remote\"\xdb\x01\n" +
+	"\x06remote\x18\x02 \x01(\v2\x1e.homeport.directory.ClusterMapR\x06remote\"\x8d\x02\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12<\n" +
 	"\tamendment\x18\x02 \x01(\v2\x1e.homeport.directory.ClusterMapR\tamendment\x12,\n" +
 	"\x04swap\x18\x03 \x01(\v2\x18.homeport.directory.SwapR\x04swap\x12.\n" +
 	"\x05audit\x18\x04 \x01(\v2\x18.homeport.v1.AuditRecordR\x05audit\x12$\n" +
-	"\rbegin_history\x18\xf4\x03 \x01(\x06R\fbeginHistory\"Y\n" +
+	"\rbegin_history\x18\xf4\x03 \x01(\x06R\fbeginHistory\x120\n" +
+	"\x14after_second_release\x18\x05 \x01(\bR\x12afterSecondRelease\"Y\n" +
 	"\x04Swap\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +

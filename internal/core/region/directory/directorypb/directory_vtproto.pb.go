@@ -620,6 +620,7 @@ func (m *Command) CloneVT() *Command {
 	r.Amendment = m.Amendment.CloneVT()
 	r.Swap = m.Swap.CloneVT()
 	r.BeginHistory = m.BeginHistory
+	r.AfterSecondRelease = m.AfterSecondRelease
 	if rhs := m.Audit; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *homeportv1.AuditRecord
@@ -2388,6 +2389,16 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
+	if m.AfterSecondRelease {
+		i--
+		if m.AfterSecondRelease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Audit != nil {
 		if vtmsg, ok := interface{}(m.Audit).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -3347,6 +3358,9 @@ func (m *Command) SizeVT() (n int) {
 			l = proto.Size(m.Audit)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AfterSecondRelease {
+		n += 2
 	}
 	if m.BeginHistory != 0 {
 		n += 10
@@ -7312,6 +7326,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterSecondRelease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterSecondRelease = bool(v != 0)
 		case 500:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BeginHistory", wireType)

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/storage"
+)
+
+// A comparison has each replica sum up all its keys. Whoever may run `verify` can ask that of every group at once. So
+// a node's scans take turns at one worker, which rests for as long as it has worked, unless clients wait for the scan.
+
+const (
+	// scanStepBytes of keys and values are summed up in one turn.
+	scanStepBytes = 1 << 20
+	// scanStepWait is how long a turn may take before its scan is given up.
+	scanStepWait = 30 * second
+)
+
+// keyScan sums up a replica's keys, as they were at a comparison.
+type keyScan struct {
+	of       *checker
+	state    Checksummer
+	view     *storage.Snapshot
+	next     []byte // nil after the last key
+	end      []byte
+	checksum uint64
+	reading  bool // off the loop
+}
+
+// keyScans are those of one node.
+type keyScans struct {
+	waiting []*keyScan
+	turn    *keyScan // whose it is, or nil
+	turnEnd ticks
+}
+
+func (s *keyScan) ended() bool { return s.of.scan != s }
+
+func (ck *checker) beginScan(state Checksummer, memory uint64) {
+	ck.scan = &keyScan{
+		of: ck, state: state, view: ck.keys.Snapshot(), next: ck.id.Prefix(), end: ck.id.prefixEnd(), checksum: memory,
+	}
+	ck.host.scans.waiting = append(ck.host.scans.waiting, ck.scan)
+	if ck.host.scans.turn == nil {
+		ck.host.nextScanTurn()
+	}
+}
+
+func (h *Host) nextScanTurn() {
+	q := &h.scans
+	q.turn = nil
+	q.waiting = slices.DeleteFunc(q.waiting, (*keyScan).ended)
+	if len(q.waiting) == 0 {
+		return
+	}
+	s, began := q.waiting[0], h.m.Now()
+	q.waiting = q.waiting[1:]
+	q.turn, q.turnEnd = s, h.now+scanStepWait
+	s.reading = true
+	h.offLoop(s.step, func(err error) {
+		s.stepped(err)
+		switch {
+		case q.turn != s:
+		case s.of.unbacked:
+			h.nextScanTurn()
+		default:
+			h.m.After(h.m.Now().Sub(began), h.nextScanTurn)
+		}
+	})
+}
+
+// watchScans runs once a tick. A read that hangs must not hold up its group's comparisons, nor the node's other scans.
+func (h *Host) watchScans() {
+	s := h.scans.turn
+	if s == nil || !s.reading || h.now < h.scans.turnEnd {
+		return
+	}
+	if !s.ended() {
+		s.of.endScan()
+	}
+	h.nextScanTurn()
+}
+
+func (s *keyScan) step() error {
+	start, left := s.next, scanStepBytes
+	s.next = nil
+	return s.view.Scan(start, s.end, func(key, value []byte) bool {
+		if left <= 0 {
+			s.next = slices.Clone(key)
+			return false
+		}
+		left -= len(key) + len(value)
+		s.checksum += s.state.ChecksumOf(key, value)
+		return true
+	})
+}
+
+func (s *keyScan) stepped(err error) {
+	s.reading = false
+	switch ck := s.of; {
+	case s.ended():
+		s.view.Close()
+	case err != nil: // The store has noted the damage, and repair.go sees to it.
+		ck.endScan()
+	case s.next == nil:
+		ck.endScan()
+		ck.compared.Keys = max(1, s.checksum)
+	default:
+		ck.host.scans.waiting = append(ck.host.scans.waiting, s)
+	}
+}
+
+func (ck *checker) endScan() {
+	s := ck.scan
+	if s == nil {
+		return
+	}
+	if !s.reading || ck.host.closed {
+		s.view.Close()
+	}
+	ck.scan = nil
+	ck.compared.Scanning = false
+}
