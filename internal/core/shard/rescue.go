@@ -75,6 +75,7 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			if others = slices.DeleteFunc(others, onlyNamesLogs); unlisted != nil || slices.ContainsFunc(slices.Concat(rescue.Items, others), r.view.mayYetArrive) {
 				return
 			}
+			rescue.Items = r.withoutShared(rescue.Items)
 			had := r.reachedOutbox(rescue.Items)
 			rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.has), had > 0
 			others = slices.DeleteFunc(others, func(item *shardpb.Item) bool { return ledger.IsCreation(item) && r.hasCreation(item) })

@@ -105,3 +105,50 @@ func TestAReplicaOfTheDirectoryThatDiffersIsNamedAndRebuilt(t *testing.T) {
 	c.Converge()
 	Equal(c, "what a comparison then finds", compare().String(), "")
 }
+
+// A replica that has restarted cannot tell since when it differs, nor whether it has led since.
+func TestTheWritesThatOnlyADivergedReplicaHasGoToTheLedger(t *testing.T) {
+	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.Create("acme", East)
+	c.Must(East, Put("acme", "deleted", "1", ""))
+	c.Must(East, Put("acme", "deleted", "", ""))
+	c.Must(East, Put("acme", "shared", "1", ""))
+	_, followers := c.LeaderOf(East, "acme")
+	odd := followers[0]
+	odd.Kill()
+	c.Must(East, Put("acme", "shared", "2", ""))
+	c.Must(East, Put("acme", "right", "1", "right-1"))
+	c.Must(East, Put("acme", "right", "2", "right-2"))
+	misinform(c, odd, "right", "wrong")
+	c.RestartNode(East, odd)
+	c.Run(time.Minute)
+	c.Converge()
+	Equal(c, "the ledger", doubtedPuts(c), "wrong=1 wrong=2")
+}
+
+func TestTheRecordsThatOnlyADivergedReplicaHasGoToTheLedger(t *testing.T) {
+	c := NewCluster(t, func(config *core.Config) { config.Shards, config.LogRetention = 1, time.Second })
+	c.Create("acme", East)
+	c.Must(East, Put("acme", "shared", "1", ""))
+	_, followers := c.LeaderOf(East, "acme")
+	odd := followers[0]
+	odd.Kill()
+	c.Must(East, Put("acme", "shared", "2", ""))
+	c.Must(East, Put("acme", "right", "1", ""))
+	c.Run(40 * time.Second)
+	misinform(c, odd, "right", "wrong")
+	c.RestartNode(East, odd)
+	c.Run(time.Minute)
+	c.Converge()
+	Equal(c, "the ledger", doubtedPuts(c), "wrong=1")
+	Equal(c, "that only a record told of it", c.Ledger(West)[0].Incomplete, true)
+}
+
+func doubtedPuts(c *Cluster) string {
+	var puts []string
+	for _, item := range c.Ledger(West) {
+		Equal(c, "that an item may be in force", item.MayBeInForce, true)
+		puts = append(puts, item.Ops[0].Key+"="+string(item.Ops[0].Value))
+	}
+	return strings.Join(puts, " ")
+}

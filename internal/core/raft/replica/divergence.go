@@ -24,7 +24,7 @@ import (
 //
 // A replica that has diverged records that in its log's head, and is held until a snapshot replaces it (hold.go). It
 // may once have led, and then have writes that the others lack under the same offsets. So it keeps its files
-// (unindexed.go).
+// (unindexed.go). Unless it has agreed with its present leader, it also sets its writes aside (unfiled.go).
 
 var errDiffers = fmt.Errorf("%w: %w: its checksum differs", engine.ErrDamaged, errDiverged)
 
@@ -58,7 +58,7 @@ func (ck *checker) open() {
 func (ck *checker) forget() {
 	ck.endScan()
 	*ck = checker{Group: ck.Group}
-	ck.log.head.Diverged = false
+	ck.log.head.Diverged, ck.log.head.MayHaveLed = false, false
 }
 
 // disputed reports whether the replica follows a leader that has another state.
@@ -229,7 +229,7 @@ func hasDiverged(own *replicapb.Comparison, others []*replicapb.Comparison) bool
 // diverge makes a last checkpoint, so that the files which are kept have all that the replica has applied.
 func (ck *checker) diverge() {
 	ck.logger().Error("the replica differs from the others, and will be rebuilt; see docs/runbooks/damaged-data.md")
-	ck.log.head.Diverged = true
+	ck.log.head.Diverged, ck.log.head.MayHaveLed = true, !ck.compared.Agreed
 	ck.syncHead()
 	ck.publish()
 	ck.checkpointer.seal()

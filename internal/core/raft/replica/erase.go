@@ -155,7 +155,7 @@ func (er *eraser) abandon(why string, caughtUp bool) {
 	}
 	next, inherits := er.closeLog(why)
 	if abandons {
-		next.log.head.Diverged = l.head.Diverged
+		next.log.head.Diverged, next.log.head.MayHaveLed = l.head.Diverged, l.head.MayHaveLed
 		next.applied.Reassembled = er.applied.Reassembled || l.state.GetReassembled()
 		if next.log.head.Abandoned, next.applied.Summary = true, er.applied.Summary; len(er.applied.Summary) == 0 {
 			next.applied.Summary = l.state.GetSummary() // The keys cannot be read, so nothing else names their entries.

@@ -75,6 +75,8 @@ type OldKeys struct {
 	// Undated says that their checkpoint cannot be told, and that neither the log nor a list of holes says that they
 	// were reassembled.
 	Undated bool
+	// Diverged says that they may have other acknowledged writes than the group has at the same places.
+	Diverged bool
 }
 
 func (er *eraser) holdings() []byte {
@@ -121,6 +123,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 		whole, keep := false, diverged
 		unindexed, reassembled := "", l.state.GetReassembled()
 		old := OldKeys{Summary: l.state.GetSummary(), Unindexed: er.indexDamaged, SearchLabels: er.searchLabels}
+		old.Diverged = l.head.MayHaveLed
 		er.keys.Rewind()
 		er.occupy(h.m.Go, func() (err error) {
 			var fragments []*wal.Fragment

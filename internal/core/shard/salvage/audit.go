@@ -112,6 +112,9 @@ func (a *Audit) auditAll() {
 		a.auditLog(origin)
 		trimmed = trimmed || a.firstOwed(origin) <= a.own.Log(origin).Trimmed
 	}
+	if old.Diverged {
+		a.auditDiverged()
+	}
 	lacksEntries := trimmed || len(a.unreadable) > 0 || a.endUnknown
 	if lacksEntries {
 		a.auditHiddenEntries()

@@ -10,7 +10,8 @@
 //   - the store's files, where the index that led to it is destroyed (unindexed.go).
 //
 // A delete leaves no record, so an audit also lists the records that there are (key_lists.go). Tenants and operators'
-// decisions are yielded too (creations.go, deletions.go, decisions.go).
+// decisions are yielded too (creations.go, deletions.go, decisions.go). A replica that has diverged yields all its
+// writes (diverged.go).
 //
 // Damage never stops an audit. It goes on, and says at the end that it was not whole (damage.go).
 package salvage

@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -26,7 +27,7 @@ func (a *Audit) recordAuditor(owed func(key []byte, item *shardpb.Item)) func(ke
 		if !r.Origin.Valid() {
 			return // It is a stand-in.
 		}
-		tenant, name, _ := strings.Cut(string(a.Rest(key)), "\x00")
+		tenant, _, _ := strings.Cut(string(a.Rest(key)), "\x00")
 		if r.Offset < firstOwed[r.Origin] || a.found[foundWrite{r.Origin, tenant, r.Place()}] {
 			return
 		}
@@ -37,14 +38,19 @@ func (a *Audit) recordAuditor(owed func(key []byte, item *shardpb.Item)) func(ke
 		if log.Trimmed < r.Offset && r.Offset <= log.End && !a.unreadable[p] || !a.owes(p) {
 			return
 		}
-		item := ledger.PlacedItem(p, &shardpb.Entry{
-			Tenant: tenant, Epoch: r.Epoch, Seq: r.Seq, Ops: []*pb.Op{{Key: name, Value: bytes.Clone(r.Compressed)}},
-			Fingerprint: xxh3.HashStringSeed(p.ETag()+name, xxh3.Hash(r.Compressed)), Incomplete: true,
-			PieceOf: a.requestOfRecord(r),
-		})
-		item.Offset = item.Write.Fingerprint // One write may have left several records.
-		owed(key, item)
+		owed(key, a.itemOfRecord(p, key, r))
 	}
+}
+
+func (a *Audit) itemOfRecord(p ownership.Position, key []byte, r keyspace.Record) *shardpb.Item {
+	tenant, name, _ := strings.Cut(string(a.Rest(key)), "\x00")
+	item := ledger.PlacedItem(p, &shardpb.Entry{
+		Tenant: tenant, Epoch: r.Epoch, Seq: r.Seq, Ops: []*pb.Op{{Key: name, Value: bytes.Clone(r.Compressed)}},
+		Fingerprint: xxh3.HashStringSeed(p.ETag()+name, xxh3.Hash(r.Compressed)), Incomplete: true,
+		PieceOf: a.requestOfRecord(r),
+	})
+	item.Offset = item.Write.Fingerprint // One write may have left several records.
+	return item
 }
 
 // writePlace is all that a record and an idempotency record both say of their write.

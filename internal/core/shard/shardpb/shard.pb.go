@@ -5210,7 +5210,9 @@ type Item struct {
 	// Of a rescued creation, whose own epoch is that of its filing: where its tenant began, as baseEpoch gives it.
 	BaseEpoch uint64 `protobuf:"varint,431,opt,name=base_epoch,json=baseEpoch,proto3" json:"base_epoch,omitempty"`
 	// Of a rescued write that had a place in a log: the epoch that it was made under.
-	WrittenEpoch  uint64 `protobuf:"varint,460,opt,name=written_epoch,json=writtenEpoch,proto3" json:"written_epoch,omitempty"`
+	WrittenEpoch uint64 `protobuf:"varint,460,opt,name=written_epoch,json=writtenEpoch,proto3" json:"written_epoch,omitempty"`
+	// Set only until the leader has judged it. See diverged.go.
+	Diverged      *Diverged `protobuf:"bytes,461,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5420,6 +5422,68 @@ func (x *Item) GetWrittenEpoch() uint64 {
 	return 0
 }
 
+func (x *Item) GetDiverged() *Diverged {
+	if x != nil {
+		return x.Diverged
+	}
+	return nil
+}
+
+// Diverged is what a replica that differed from its group knew of a write that it set aside.
+type Diverged struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the group's outbox ended, once the replica had stopped.
+	GroupEnd uint64 `protobuf:"varint,1,opt,name=group_end,json=groupEnd,proto3" json:"group_end,omitempty"`
+	// The operations whose records were still as they had left them.
+	ShownOps      []uint32 `protobuf:"varint,2,rep,packed,name=shown_ops,json=shownOps,proto3" json:"shown_ops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Diverged) Reset() {
+	*x = Diverged{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Diverged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Diverged) ProtoMessage() {}
+
+func (x *Diverged) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Diverged.ProtoReflect.Descriptor instead.
+func (*Diverged) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Diverged) GetGroupEnd() uint64 {
+	if x != nil {
+		return x.GroupEnd
+	}
+	return 0
+}
+
+func (x *Diverged) GetShownOps() []uint32 {
+	if x != nil {
+		return x.ShownOps
+	}
+	return nil
+}
+
 // ItemOutline reads a stored Item's state, and leaves its write undecoded.
 type ItemOutline struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
@@ -5432,7 +5496,7 @@ type ItemOutline struct {
 
 func (x *ItemOutline) Reset() {
 	*x = ItemOutline{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5444,7 +5508,7 @@ func (x *ItemOutline) String() string {
 func (*ItemOutline) ProtoMessage() {}
 
 func (x *ItemOutline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5457,7 +5521,7 @@ func (x *ItemOutline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemOutline.ProtoReflect.Descriptor instead.
 func (*ItemOutline) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ItemOutline) GetWrite() []byte {
@@ -5499,7 +5563,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5511,7 +5575,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5524,7 +5588,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -5579,7 +5643,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5591,7 +5655,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5604,7 +5668,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -5657,7 +5721,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5669,7 +5733,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5682,7 +5746,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -5723,7 +5787,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5735,7 +5799,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5748,7 +5812,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -5884,7 +5948,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5896,7 +5960,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5909,7 +5973,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -6393,7 +6457,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6405,7 +6469,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6418,7 +6482,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Leftover) GetTenant() string {
@@ -6450,7 +6514,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6462,7 +6526,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6475,7 +6539,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -6510,7 +6574,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6522,7 +6586,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6535,7 +6599,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -6567,7 +6631,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6579,7 +6643,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6592,7 +6656,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -6628,7 +6692,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6640,7 +6704,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6653,7 +6717,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -6690,7 +6754,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6702,7 +6766,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6715,7 +6779,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -6752,7 +6816,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6764,7 +6828,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6777,7 +6841,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -6813,7 +6877,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6825,7 +6889,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6838,7 +6902,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -6880,7 +6944,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6892,7 +6956,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6905,7 +6969,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -6989,7 +7053,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7001,7 +7065,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7014,7 +7078,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -7110,7 +7174,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7122,7 +7186,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7135,7 +7199,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -7199,7 +7263,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7211,7 +7275,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7224,7 +7288,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -7278,7 +7342,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7290,7 +7354,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7303,7 +7367,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -7323,7 +7387,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7335,7 +7399,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7348,7 +7412,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -7376,7 +7440,7 @@ type TenantDictionary struct {
 
 func (x *TenantDictionary) Reset() {
 	*x = TenantDictionary{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7388,7 +7452,7 @@ func (x *TenantDictionary) String() string {
 func (*TenantDictionary) ProtoMessage() {}
 
 func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7401,7 +7465,7 @@ func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDictionary.ProtoReflect.Descriptor instead.
 func (*TenantDictionary) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *TenantDictionary) GetTenant() string {
@@ -7433,7 +7497,7 @@ type ClaimRule struct {
 
 func (x *ClaimRule) Reset() {
 	*x = ClaimRule{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7445,7 +7509,7 @@ func (x *ClaimRule) String() string {
 func (*ClaimRule) ProtoMessage() {}
 
 func (x *ClaimRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7458,7 +7522,7 @@ func (x *ClaimRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRule.ProtoReflect.Descriptor instead.
 func (*ClaimRule) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ClaimRule) GetMargin() uint64 {
@@ -7503,7 +7567,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7515,7 +7579,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7528,7 +7592,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Claims) GetKept() []string {
@@ -8022,7 +8086,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tdisplaced\x18\a \x01(\bR\tdisplaced\"1\n" +
 	"\aBeneath\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc6\a\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xfd\a\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -8054,8 +8118,12 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bcreation\x18\xb6\x01 \x01(\x06R\bcreation\x12\x1e\n" +
 	"\n" +
 	"base_epoch\x18\xaf\x03 \x01(\x04R\tbaseEpoch\x12$\n" +
-	"\rwritten_epoch\x18\xcc\x03 \x01(\x04R\fwrittenEpochB\x16\n" +
-	"\x14_stranded_discard_byJ\x06\b\xd4\x01\x10\xd5\x01\"k\n" +
+	"\rwritten_epoch\x18\xcc\x03 \x01(\x04R\fwrittenEpoch\x125\n" +
+	"\bdiverged\x18\xcd\x03 \x01(\v2\x18.homeport.shard.DivergedR\bdivergedB\x16\n" +
+	"\x14_stranded_discard_byJ\x06\b\xd4\x01\x10\xd5\x01\"D\n" +
+	"\bDiverged\x12\x1b\n" +
+	"\tgroup_end\x18\x01 \x01(\x04R\bgroupEnd\x12\x1b\n" +
+	"\tshown_ops\x18\x02 \x03(\rR\bshownOps\"k\n" +
 	"\vItemOutline\x12\x14\n" +
 	"\x05write\x18\x01 \x01(\fR\x05write\x120\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x14\n" +
@@ -8308,7 +8376,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
@@ -8359,44 +8427,45 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Resolution)(nil),                 // 46: homeport.shard.Resolution
 	(*Beneath)(nil),                    // 47: homeport.shard.Beneath
 	(*Item)(nil),                       // 48: homeport.shard.Item
-	(*ItemOutline)(nil),                // 49: homeport.shard.ItemOutline
-	(*Watch)(nil),                      // 50: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 51: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 52: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 53: homeport.shard.Namesakes
-	(*State)(nil),                      // 54: homeport.shard.State
-	(*Leftover)(nil),                   // 55: homeport.shard.Leftover
-	(*Replay)(nil),                     // 56: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 57: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 58: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 59: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 60: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 61: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 62: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 63: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 64: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 65: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 66: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 67: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 68: homeport.shard.ClearLosses
-	(*TenantDictionary)(nil),           // 69: homeport.shard.TenantDictionary
-	(*ClaimRule)(nil),                  // 70: homeport.shard.ClaimRule
-	(*Claims)(nil),                     // 71: homeport.shard.Claims
-	(*homeportv1.CommitRequest)(nil),   // 72: homeport.v1.CommitRequest
-	(*homeportv1.DeletionStep)(nil),    // 73: homeport.v1.DeletionStep
-	(*homeportv1.TenantScope)(nil),     // 74: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 75: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 76: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 77: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 78: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 79: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 80: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 81: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 82: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 83: homeport.v1.Loss
+	(*Diverged)(nil),                   // 49: homeport.shard.Diverged
+	(*ItemOutline)(nil),                // 50: homeport.shard.ItemOutline
+	(*Watch)(nil),                      // 51: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 52: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 53: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 54: homeport.shard.Namesakes
+	(*State)(nil),                      // 55: homeport.shard.State
+	(*Leftover)(nil),                   // 56: homeport.shard.Leftover
+	(*Replay)(nil),                     // 57: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 58: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 59: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 60: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 61: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 62: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 63: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 64: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 65: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 66: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 67: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 68: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 69: homeport.shard.ClearLosses
+	(*TenantDictionary)(nil),           // 70: homeport.shard.TenantDictionary
+	(*ClaimRule)(nil),                  // 71: homeport.shard.ClaimRule
+	(*Claims)(nil),                     // 72: homeport.shard.Claims
+	(*homeportv1.CommitRequest)(nil),   // 73: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 74: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 75: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 76: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 77: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 78: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 79: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 80: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 81: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 82: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 83: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 84: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	72,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	73,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -8409,13 +8478,13 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	21,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	24,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
 	10,  // 12: homeport.shard.Command.replay_clean:type_name -> homeport.shard.ReplayClean
-	69,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
-	67,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	68,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	70,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
+	68,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	69,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	20,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	20,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	73,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	74,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
 	34,  // 20: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
 	23,  // 21: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
 	20,  // 22: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
@@ -8427,130 +8496,131 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	20,  // 28: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
 	17,  // 29: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
 	20,  // 30: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
-	69,  // 31: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	70,  // 31: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
 	5,   // 32: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	4,   // 33: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	74,  // 34: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	74,  // 35: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	75,  // 34: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	75,  // 35: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
 	3,   // 36: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	75,  // 37: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	76,  // 38: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	75,  // 39: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	77,  // 40: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	78,  // 41: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	75,  // 42: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	79,  // 43: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	76,  // 37: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	77,  // 38: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	76,  // 39: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	78,  // 40: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	79,  // 41: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	76,  // 42: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	80,  // 43: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	15,  // 44: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
 	16,  // 45: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
 	16,  // 46: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
 	16,  // 47: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
 	16,  // 48: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
 	29,  // 49: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	75,  // 50: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	57,  // 51: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	76,  // 50: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	58,  // 51: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
 	48,  // 52: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
 	48,  // 53: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
 	48,  // 54: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	54,  // 55: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	55,  // 55: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	28,  // 56: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
 	28,  // 57: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
 	46,  // 58: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
 	0,   // 59: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	80,  // 60: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	81,  // 60: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
 	44,  // 61: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	75,  // 62: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	76,  // 62: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
 	45,  // 63: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
 	46,  // 64: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	81,  // 65: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	82,  // 65: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
 	36,  // 66: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
 	38,  // 67: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
 	48,  // 68: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
 	39,  // 69: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	57,  // 70: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	57,  // 71: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	58,  // 70: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	58,  // 71: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
 	31,  // 72: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
 	40,  // 73: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
 	48,  // 74: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	64,  // 75: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	65,  // 75: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
 	48,  // 76: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	70,  // 77: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	71,  // 78: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	75,  // 79: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	71,  // 77: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	72,  // 78: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	76,  // 79: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
 	30,  // 80: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
 	32,  // 81: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
 	32,  // 82: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	75,  // 83: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	57,  // 84: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	76,  // 83: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	58,  // 84: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
 	1,   // 85: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
 	30,  // 86: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
 	20,  // 87: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	57,  // 88: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	58,  // 88: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
 	37,  // 89: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
 	37,  // 90: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
 	0,   // 91: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
 	41,  // 92: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
 	41,  // 93: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	75,  // 94: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	76,  // 94: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
 	41,  // 95: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	75,  // 96: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	75,  // 97: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	76,  // 96: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	76,  // 97: homeport.shard.Decision.home:type_name -> homeport.v1.Region
 	41,  // 98: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
 	43,  // 99: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	57,  // 100: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	57,  // 101: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	75,  // 102: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	75,  // 103: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	75,  // 104: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	75,  // 105: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	75,  // 106: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	82,  // 107: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	58,  // 100: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	58,  // 101: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	76,  // 102: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	76,  // 103: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	76,  // 104: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	76,  // 105: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	76,  // 106: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	83,  // 107: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
 	47,  // 108: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
 	29,  // 109: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	75,  // 110: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	82,  // 111: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	76,  // 110: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	83,  // 111: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
 	47,  // 112: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	79,  // 113: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	80,  // 113: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
 	42,  // 114: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	75,  // 115: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	82,  // 116: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	51,  // 117: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	52,  // 118: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	57,  // 119: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	79,  // 120: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	63,  // 121: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	64,  // 122: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	64,  // 123: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	66,  // 124: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	65,  // 125: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	62,  // 126: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	61,  // 127: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	57,  // 128: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	57,  // 129: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	57,  // 130: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	58,  // 131: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	58,  // 132: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	57,  // 133: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	59,  // 134: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	33,  // 135: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	35,  // 136: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	35,  // 137: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	81,  // 138: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	56,  // 139: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	22,  // 140: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	55,  // 141: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	57,  // 142: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	60,  // 143: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	57,  // 144: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	57,  // 145: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	81,  // 146: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	70,  // 147: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	83,  // 148: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	66,  // 149: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	150, // [150:150] is the sub-list for method output_type
-	150, // [150:150] is the sub-list for method input_type
-	150, // [150:150] is the sub-list for extension type_name
-	150, // [150:150] is the sub-list for extension extendee
-	0,   // [0:150] is the sub-list for field type_name
+	76,  // 115: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	49,  // 116: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	83,  // 117: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	52,  // 118: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	53,  // 119: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	58,  // 120: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	80,  // 121: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	64,  // 122: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	65,  // 123: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	65,  // 124: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	67,  // 125: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	66,  // 126: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	63,  // 127: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	62,  // 128: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	58,  // 129: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	58,  // 130: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	58,  // 131: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	59,  // 132: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	59,  // 133: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	58,  // 134: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	60,  // 135: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	33,  // 136: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	35,  // 137: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	35,  // 138: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	82,  // 139: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	57,  // 140: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	22,  // 141: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	56,  // 142: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	58,  // 143: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	61,  // 144: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	58,  // 145: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	58,  // 146: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	82,  // 147: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	71,  // 148: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	84,  // 149: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	67,  // 150: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	151, // [151:151] is the sub-list for method output_type
+	151, // [151:151] is the sub-list for method input_type
+	151, // [151:151] is the sub-list for extension type_name
+	151, // [151:151] is the sub-list for extension extendee
+	0,   // [0:151] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -8603,17 +8673,17 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[39].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[40].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[46].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[52].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[61].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[53].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[62].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[69].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[63].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[70].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -513,6 +513,8 @@ type Head struct {
 	// The keys are not the group's, or are in doubt until they are compared. See divergence.go.
 	Diverged   bool `protobuf:"varint,80,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	Uncompared bool `protobuf:"varint,81,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
+	// Set with diverged: it may have led since, and so have acknowledged writes that the group lacks.
+	MayHaveLed bool `protobuf:"varint,82,opt,name=may_have_led,json=mayHaveLed,proto3" json:"may_have_led,omitempty"`
 	// That of the last Restart in the log, or else the last of that lineage. Every head has it.
 	RestartId uint64 `protobuf:"fixed64,7,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
 	// The same, as disk format 16 has it. See widen.go.
@@ -638,6 +640,13 @@ func (x *Head) GetDiverged() bool {
 func (x *Head) GetUncompared() bool {
 	if x != nil {
 		return x.Uncompared
+	}
+	return false
+}
+
+func (x *Head) GetMayHaveLed() bool {
+	if x != nil {
+		return x.MayHaveLed
 	}
 	return false
 }
@@ -3095,7 +3104,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x90\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\x04\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -3112,7 +3121,9 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bdiverged\x18P \x01(\bR\bdiverged\x12\x1e\n" +
 	"\n" +
 	"uncompared\x18Q \x01(\bR\n" +
-	"uncompared\x12\x1d\n" +
+	"uncompared\x12 \n" +
+	"\fmay_have_led\x18R \x01(\bR\n" +
+	"mayHaveLed\x12\x1d\n" +
 	"\n" +
 	"restart_id\x18\a \x01(\x06R\trestartId\x12*\n" +
 	"\x11narrow_restart_id\x18F \x01(\aR\x0fnarrowRestartId\"\xa8\x02\n" +

@@ -178,6 +178,7 @@ func (m *Head) CloneVT() *Head {
 	r.Forked = m.Forked
 	r.Diverged = m.Diverged
 	r.Uncompared = m.Uncompared
+	r.MayHaveLed = m.MayHaveLed
 	r.RestartId = m.RestartId
 	r.NarrowRestartId = m.NarrowRestartId
 	if rhs := m.Kept; rhs != nil {
@@ -1394,6 +1395,18 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayHaveLed {
+		i--
+		if m.MayHaveLed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Uncompared {
 		i--
@@ -4027,6 +4040,9 @@ func (m *Head) SizeVT() (n int) {
 	if m.Uncompared {
 		n += 3
 	}
+	if m.MayHaveLed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6235,6 +6251,26 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Uncompared = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveLed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

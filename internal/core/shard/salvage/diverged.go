@@ -1,0 +1,59 @@
+package salvage
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// A replica that led after it had diverged (replica/divergence.go) may have acknowledged writes that the others
+// refused. Its outbox then has other entries than its group's at the same places, so a place proves nothing. It sets
+// aside every write of its region that it can still tell, with no incarnation. The leader judges those by what they
+// wrote (shard/diverged.go).
+
+func (a *Audit) auditDiverged() {
+	log, entries := a.own.Outbox, &keyspace.Cursor{Series: a.Log(a.own.Region)}
+	for offset := log.Trimmed + 1; offset <= log.End && a.failure == nil; offset++ {
+		e, raw := &shardpb.Entry{}, a.ItemAt(entries, offset)
+		a.Check(e.UnmarshalVT(raw))
+		if p, doubted := a.doubtedPlace(offset); a.checked() && raw != nil && doubted {
+			a.setAsideDiverged(p, e)
+		}
+	}
+	a.scanPastDamage(schema.Records, func(key, value []byte) {
+		r := keyspace.ParseRecord(value)
+		if p, doubted := a.doubtedPlace(r.Offset); doubted && r.Origin == p.Origin && r.Offset <= log.Trimmed {
+			item := a.itemOfRecord(p, key, r)
+			item.Diverged = &shardpb.Diverged{GroupEnd: a.group.Outbox.End, ShownOps: []uint32{0}}
+			a.setAsideWrite(item, nil)
+		}
+	})
+}
+
+// doubtedPlace reports whether both outboxes have an offset in force. The rest of the audit sees to the others.
+func (a *Audit) doubtedPlace(offset uint64) (ownership.Position, bool) {
+	p := a.own.Position(a.own.Region, offset)
+	at := ledger.EntryPlace{Incarnation: p.Incarnation, Offset: offset}
+	p.Incarnation = 0
+	return p, HasInForce(a.own.Outbox, at) && HasInForce(a.group.Outbox, at)
+}
+
+// setAsideDiverged leaves out a replay. If the group has not made that, its item is still open there.
+func (a *Audit) setAsideDiverged(p ownership.Position, e *shardpb.Entry) {
+	isItem, err := a.kinds.NameItem(e)
+	if !a.Survives(err) || !isItem || ledger.IsReplay(e) {
+		return
+	}
+	item := ledger.PlacedItem(p, e)
+	item.Diverged = &shardpb.Diverged{GroupEnd: a.group.Outbox.End}
+	for i, op := range e.Ops {
+		now := keyspace.ParseRecord(a.Get(a.Record(e.Tenant, op.Key)))
+		shown := a.SameDocument(e.Tenant, now.Compressed, op.Value)
+		if !a.checked() || shown {
+			item.Diverged.ShownOps = append(item.Diverged.ShownOps, uint32(i))
+		}
+	}
+	a.setAsideWrite(item, nil)
+}
