@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -16,11 +17,10 @@ import (
 // Summary implements replica.Summarizer. A reassembled state may not know how far its logs went, so it leaves the last
 // one in force.
 func (s *Shard) Summary() []byte {
-	if s.state.Replay != nil || s.ShardState().Damaged {
+	summary := salvage.SummaryOf(s.state)
+	if summary == nil {
 		return nil
 	}
-	summary := s.ShardState().Summary()
-	summary.SecondBank = s.state.SecondBank
 	return codec.Encode(summary)
 }
 

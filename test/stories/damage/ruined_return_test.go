@@ -7,14 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
 // A node loses its manifests and footers, and the end of its Raft log with the last summary of its keys.
 // No write is lost.
 func TestARuinedReplicaFilesNothingThatNoLossExplains(t *testing.T) {
-	knownissue.Expect(t, 420, "the number of items is")
 	c := Stocked(t)
 	n, folder := c.Nodes[East][2], StoreFolder+"../log/"
 	spoilLog := func(damage func(name string, data []byte)) {

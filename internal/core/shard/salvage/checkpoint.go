@@ -1,10 +1,13 @@
 package salvage
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -18,7 +21,9 @@ func (a *Audit) openCheckpoint() {
 	if hasState {
 		a.Keys, a.own, a.unnamed = keyspace.BankOf(a.Prefix, state), state.ShardState, state.Replay.GetStateLost()
 	} else {
-		a.own, a.stateless = a.summary.CloneVT(), true
+		a.stateless = true
+		a.summary = a.latestSummary()
+		a.own = a.summary.CloneVT()
 		a.own.UndoFloor = a.own.Outbox.Trimmed
 		a.Keys = keyspace.BankOf(a.Prefix, &shardpb.State{SecondBank: keyspace.SecondBankInUse(a.Prefix, a.own.SecondBank, func(start, end []byte) (found bool) {
 			a.scanPastPages(start, end, func(_, _ []byte, _ *engine.Damage) bool { found = true; return false },
@@ -37,6 +42,43 @@ func (a *Audit) openCheckpoint() {
 			a.nameEntriesAfter(known, origin)
 		}
 	}
+}
+
+// latestSummary is for keys whose state the index does not lead to. Their summary is in the Raft log, which may have
+// lost its end. The writes after it would then have no incarnation, and be filed though the group has them. The files
+// may still have the states that were saved since. The latest serves, if all of them are of its history.
+func (a *Audit) latestSummary() *ownership.ShardState {
+	all, sound := []*ownership.ShardState{a.summary}, true
+	a.searchLabels(func(in schema.Table, _, value []byte) {
+		if in != a.TableOf(a.StateKey()) {
+			return
+		}
+		state := &shardpb.State{}
+		sound = sound && state.UnmarshalVT(value) == nil && SummaryOf(state) != nil
+		if sound {
+			all = append(all, SummaryOf(state))
+		}
+	})
+	latest := slices.MaxFunc(all, func(x, y *ownership.ShardState) int {
+		return cmp.Compare(x.Outbox.End+x.Inbox.End, y.Outbox.End+y.Inbox.End)
+	})
+	parts := func(s *ownership.ShardState) bool {
+		return !latest.Outbox.Extends(s.Outbox) || !latest.Inbox.Extends(s.Inbox)
+	}
+	if !sound || a.old.Reassembled || slices.ContainsFunc(all, parts) {
+		return a.summary
+	}
+	return latest
+}
+
+// SummaryOf returns nil for a state that was reassembled, since that may name entries which it does not have.
+func SummaryOf(state *shardpb.State) *ownership.ShardState {
+	if state.Replay != nil || state.ShardState.Damaged {
+		return nil
+	}
+	summary := state.ShardState.Summary()
+	summary.SecondBank = state.SecondBank
+	return summary
 }
 
 // nameEntriesAfter finds the incarnations of the entries that the summary does not reach. Only the first entry of each

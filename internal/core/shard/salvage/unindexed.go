@@ -31,7 +31,11 @@ func NeedsLabel(id replica.GroupID, key []byte) bool {
 	if len(key) <= len(prefix) || !bytes.HasPrefix(key, prefix) {
 		return false
 	}
-	t := keyspace.Keys{Prefix: prefix}.TableOf(key)
+	keys := keyspace.Keys{Prefix: prefix}
+	if len(key) == len(prefix)+1 && bytes.Equal(key, keys.StateKey()) {
+		return true // See latestSummary.
+	}
+	t := keys.TableOf(key)
 	isUndo := t == schema.ItemParts && keyspace.ItemPart(key[len(key)-1]) == keyspace.PartUndo
 	return t.Labelled() && !isUndo
 }
