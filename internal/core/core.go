@@ -137,7 +137,8 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel,
 		RemoteReplicas: link.RemoteReplicas, Recall: rebuild.Recall, Unsent: link.Unsent,
 		Rebuild: rebuild.FromProposals, Scavenge: rebuild.Scavenge, Splice: rebuild.Splice, Adjoins: rebuild.Adjoins,
-		Labelled: salvage.NeedsLabel, Isolated: l.Isolated, HasWitness: c.Witness != "",
+		Labelled: salvage.NeedsLabel, ContentBytes: shard.DocumentBytes,
+		Isolated: l.Isolated, HasWitness: c.Witness != "",
 		NoSuccessorIsHidden: l.NoSuccessorIsHidden, DirectoryInForce: d.InForce,
 		CanReseed: func(id replica.GroupID, summary []byte) bool {
 			if id == replica.DirectoryGroup {

@@ -1,8 +1,8 @@
 # 715. Damage costs more than it hit
 
-**Open in part.** Each of these takes the same damage on all three replicas of a region, or on all six.
+Each of these takes the same damage on all three replicas of a region, or on all six.
 
-## Fixed: a dictionary that was sound in memory
+## A dictionary that was sound in memory
 
 **How it showed.** All twelve stored copies of a tenant's dictionary were damaged. Its records were lost at the next restart, though running nodes still had it.
 
@@ -14,14 +14,27 @@
 
 **Test.** `TestNoNewWriteDependsOnALostDictionary`.
 
-## Open
+## Merges after a lost dictionary
 
-| What happens | Why it is still so |
-|---|---|
-| After a dictionary is lost everywhere, its tenant's adds, merges and checks stay refused, even of records that were put again. `TestAMergeNeedsOnlyItsOwnRecordsDictionary` is marked | No fix was tried. The leader would have to know, before it proposes, which dictionary each record will need |
-| Intact Raft entries after a destroyed one go to the ledger, and are not in force | Their conditions and quotas may have depended on the lost entry, and the log does not record their outcomes. To apply them could put a refused write in force |
-| `vouch damage` can bring back a record whose delete had left every log, if its page of the index is destroyed | That page was the last trace of the delete |
+**How it showed.** After a dictionary was lost everywhere, its tenant's adds, merges and checks stayed refused, even of records that were put again.
 
-The last two list a possible loss.
+**Cause.** No replica can apply a commit that reads a document which needs it. The leader cannot tell beforehand which will, so it refused them all.
+
+**Fix.** The leader names the lost dictionaries in the command. Each replica then refuses only a commit that reads such a document, and compresses nothing with them (`shard/lost_dictionaries.go`).
+
+**Cost.** Eight bytes in such a command.
+
+**Tests.** `TestAMergeNeedsOnlyItsOwnRecordsDictionary`. `TestALostDictionaryCostsOnlyTheRecordsThatNeedIt` now expects the refusal to name the record.
+
+## What no design can mend
+
+Each row has two runs that leave the same disks, and demand different things. In both cases a possible loss is listed.
+
+| What happens | One run | The other |
+|---|---|---|
+| Intact Raft entries after a destroyed one go to the ledger, and are not in force | The destroyed entry changed nothing, and the next write was acknowledged | It moved the tenant or lowered its quota, and the next write was refused |
+| `vouch damage` can bring back a record whose delete had left every log, if its page of the index is destroyed | The page had the record, which the other region must supply | The record was deleted, and the page was the last trace of that |
+
+To log each outcome before it is acknowledged would tell the first two apart. The later writes would still follow a gap in their tenant's order, which P3 forbids.
 
 **Found by** the project's own review of its admitted limits, made by a model.

@@ -1,5 +1,7 @@
 # 744. Undone handovers left the digests different
 
+**Open for the tables that an earlier release has left different.** `TestAHistoryThatAnEarlierReleaseShortenedIsMended` is marked. No fix was tried: it needs an entry by which one region sends the other those rows.
+
 **How it showed.** A rejoin undid more than 16 handovers of one tenant. Its history was then shorter in one region.
 
 **Cause.** Each handover pushed an old epoch out, and the fix of 220 had room for 16.

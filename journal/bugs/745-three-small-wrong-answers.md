@@ -1,7 +1,14 @@
 # 745. Three small wrong answers
 
-**Still open: a tenant's `bytes` is too high** after one of several records that were lost with their lengths is replaced. Only the sum of those lengths is left anywhere, so no count can be right until the last is replaced ([48](48-smaller-wrong-answers.md)).
-A fix would keep each length a second time, in the index. It was not tried. The marked test is `TestTheDeletionOfOneOfTwoLostRecordsFreesItsBytes`.
+**How it showed.** A tenant's `bytes` was too high after one of several records that were lost with their lengths was replaced.
+
+**Cause.** Only a record itself had its document's length. Of several, only the sum was left ([48](48-smaller-wrong-answers.md)).
+
+**Fix.** The store's index keeps that length beside the checksum. It goes with the damage through compactions and snapshots.
+
+**Cost.** One to three bytes of the index for each record. A record that an earlier release stored gets them when its file is next rewritten. If several are lost before that, no count can be right until the last is replaced, and `damage_unrepaired` names them meanwhile.
+
+**Tests.** `TestTheDeletionOfOneOfTwoLostRecordsFreesItsBytes`, and `TestReplacingTheLastLostRecordCountsATenantsBytesAfresh`.
 
 The other two had been fixed already:
 

@@ -6,7 +6,10 @@
 
 **Fix.** A leader also counts the commits that it has proposed, and weighs a write when its turn comes. Proposals share an entry only up to 4 MiB of what they may need (`replica/needs.go`).
 
-**Cost.** A tenant that has ever had a document of 1 MiB gets four puts or one add to an entry. An entry that 0.2.0 has already committed is as large as before.
+**Cost.** A tenant that has ever had a document of 1 MiB gets four puts or one add to an entry.
+
+**What stands.** An entry that 0.2.0 has committed must be applied as one, and needs the memory that it needed there. No caller of this release can make one, so R6 holds.
+A node that is caught in this under 0.2.0 needs a higher memory limit until its next checkpoint, a minute later.
 
 **Tests.** `TestAnAddIsWeighedByAPutThatIsNotYetApplied` and `TestAFollowerThatCatchesUpReservesWhatItsEntriesGiveNoticeOf`.
 

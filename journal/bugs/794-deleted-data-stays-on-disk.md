@@ -1,14 +1,19 @@
 # 794. Deleted data stays on disk
 
-**Open.**
+**Open in part.**
 
 **How it showed.** Forty records shared a word, and all were deleted. After every file had been rewritten, the disks still had it.
 
 **Cause.** A dictionary goes only with its tenant, since nothing counts the records, entries and items that need it.
-By reading, a node that returns on an old disk and no longer has a shard also keeps that shard's entries in its Raft log: only a replica, or a running deletion, asks for a purge.
 
-**No fix was tried.** The first needs a pass that recompresses a tenant's records, and an entry that drops a dictionary once neither region can undo that. The second needs a node to purge its log once a replica has left it.
+**No fix was tried.** It needs a pass that recompresses a tenant's records, and an entry that drops a dictionary once neither region can undo that.
 
-**Test.** `TestTheWordsOfDeletedRecordsLeaveTheDisks`, marked. The second has none.
+**Test.** `TestTheWordsOfDeletedRecordsLeaveTheDisks`, marked.
+
+## Fixed: an idle Raft log
+
+A node that returned on an old disk and no longer had a shard kept a purged tenant's writes in its Raft log. Any idle node kept deleted documents there. Only a replica, or a running deletion, asked for a purge.
+
+Every node now purges its log an hour after it starts, and every twelve hours from then on. That costs a checkpoint of each replica. The test is `TestANodeThatAGroupHasLeftGivesUpItsOldLog`.
 
 **Found by** the project, which had admitted it.

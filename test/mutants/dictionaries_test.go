@@ -48,8 +48,8 @@ var dictionaryMutants = []mutant{
 		catcher{"internal/core/shard", "TestALoosenedWriteIsKnownForTheCompressedOne"},
 	},
 	{
-		"dictionaries: propose a merge that needs one which is lost",
-		[]edit{{"shard/lost.go", "if commit.WorkedOut() &&", "if false &&"}},
+		"dictionaries: read one that is lost for a merge",
+		[]edit{{"shard/compress.go", "command.LostDictionaries = s.lostDictionaries(p.request)", ""}},
 		catcher{"test/stories/damage", "TestALostDictionaryCostsOnlyTheRecordsThatNeedIt"},
 	},
 	{

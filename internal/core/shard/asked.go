@@ -101,7 +101,9 @@ func (w *working) apply(r *edit.Record, stored []byte) (document []byte, _ *pb.E
 		if w.inspected > limits.InspectedBytes {
 			return nil, tooMuch("look into", limits.InspectedBytes)
 		}
-		document = w.Decompress(w.tenant, compressed)
+		if !w.countsAsLost(compression.Needs(compressed)) {
+			document = w.Decompress(w.tenant, compressed)
+		}
 		if len(document) != size { // Its dictionary is lost.
 			return nil, damagedRecord(r.Key)
 		}

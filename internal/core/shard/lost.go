@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
@@ -29,36 +30,18 @@ func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecor
 	if !s.group.HasLostValues() {
 		return nil, nil
 	}
-	if commit.WorkedOut() && s.lostDictionary(commit.Tenant) {
-		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a dictionary of tenant %q is damaged on disk, and no replica "+
-			"within reach has supplied it; try again, or use only puts and deletes", commit.Tenant)
-	}
 	for i, op := range commit.Ops {
 		switch d, writtenOff := s.group.LostValue(s.keys.Record(commit.Tenant, op.Key)); {
 		case d == nil:
 		case !writtenOff || needsRecord(op):
 			return nil, damagedRecord(op.Key)
 		default:
-			length := documentBytes(s.group.LostStart(d.Key), d.Checksum.Size)
 			lost = append(lost, &shardpb.LostRecord{
-				Op: uint32(i), Size: d.Checksum.Size, Crc: d.Checksum.CRC, DocumentBytes: length,
+				Op: uint32(i), Size: d.Checksum.Size, Crc: d.Checksum.CRC, DocumentBytes: s.lostDocumentBytes(d),
 			})
 		}
 	}
 	return lost, nil
-}
-
-// lostDictionary reports whether both copies of one of a tenant's are lost. A commit that reads documents could then
-// hold the whole shard.
-func (s *Shard) lostDictionary(tenant string) bool {
-	first, _ := s.keys.OfTenant(schema.TenantDictionaries, tenant)
-	return slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool {
-		if !bytes.HasPrefix(d.Key, first) {
-			return false
-		}
-		spare, _ := s.group.LostValue(s.keys.Named(schema.SpareDictionaries, string(s.keys.Rest(d.Key))))
-		return spare != nil
-	})
 }
 
 // Remembered implements replica.Rememberer, for the dictionaries that are cached.
@@ -75,14 +58,26 @@ func (s *Shard) Remembered(key []byte) []byte {
 	return nil
 }
 
-// documentBytes returns the length of a record's document, given its start and its stored size, or zero if too little
-// is left.
-func documentBytes(start []byte, storedBytes uint32) uint32 {
+// DocumentBytes is replica.Config.ContentBytes. It returns zero for what is no record.
+func DocumentBytes(key, value []byte) uint32 {
+	if (keyspace.Keys{Prefix: replica.GroupID(0).Prefix()}).TableOf(key) != schema.Records {
+		return 0
+	}
+	return uint32(compression.Size(keyspace.ParseRecord(value).Compressed))
+}
+
+// lostDocumentBytes returns the length of a lost record's document. The index lacks it if an earlier release stored the
+// record. It is then read from what is left of the record's start, and is zero if that is too little.
+func (s *Shard) lostDocumentBytes(d *engine.Damage) uint32 {
+	if d.ContentBytes != 0 {
+		return d.ContentBytes
+	}
+	start := s.group.LostStart(d.Key)
 	if len(keyspace.ParseRecord(start).Compressed) < 1+binary.MaxVarintLen32 {
 		// a compressed document begins with a tag and its length
 		return 0
 	}
-	stored := make([]byte, storedBytes)
+	stored := make([]byte, d.Checksum.Size)
 	copy(stored, start)
 	return uint32(compression.Size(keyspace.ParseRecord(stored).Compressed))
 }
@@ -181,7 +176,7 @@ func (s *Shard) WrittenOff() LostValues {
 	lost := LostValues{}
 	for _, d := range s.group.LostValues() {
 		if _, writtenOff := s.group.LostValue(d.Key); writtenOff && d.Lasting() {
-			lost[string(d.Key)] = documentBytes(s.group.LostStart(d.Key), d.Checksum.Size)
+			lost[string(d.Key)] = s.lostDocumentBytes(d)
 		}
 	}
 	return lost

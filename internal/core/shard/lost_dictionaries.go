@@ -1,16 +1,48 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// One tenant's lost dictionary must not hide the other tenants' items of the ledger, nor what is left of its own.
+// A lost dictionary costs only the documents that need it.
+//
+// No replica could apply a commit that reads one of those, and only applying it tells whether it does. So the leader
+// names the tenant's lost dictionaries in the command. Every replica then refuses to read a document that needs one,
+// and compresses none with it, whether or not its own copy is sound.
+//
+// Nor must the loss hide the other tenants' items of the ledger, or what is left of the tenant's own.
+
+// lostDictionaries returns those of which both copies are lost, if the commit may read documents. It runs on the loop.
+func (s *Shard) lostDictionaries(commit *pb.CommitRequest) (ids []uint64) {
+	if !s.group.HasLostValues() || !commit.WorkedOut() {
+		return nil
+	}
+	first, _ := s.keys.OfTenant(schema.TenantDictionaries, commit.Tenant)
+	for _, d := range s.group.LostValues() {
+		if !bytes.HasPrefix(d.Key, first) {
+			continue
+		}
+		spare, _ := s.group.LostValue(s.keys.Named(schema.SpareDictionaries, string(s.keys.Rest(d.Key))))
+		if spare != nil {
+			ids = append(ids, uint64(keyspace.DictionaryAt(s.keys.Portable(d.Key)).Id))
+		}
+	}
+	return ids
+}
+
+func (s *source) countsAsLost(id compression.ID) bool {
+	return slices.Contains(s.lostDictionaries, uint64(id))
+}
 
 // passOverLostDictionary clears the read's error if that is such a loss, and reports whether it was.
 func (r *reading) passOverLostDictionary() bool {

@@ -59,9 +59,9 @@ func (cm *committer) withinQuota(c *change, tenant string, ops []*pb.Op, before 
 		added.Bytes)
 }
 
-// A record may be lost together with its length, and a write that replaces it cannot then say how many bytes it frees.
-// So the write that replaces a tenant's last lost record counts what the tenant holds. That reads all its records, but
-// only once.
+// A record that an earlier release stored may be lost together with its length, and a write that replaces it cannot
+// then say how many bytes it frees. So the write that replaces a tenant's last lost record counts what the tenant
+// holds. That reads all its records, but only once.
 
 // mayRecount reports whether a commit may replace a lost record, and leaves its tenant none that the leader knows of.
 // It runs on the loop.

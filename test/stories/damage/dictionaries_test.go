@@ -141,7 +141,7 @@ func TestALostDictionaryCostsOnlyTheRecordsThatNeedIt(t *testing.T) {
 	c.Expect(pb.Code_CODE_UNAVAILABLE, East, Get("acme", "old7", ""))
 	merge := Put("acme", "old8", `{"paid":true}`, "")
 	merge.GetCommit().Ops[0].Merge = true
-	c.Insist(East, merge, "a dictionary of tenant")
+	c.Insist(East, merge, `record "old8" is damaged`)
 	c.Insist(East, Put("acme", "old7", Shaped("old", 1000), ""), "")
 	c.Run(5 * time.Second)
 	for _, region := range []pb.Region{East, West} {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -96,7 +95,6 @@ func TestADictionaryThatAReseedWentWithoutHidesNoStrandedWrite(t *testing.T) {
 }
 
 func TestAMergeNeedsOnlyItsOwnRecordsDictionary(t *testing.T) {
-	knownissue.Expect(t, 715, "a dictionary of tenant")
 	c := Stocked(t)
 	storeDictionary(c)
 	loseDictionary(c, East, c.EveryNode())
@@ -104,4 +102,11 @@ func TestAMergeNeedsOnlyItsOwnRecordsDictionary(t *testing.T) {
 	merge := Put("acme", "later", `{"paid":true}`, "")
 	merge.GetCommit().Ops[0].Merge = true
 	c.Must(East, merge)
+	merge = Put("acme", "old7", `{"paid":true}`, "")
+	merge.GetCommit().Ops[0].Merge = true
+	Equal(c, "the damaged key", c.Expect(pb.Code_CODE_UNAVAILABLE, East, merge).GetError().DamagedKey, "old7")
+	c.RestartInTurn(East)
+	for _, region := range []pb.Region{East, West} {
+		c.ReadsEverywhere(region, "later", `{"paid":true}`)
+	}
 }

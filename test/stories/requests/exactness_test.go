@@ -10,7 +10,6 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -84,7 +83,6 @@ func loseWithItsLength(c *Cluster, key string) {
 }
 
 func TestTheDeletionOfOneOfTwoLostRecordsFreesItsBytes(t *testing.T) {
-	knownissue.Expect(t, 745, "the bytes that were freed is")
 	c := withALengthLost(t)
 	loseWithItsLength(c, "e")
 	before := c.Tenant(East, "acme").Bytes

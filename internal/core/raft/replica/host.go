@@ -49,6 +49,8 @@ type Config struct {
 	Unsent func(_ GroupID, summaries [][]byte) Checklist
 	// Labelled, if set, names the keys of a shard whose values an Auditor must be able to find without the index. See unindexed.go.
 	Labelled func(id GroupID, key []byte) bool
+	// ContentBytes is engine.Config.ContentBytes.
+	ContentBytes func(key, value []byte) uint32
 	// Recall, if set, yields what another replica of a shard may hold under a key, for values that are kept differently here. See repair.go.
 	Recall func(id GroupID, keys storage.Reader, key []byte, size int) iter.Seq[[]byte]
 	// Splice, if set, returns a shard's value without what another replica has put under the key before it, which may be nil. See merge.go.
@@ -132,6 +134,7 @@ type Host struct {
 	sending      []*outgoing
 	receiving    int // snapshots
 	warnOfRoomAt ticks
+	purgeLogAt   ticks
 
 	readyUntil    atomic.Int64 // an Instant
 	pressure      atomic.Pointer[Pressure]
@@ -324,6 +327,7 @@ func (h *Host) tick() {
 		h.saveStale()
 		h.retrySaves()
 		h.tendKeptFiles()
+		h.purgeOldLog()
 		for _, g := range h.sorted {
 			g.memberKeeper.meetPeers()
 			g.purger.tendPurge()

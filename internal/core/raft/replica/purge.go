@@ -21,6 +21,15 @@ import (
 //  3. When those files are gone, the replica records that, so that a restart does not begin again.
 //
 // Each replica sees to this by itself. So does one that was away, or is back on an old disk, once it has caught up.
+//
+// Nobody asks for a purge when a document is deleted, nor tells a returning node of a group that has left it. So every
+// node also purges its log from time to time.
+
+const (
+	// firstLogPurge leaves a repair time to search the log that the node started with.
+	firstLogPurge = 3600 * second
+	logPurgeEvery = 12 * firstLogPurge
+)
 
 // purgedFolder has, for each group, the last mark that its files here were purged for.
 const purgedFolder = "copies/purged"
@@ -163,6 +172,14 @@ func (pu *purger) finishPurge() {
 			pu.purgedFor, pu.purging = mark, nil
 		}
 	})
+}
+
+// purgeOldLog runs once a second. It waits while a recovery may need the log, and for room for its checkpoints.
+func (h *Host) purgeOldLog() {
+	if h.now >= max(h.purgeLogAt, firstLogPurge) && h.Ready() && !h.pressure.Load().DiskFull {
+		h.purgeLogAt = h.now + logPurgeEvery
+		h.purgeLog()
+	}
 }
 
 // purgeLog has all the files go that the log has now, and returns the number of the last.

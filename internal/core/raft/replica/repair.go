@@ -201,11 +201,13 @@ func (round *repairRound) askAll() {
 }
 
 func wanted(d *engine.Damage) *replicapb.Wanted {
-	return &replicapb.Wanted{Key: d.Key, Size: d.Checksum.Size, Crc: d.Checksum.CRC, Remains: d.Remains}
+	return &replicapb.Wanted{
+		Key: d.Key, Size: d.Checksum.Size, Crc: d.Checksum.CRC, Remains: d.Remains, ContentBytes: d.ContentBytes,
+	}
 }
 
 func damageOf(w *replicapb.Wanted) *engine.Damage {
-	return &engine.Damage{Key: w.Key, Checksum: checksumOf(w), Remains: w.Remains}
+	return &engine.Damage{Key: w.Key, Checksum: checksumOf(w), Remains: w.Remains, ContentBytes: w.ContentBytes}
 }
 
 func checksumOf(w *replicapb.Wanted) engine.Checksum {

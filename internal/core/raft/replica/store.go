@@ -19,7 +19,7 @@ func openStore(
 	e, err := segments.Open(engine.Config{
 		FS: f.fs, Dir: f.path(storeFolder), MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved,
 		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(), Saved: saved, Secret: secret, Spare: spare,
-		Marks: marksReassembled,
+		Marks: marksReassembled, ContentBytes: c.ContentBytes,
 		Labelled: func(key []byte) bool {
 			id := GroupID(engine.SpaceOf(key))
 			return c.Labelled != nil && id != DirectoryGroup && c.Labelled(id, key)

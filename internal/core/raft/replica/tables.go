@@ -61,7 +61,9 @@ func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
 		case value != nil:
 			in.builder.Set(w.Key, value)
 		default:
-			in.builder.SetDamaged(w.Key, checksumOf(w), g.repairer.remains(w.Key, checksumOf(w)))
+			damage := damageOf(w)
+			damage.Remains = g.repairer.remains(w.Key, damage.Checksum)
+			in.builder.SetDamaged(damage)
 		}
 	}
 	if chunk.Last {

@@ -232,6 +232,8 @@ type Command struct {
 	MetUnixMs int64 `protobuf:"varint,18,opt,name=met_unix_ms,json=metUnixMs,proto3" json:"met_unix_ms,omitempty"`
 	// Of a commit: the records that it replaces and that the leader cannot read. See lost.go.
 	Lost []*LostRecord `protobuf:"bytes,90,rep,name=lost,proto3" json:"lost,omitempty"`
+	// Of a commit: its tenant's dictionaries that the leader cannot read. See lost_dictionaries.go.
+	LostDictionaries []uint64 `protobuf:"fixed64,91,rep,packed,name=lost_dictionaries,json=lostDictionaries,proto3" json:"lost_dictionaries,omitempty"`
 	// Of a commit: the leader knows of no other lost record of its tenant, so it may count the tenant's bytes afresh. See quota.go.
 	MayRecount bool `protobuf:"varint,261,opt,name=may_recount,json=mayRecount,proto3" json:"may_recount,omitempty"`
 	// Of a commit or a decision on the ledger, if a tenant's own token asked for it.
@@ -691,6 +693,13 @@ func (x *Command) GetMetUnixMs() int64 {
 func (x *Command) GetLost() []*LostRecord {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *Command) GetLostDictionaries() []uint64 {
+	if x != nil {
+		return x.LostDictionaries
 	}
 	return nil
 }
@@ -7620,7 +7629,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x89\x16\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xb6\x16\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -7673,7 +7682,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fmay_condense\x18\x94\x01 \x01(\bR\vmayCondense\x124\n" +
 	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12\x1e\n" +
 	"\vmet_unix_ms\x18\x12 \x01(\x03R\tmetUnixMs\x12.\n" +
-	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lost\x12 \n" +
+	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lost\x12+\n" +
+	"\x11lost_dictionaries\x18[ \x03(\x06R\x10lostDictionaries\x12 \n" +
 	"\vmay_recount\x18\x85\x02 \x01(\bR\n" +
 	"mayRecount\x12/\n" +
 	"\x05scope\x18\xa0\x01 \x01(\v2\x18.homeport.v1.TenantScopeR\x05scope\x12<\n" +

@@ -33,6 +33,8 @@ type Damage struct {
 	// Key has a value that is damaged. It is nil if the damage is to the index, which only Replace can mend.
 	Key      []byte
 	Checksum Checksum
+	// ContentBytes is what Config.ContentBytes said of the value, or zero.
+	ContentBytes uint32
 	// PageEnd is the key from which an iterator can go on past damage to the index. It is nil if none can.
 	PageEnd []byte
 	// PageStart is where the page begins that an iterator could not read, if that is known.

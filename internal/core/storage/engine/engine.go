@@ -34,6 +34,8 @@ type Config struct {
 	// the same at every start.
 	Labelled func(key []byte) bool
 	Secret   uint64
+	// ContentBytes, if set, measures what a labelled value holds. The index keeps that, in case the value is lost.
+	ContentBytes func(key, value []byte) uint32
 	// Marks, if set, is shown the values of keys of at most four bytes as they are saved. One of those may decide
 	// whether every page of its space's index has a mark from then on. That key must be the first of its space.
 	Marks func(key, value []byte) (marked, decides bool)

@@ -192,7 +192,7 @@ func (st *step) move(key []byte, p payload) payload {
 	value, err := st.victims.read(st.from, key, p.location(), false)
 	if d := engine.DamagedValue(err); d != nil && d.Lasting() && st.sweep.overdue[p.location().segment] {
 		st.releaseValue(p)
-		return st.storeDamaged(d.Checksum, d.Remains)
+		return st.storeDamaged(d)
 	}
 	if !st.readable(err) {
 		return p

@@ -123,6 +123,7 @@ func (l *damageList) reset() {
 func (v *version) damaged(key []byte, at location, remains []byte, cause error) error {
 	s := v.space
 	d := &engine.Damage{Key: bytes.Clone(key), Checksum: at.checksum(), File: s.segmentPath(at.segment), Cause: cause}
+	d.ContentBytes = at.contentBytes
 	s.damage.mu.Lock()
 	defer s.damage.mu.Unlock()
 	switch {

@@ -146,13 +146,13 @@ func (d *draft) store(key, value []byte) payload {
 }
 
 // storeDamaged writes a value's remains in its place, or zeros, so that it is damaged here just as it was before.
-func (d *draft) storeDamaged(sum engine.Checksum, remains []byte) payload {
-	stored := make([]byte, sum.Size)
-	copy(stored, remains)
+func (d *draft) storeDamaged(damage *engine.Damage) payload {
+	stored := make([]byte, damage.Checksum.Size)
+	copy(stored, damage.Remains)
 	at := d.write(d.values, stored)
-	at.crc = sum.CRC
+	at.crc, at.contentBytes = damage.Checksum.CRC, damage.ContentBytes
 	d.damaged[at.segment] = true
-	return at.appendTo(nil)
+	return appendLocated(nil, at, 0)
 }
 
 // release counts what lies at a location as dead.
@@ -323,8 +323,8 @@ func (b *Builder) Set(key, value []byte) {
 
 // SetDamaged is Set for a value of which only the checksum is left, and perhaps remains. Reads of it fail until it is
 // repaired.
-func (b *Builder) SetDamaged(key []byte, sum engine.Checksum, remains []byte) {
-	b.add(key, b.storeDamaged(sum, remains))
+func (b *Builder) SetDamaged(damage *engine.Damage) {
+	b.add(damage.Key, b.storeDamaged(damage))
 }
 
 // Finish comes before Replace.

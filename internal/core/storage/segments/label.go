@@ -33,7 +33,7 @@ const (
 // MostSavedBytes is about what a key and its value add to the files, if they have a label and share no prefix with
 // their neighbours. A page is written twice, and with it a value that is inline.
 func MostSavedBytes(keyBytes, valueBytes int) int {
-	const pageEntryBytes, locationBytes = 5, 14
+	const pageEntryBytes, locationBytes = 5, 16
 	labelled := keyLengthAt + keyBytes + valueBytes
 	if valueBytes <= mostInlineBytes {
 		return 2 * (pageEntryBytes + keyBytes + labelled)
@@ -70,7 +70,10 @@ func (d *draft) storeLabelled(key, value []byte) payload {
 	at.offset = at.offset + uint32(labelBytes)
 	at.size = sum.Size
 	at.crc = sum.CRC
-	return appendNumbers(at.appendTo(d.payload[:0]), uint64(labelBytes))
+	if measure := d.space.store.contentBytes; measure != nil {
+		at.contentBytes = measure(key, value)
+	}
+	return appendLocated(d.payload[:0], at, labelBytes)
 }
 
 // SearchLabels yields every whole value that has a label in any of the space's files, and does not read the index. A

@@ -7,7 +7,8 @@ import "encoding/binary"
 const mostInlineBytes = 64
 
 // payload is what the index has for a key. It is empty for a key that a delta deletes, a zero and then the value for
-// one that is inline, and otherwise the value's location, and the length of its label if it has one (label.go).
+// one that is inline, and otherwise the value's location. The length of its label (label.go) may follow that, and then
+// its engine.Config.ContentBytes.
 type payload []byte
 
 // labelledInline comes before an inline value that has a label. It is a zero of two bytes, with which no location
@@ -32,7 +33,20 @@ func (p payload) value() []byte {
 
 func (p payload) location() location {
 	n := numbers(p)
-	return n.location()
+	at := n.location()
+	if len(n) > 0 {
+		n.next()
+		at.contentBytes = uint32(n.next())
+	}
+	return at
+}
+
+func appendLocated(b []byte, at location, labelBytes int) payload {
+	b = appendNumbers(at.appendTo(b), uint64(labelBytes))
+	if at.contentBytes != 0 {
+		b = appendNumbers(b, uint64(at.contentBytes))
+	}
+	return b
 }
 
 func (p payload) labelBytes() uint32 {
@@ -48,6 +62,7 @@ func (p payload) labelBytes() uint32 {
 type location struct {
 	segment           uint64
 	offset, size, crc uint32
+	contentBytes      uint32 // only of a value, and zero if unknown
 }
 
 func (at location) appendTo(b []byte) []byte {

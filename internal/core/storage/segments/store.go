@@ -27,9 +27,10 @@ type Store struct {
 	tuning tuning
 	newJob func() (rest func())
 	wall   func() time.Time
-	// labelled and secret are for label.go.
-	labelled func(key []byte) bool
-	secret   uint64
+	// labelled, contentBytes and secret are for label.go.
+	labelled     func(key []byte) bool
+	contentBytes func(key, value []byte) uint32
+	secret       uint64
 	// marks is for mark.go.
 	marks func(key, value []byte) (marked, decides bool)
 
@@ -86,6 +87,7 @@ func Open(c engine.Config) (*Store, error) {
 		spaces: map[engine.SpaceID]*Space{},
 	}
 	st.labelled, st.secret = c.Labelled, c.Secret
+	st.contentBytes = c.ContentBytes
 	st.marks, st.gatherer = c.Marks, c.FS.Gatherer()
 	st.values = valuecache.New(c.MemoryBytes/valueShare, c.Secret)
 	st.cache.room = c.MemoryBytes - c.MemoryBytes/valueShare

@@ -55,7 +55,7 @@ func (s *stream) begin() error {
 // append adds data to a segment that has been begun.
 func (s *stream) append(data []byte) (location, error) {
 	sum := engine.ChecksumOf(data)
-	at := location{s.segment, uint32(s.size), sum.Size, sum.CRC}
+	at := location{segment: s.segment, offset: uint32(s.size), size: sum.Size, crc: sum.CRC}
 	return at, s.write(data)
 }
 

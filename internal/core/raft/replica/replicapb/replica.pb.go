@@ -2494,7 +2494,9 @@ type Wanted struct {
 	Size  uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Crc   uint32                 `protobuf:"fixed32,3,opt,name=crc,proto3" json:"crc,omitempty"`
 	// What is left of it, where the receiver is to search its log.
-	Remains       []byte `protobuf:"bytes,4,opt,name=remains,proto3" json:"remains,omitempty"`
+	Remains []byte `protobuf:"bytes,4,opt,name=remains,proto3" json:"remains,omitempty"`
+	// See engine.Damage.
+	ContentBytes  uint32 `protobuf:"varint,5,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2555,6 +2557,13 @@ func (x *Wanted) GetRemains() []byte {
 		return x.Remains
 	}
 	return nil
+}
+
+func (x *Wanted) GetContentBytes() uint32 {
+	if x != nil {
+		return x.ContentBytes
+	}
+	return 0
 }
 
 // RepairReply also says whether the sender's snapshot would help, where its values do not.
@@ -3307,12 +3316,13 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"ProposalID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05place\x18\x02 \x01(\x04R\x05place\"Z\n" +
+	"\x05place\x18\x02 \x01(\x04R\x05place\"\x7f\n" +
 	"\x06Wanted\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
 	"\x03crc\x18\x03 \x01(\aR\x03crc\x12\x18\n" +
-	"\aremains\x18\x04 \x01(\fR\aremains\"\xd4\x03\n" +
+	"\aremains\x18\x04 \x01(\fR\aremains\x12#\n" +
+	"\rcontent_bytes\x18\x05 \x01(\rR\fcontentBytes\"\xd4\x03\n" +
 	"\vRepairReply\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x14\n" +

@@ -799,6 +799,7 @@ func (m *Wanted) CloneVT() *Wanted {
 	r := new(Wanted)
 	r.Size = m.Size
 	r.Crc = m.Crc
+	r.ContentBytes = m.ContentBytes
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3334,6 +3335,11 @@ func (m *Wanted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContentBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContentBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Remains) > 0 {
 		i -= len(m.Remains)
 		copy(dAtA[i:], m.Remains)
@@ -4730,6 +4736,9 @@ func (m *Wanted) SizeVT() (n int) {
 	l = len(m.Remains)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ContentBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContentBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10532,6 +10541,25 @@ func (m *Wanted) UnmarshalVT(dAtA []byte) error {
 				m.Remains = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentBytes", wireType)
+			}
+			m.ContentBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContentBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
