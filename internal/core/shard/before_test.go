@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -71,5 +73,24 @@ func TestAReplayAmongLargeRecordsFollowsANotice(t *testing.T) {
 	east.replayStepOf(1)
 	if entries := east.AppliedIndex() - before; entries != 2 {
 		t.Errorf("a step took %d entries", entries)
+	}
+}
+
+func TestAnAddIsWeighedByAReplayThatIsNotYetApplied(t *testing.T) {
+	add := &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "a", Add: &pb.Add{Path: "/n", By: 1}}}}
+	one := &pb.ResolveRequest{Id: ledger.IDSpelling.EncodeToString(ledger.Prefix("acme", 1, 1))}
+	for _, replay := range []*shardpb.Command{
+		{Body: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Request: one}}},
+		{Body: &shardpb.Command_ReplayClean{ReplayClean: &shardpb.ReplayClean{Step: &pb.ReplayStep{Order: 1}}}},
+	} {
+		east, _ := peerShards(t)
+		east.Propose(replay, func(Result) {})
+		if need := east.NeedOf(add); need.Made < limits.RecordBytes {
+			t.Errorf("behind %v it needs %+v", replay, need)
+		}
+		east.world.Run(time.Second)
+		if need := east.NeedOf(add); need.Made > 100 {
+			t.Errorf("after %v it needs %+v", replay, need)
+		}
 	}
 }

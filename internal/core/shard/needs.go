@@ -8,32 +8,53 @@ import (
 )
 
 // What a write may read and make is bounded by its tenant's largest document, as that will be when it is applied.
-// So a leader also counts the commits that it has proposed and not yet applied.
+// So a leader also counts the commits and replays that it has proposed and not yet applied.
 
 // unapplied is what one tenant's may do to its documents.
 type unapplied struct {
-	commits int
+	// Only the ledger knows what the replays among the commands will put.
+	commands, replays int
 	// largestPut stays until the last of them has ended.
 	largestPut, growth int
 }
 
+// anyTenant is the name under which a bulk replay of the whole shard is counted.
+const anyTenant = ""
+
 // noteProposed counts a commit until the function that it returns is called.
 func (s *Shard) noteProposed(commit *pb.CommitRequest, done func(Result)) func(Result) {
-	u, growth := s.unapplied[commit.Tenant], 0
+	var more unapplied
 	for _, op := range commit.Ops {
 		if op.Edits() {
-			growth += op.SizeVT()
+			more.growth += op.SizeVT()
 		} else {
-			u.largestPut = max(u.largestPut, len(op.Value))
+			more.largestPut = max(more.largestPut, len(op.Value))
 		}
 	}
-	tenant := commit.Tenant
-	s.unapplied[tenant] = unapplied{u.commits + 1, u.largestPut, u.growth + growth}
+	return s.noteUnapplied(commit.Tenant, more, done)
+}
+
+// noteIfReplay is noteProposed for any other command.
+func (s *Shard) noteIfReplay(c *shardpb.Command, done func(Result)) func(Result) {
+	if step := c.GetReplayClean(); step != nil {
+		return s.noteUnapplied(step.GetStep().GetTenant(), unapplied{replays: 1}, done)
+	}
+	if tenant, ok := TenantOfStranded(c.GetResolve().GetRequest().GetId()); ok {
+		return s.noteUnapplied(tenant, unapplied{replays: 1}, done)
+	}
+	return done
+}
+
+func (s *Shard) noteUnapplied(tenant string, more unapplied, done func(Result)) func(Result) {
+	u := s.unapplied[tenant]
+	s.unapplied[tenant] = unapplied{
+		u.commands + 1, u.replays + more.replays, max(u.largestPut, more.largestPut), u.growth + more.growth,
+	}
 	return func(result Result) {
-		if u := s.unapplied[tenant]; u.commits == 1 {
+		if u := s.unapplied[tenant]; u.commands == 1 {
 			delete(s.unapplied, tenant)
 		} else {
-			s.unapplied[tenant] = unapplied{u.commits - 1, u.largestPut, u.growth - growth}
+			s.unapplied[tenant] = unapplied{u.commands - 1, u.replays - more.replays, u.largestPut, u.growth - more.growth}
 		}
 		done(result)
 	}
@@ -42,8 +63,10 @@ func (s *Shard) noteProposed(commit *pb.CommitRequest, done func(Result)) func(R
 // NeedOf returns the most that a commit could take if it were proposed now.
 func (s *Shard) NeedOf(commit *pb.CommitRequest) (need replica.Need) {
 	largest := limits.RecordBytes
-	if _, t := s.tenants.Load().cached(commit.GetTenant()); t != nil {
-		u := s.unapplied[commit.GetTenant()]
+	u := s.unapplied[commit.GetTenant()]
+	// Any number of adds may read what a replay has put, but only one put can replace it.
+	readsReplay := u.replays+s.unapplied[anyTenant].replays > 0 && commit.WorkedOut()
+	if _, t := s.tenants.Load().cached(commit.GetTenant()); t != nil && !readsReplay {
 		largest = min(max(int(t.Largest), u.largestPut)+u.growth, largest)
 	}
 	for _, op := range commit.GetOps() {
