@@ -51,6 +51,7 @@ func showVerified(s *session, report *verify.Report) {
 		s.say("  %s: %s", cmp.Or(d.Tenant, "(no tenant)"), d.What)
 	}
 	if len(report.Unread) > 0 {
-		s.say("Replicas on %s were not compared, since they are down, behind or damaged.", strings.Join(report.Unread, ", "))
+		s.say("Replicas on %s were not compared, since they are down, behind or damaged.",
+			strings.Join(report.Unread, ", "))
 	}
 }

@@ -54,7 +54,9 @@ func (s *Shard) noteUnapplied(tenant string, more unapplied, done func(Result)) 
 		if u := s.unapplied[tenant]; u.commands == 1 {
 			delete(s.unapplied, tenant)
 		} else {
-			s.unapplied[tenant] = unapplied{u.commands - 1, u.replays - more.replays, u.largestPut, u.growth - more.growth}
+			s.unapplied[tenant] = unapplied{
+				u.commands - 1, u.replays - more.replays, u.largestPut, u.growth - more.growth,
+			}
 		}
 		done(result)
 	}

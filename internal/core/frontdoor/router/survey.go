@@ -203,7 +203,8 @@ func (v *surveys) damageAlarms(c replica.ReplicaReport) (alarms []string) {
 	}
 	if c.Differs {
 		alarms = append(alarms, alarm.ReplicaDiffers.Sayf("the replica of %s on %s differs from another, and answers nothing. "+
-			"It is rebuilt once the other replicas' nodes are up; see docs/runbooks/damaged-data.md", group, v.m.Self().Name))
+			"It is rebuilt once the other replicas' nodes are up; see docs/runbooks/damaged-data.md",
+			group, v.m.Self().Name))
 	}
 	if c.Damaged-len(c.Lost) >= wideDamage {
 		alarms = append(alarms, alarm.DamageUnrepaired.Sayf("%s is repairing wide damage to its replica of %s. "+
