@@ -78,9 +78,14 @@ var grantMutants = []mutant{
 		catcher{"test/stories/copies", "TestAWordDoesNotCoverAHistoryThatWasNotYetThePresentOne"},
 	},
 	{
+		"grants: go on beside the other region on the standing word",
+		[]edit{{"region/failover/decide.go", "f.HoldsLease && alone", "f.HoldsLease && (alone || true)"}},
+		catcher{"test/stories/olddisks", "TestAFalseStandingWordMakesNoSecondWriter"},
+	},
+	{
 		"grants: let the standing word cover a retired history's machines",
 		[]edit{{"region/lease/histories.go", "len(claim.GetPresumedLineage()) > 0", "false"}},
-		catcher{"test/stories/copies", "TestAStandingWordDoesNotCoverTheMachinesOfARetiredHistory"},
+		catcher{"internal/core/region/lease", "TestTheStandingWordCoversOnlyDisksOfThePresentHistory"},
 	},
 }
 

@@ -39,3 +39,13 @@ func TestABorrowedLeaseGoesIntoNoGrant(t *testing.T) {
 		t.Fatalf("the lease ends at %d, and may be granted until %d", s.expires, s.earned)
 	}
 }
+
+func TestTheStandingWordCoversOnlyDisksOfThePresentHistory(t *testing.T) {
+	page := &leasepb.Histories{Present: 2, Retired: []uint64{1}, Directory: 7}
+	for from, want := range map[uint64]ruling{1: superseded, 2: admitted} {
+		claim := &leasepb.Claim{History: 3, Kind: leasepb.Claim_NEW, PresumedLineage: []uint64{from}}
+		if got := judge(page, claim, page.Directory, true); got != want {
+			t.Errorf("on the disks of history %d the ruling is %v, want %v", from, got, want)
+		}
+	}
+}
