@@ -15,6 +15,9 @@ A command of an earlier release keeps the effect that it had there (`beforeThird
 
 **Cost.** One more read for each replayed item, and for each undone write with an idempotency key.
 
+**What stands.** If 0.2.0 is stopped within a minute of such a replay, no checkpoint has it, and the cached size is on no disk. All three replicas then apply it again with longer steps, and refuse
+conditional writes that were acknowledged. The shard is `forked`: keep the other region, which has those that had crossed the link. So let a minute pass before an upgrade.
+
 **Tests.** Those of `shard/determinism_test.go`, first of all `TestARestartChangesNoStepOfABulkReplay`.
 
 **Found by** an independent test of the data, made by a model.
