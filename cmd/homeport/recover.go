@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -76,6 +77,9 @@ func (r *recoverer) recover(keep pb.Region) error {
 			return r.stopped(err)
 		}
 		step, done, err := run.Next(regions, time.Since(began))
+		if step != nil {
+			err = r.hearEveryNode()
+		}
 		switch {
 		case errors.Is(err, errDryRun):
 			return nil
@@ -93,7 +97,31 @@ func (r *recoverer) recover(keep pb.Region) error {
 	}
 }
 
+// hearEveryNode runs before a plan is shown or a step given, since those rest on the status of one node a region.
+// It looks again before it fails, in case a directory began a history between two nodes' answers.
+func (r *recoverer) hearEveryNode() error {
+	failed := make([]error, len(r.regions))
+	var asking sync.WaitGroup
+	for i, region := range r.regions {
+		look := func() error {
+			ctx, cancel := context.WithTimeout(r.ctx, regionTimeout)
+			defer cancel()
+			return recovery.OneDirectory(r.client.StatusOfEach(ctx, region))
+		}
+		asking.Go(func() {
+			if !isSilent(r.session, region) && look() != nil {
+				failed[i] = look()
+			}
+		})
+	}
+	asking.Wait()
+	return errors.Join(failed...)
+}
+
 func (r *recoverer) ask(plan recovery.Plan) error {
+	if err := r.hearEveryNode(); err != nil {
+		return err
+	}
 	shown := describeRecovery(plan, time.Now())
 	if r.dryRun {
 		r.result(shown, "%s\nThis was a dry run; nothing was changed.", shown)

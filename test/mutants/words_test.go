@@ -67,6 +67,16 @@ var wordMutants = []mutant{
 		[]edit{{"shard/ownership/fork.go", "a.PresumedCurrent && another", "false && another"}},
 		catcher{"test/stories/olddisks", "TestTheWritesOfARehearsalDoNotComeIntoForceAfterAVouch"},
 	},
+	{
+		"recover: overlook a directory that serves beside an empty one",
+		[]edit{{"../operate/recovery/directories.go", `s.State == "serving"`, "false"}},
+		catcher{"internal/operate/recovery", "TestASecondDirectoryIsToldFromANodeThatHasOldNews"},
+	},
+	{
+		"recover: await a tenant that was deleted in a cut",
+		[]edit{{"../operate/recovery/statuses.go", "+= shard.BacklogEvents", "+= 0"}},
+		catcher{"test/stories/deletions", "TestRecoverTellsATenantThatWasDeletedInACutFromOneInTransit"},
+	},
 }
 
 var wordsForgotten = edit{"region/lease/words.go", "now.Sub(w.at) >= recoveryLasts", "now > w.at"}

@@ -82,6 +82,9 @@ func (s Statuses) Writable() bool {
 				return false
 			}
 			owned[shard.Shard] += shard.TenantsOwned
+			if len(writers) == 2 && !shard.Linked && shard.TenantsInTransit == 0 {
+				owned[shard.Shard] += shard.BacklogEvents // Each may have deleted a tenant that the other region still counts.
+			}
 			known[shard.Shard] = max(known[shard.Shard], shard.Tenants)
 		}
 	}
