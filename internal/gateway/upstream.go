@@ -84,10 +84,10 @@ func (u *upstream) Forward(
 }
 
 // expiryOf returns the instant from which the caller wants no attempt at a change to start, or zero.
-// A scan has one too: an attempt may take minutes, but one that fails is not repeated for so long.
+// A slow read has one too: an attempt may take minutes, but one that fails is not repeated for so long.
 func expiryOf(request *pb.Request) time.Time {
-	if request.Scans() {
-		return time.Now().Add(limits.GatewayHold)
+	if overtime(request) > 0 {
+		return time.Now().Add(limits.GatewayHold + request.Wait())
 	}
 	if request.Expiry == 0 || !request.Writes() {
 		return time.Time{}
@@ -102,10 +102,23 @@ func timeoutOf(request *pb.Request) time.Duration {
 	if commit := request.GetCommit(); commit != nil {
 		timeout += limits.TimeForSize(commit.SizeVT())
 	}
+	return timeout + overtime(request)
+}
+
+// overtime returns for how long an attempt is still awaited once no other may start.
+//
+// A page that has been asked for crosses the line whether or not anybody waits. If it were given up, its caller's next
+// would queue behind it and be given up in turn, and the line would carry nothing but pages that are dropped.
+func overtime(request *pb.Request) time.Duration {
 	if request.Scans() {
-		timeout += limits.DigestWait
+		return limits.DigestWait
 	}
-	return timeout
+	switch request.Body.(type) {
+	case *pb.Request_List, *pb.Request_GetMany, *pb.Request_Snapshot, *pb.Request_Changes, *pb.Request_ReadLog,
+		*pb.Request_ListStranded:
+		return limits.PageWait
+	}
+	return 0
 }
 
 func (u *upstream) responseOf(result client.Result) *pb.Response {

@@ -17,3 +17,14 @@ func TestADigestIsWaitedForAsLongAsAtANodeAndRetriedNoLongerThanTheRest(t *testi
 		t.Errorf("attempts at a digest may start until %v", expiry)
 	}
 }
+
+func TestAPageThatIsOnItsWayIsNotGivenUpWhenRetriesEnd(t *testing.T) {
+	page := &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: "acme", WaitMs: 1000}}}
+	const readers, bytesPerSecond = 32, 2 << 20
+	if timeout := timeoutOf(page); timeout < readers*limits.PageBytes/bytesPerSecond*time.Second {
+		t.Errorf("a page behind those of %d readers on a narrow line is cut off after %v", readers, timeout)
+	}
+	if expiry := expiryOf(page); expiry.IsZero() || time.Until(expiry) > limits.GatewayHold+page.Wait() {
+		t.Errorf("attempts at a page may start until %v", expiry)
+	}
+}

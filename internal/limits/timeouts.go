@@ -77,6 +77,8 @@ const (
 	CallTimeout = 30 * time.Second
 	// GatewayHold is how long a gateway goes on retrying a request.
 	GatewayHold = 10 * time.Second
+	// PageWait is how much longer it waits for a page that a node may still be sending.
+	PageWait = 2 * time.Minute
 )
 
 // Each relation is written as the longer time less the shorter. A negative constant is no uint64, so a change that
