@@ -18,8 +18,20 @@ each on a machine that had other work.
 | As it is | 11,290 | 6.3 s | 0 | |
 | With the rule | 7,416 | 7.1 s | 4,309 | 4.2 s |
 
-Fewer were served, and no sooner, so it was taken out. The likely reason is that a refusal costs a gateway nearly as
-much as an answer. Serving the newest request first has not been tried.
+Fewer were served, and no sooner, so it was taken out.
+
+Two more attempts refused only what had queued for 2.5 s, and their callers waited 1 s after a refusal. Each figure is
+the mean of two runs of 10 s under the same load.
+
+| | Served | Their median | Refused | Their median |
+|---|---|---|---|---|
+| As it is | 9,384 | 6.1 s | 0 | |
+| Refusing | 3,698 | 5.7 s | 8,681 | 3.3 s |
+| Refusing, with answers ahead of new requests | 1,264 | 4.4 s | 11,527 | 3.2 s |
+
+So a refusal costs a gateway about 70% of an answer. It could refuse about 1,300 requests a second, and those callers
+need 1,430 for each to hear within 2.5 s. No order of the queue keeps the limit under that load. Serving the newest
+first was not tried, since it would leave the rest with no answer at all.
 
 **Test.** `TestAGatewayRefusesWhatHasQueuedForTooLong`, which is marked as expected to fail.
 

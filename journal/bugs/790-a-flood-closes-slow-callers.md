@@ -6,7 +6,7 @@
 
 **Cause.** Until its token is read, only its address and its pace set a caller apart (`api/lobby.go`).
 
-**No fix was tried.** A node that closed nobody would keep every newcomer waiting instead. To tell them apart it needs the callers' own addresses from the balancer.
+**No fix is possible in a node.** A flood can send the same bytes as the caller, from the same address and at the same pace, and more of them than any memory holds. The node must then close some of those connections or take no new ones, and the second locks out an operator at that address. To tell them apart it needs the callers' own addresses from the balancer. Nothing of a closed caller's request has been carried out, and `homeport_connections_evicted_total` counts it.
 
 **Test.** `TestASlowCallerOutlastsAFloodFromItsOwnAddress`, marked. The peers' port has the same lobby.
 
