@@ -18,7 +18,7 @@ var memoryMutants = []mutant{
 		"shard/needs.go", "need.Made+largest", "0",
 		catcher{"test/stories/budgets", "TestAddsTakeRoomByTheDocumentsThatTheyMake"}),
 	oneEdit("needs: let deletes of missing records fill a full disk",
-		"shard/undelivered.go", "u.wasted > mayWaste", "false",
+		"shard/undelivered.go", "u.wasted > mayWaste", "false && u.wasted > mayWaste",
 		catcher{"test/stories/budgets", "TestCommitsThatFreeNothingDoNotUseUpTheRoomForDeletes"}),
 	{
 		"tenants: take a tenant that was evicted for one that does not exist",

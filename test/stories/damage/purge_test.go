@@ -58,6 +58,7 @@ func TestALastCopyGoesWithItsTenantThoughAnotherStandInStays(t *testing.T) {
 	holder := c.Nodes[East][0]
 	holder.Crash()
 	recoverRecord(c, holder, sound[0], "z")
+	c.Spoil(holder, "a") // It is in the same file.
 	c.Run(5 * time.Second)
 	c.PutFiller(West, 100)
 	c.Checkpoint()
