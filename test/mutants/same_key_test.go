@@ -27,6 +27,11 @@ var sameKeyMutants = []mutant{
 		catcher{"test/stories/ledger", "TestOnlyWritesThatGoByNameFollowACreationThatIsRepeatedByName"},
 	},
 	{
+		"spare a creation that the deleted tenant's has repeated",
+		[]edit{{"shard/sweep.go", "repeated && !s.beforeThirdRelease", "repeated && false"}},
+		catcher{"test/stories/deletions", "TestADeletionTakesTheItemsOfBothAttemptsAtItsTenantsCreation"},
+	},
+	{
 		"force a creation into a tenant whose deletion may be stranded",
 		[]edit{{"shard/kind_creation.go", "!c.shardState.LedgerComplete()", "false"}},
 		catcher{"test/stories/deletions", "TestNoCreationIsForcedIntoATenantWhoseDeletionMayBeStranded"},

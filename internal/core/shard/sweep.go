@@ -25,8 +25,8 @@ func (s *source) doomedUnder(name string, tenant *keyspace.Row) func(*shardpb.It
 	s.creationsOf(name, func(creation *shardpb.Item) { creations = append(creations, creation) })
 	lastEpoch := s.DeletionOf(name).GetEpoch()
 	return func(item *shardpb.Item) bool {
-		if tenant.Deleted && item.RemadeBy != 0 && s.goesByName(item, tenant) {
-			return true // It has been made again under the name.
+		if tenant.Deleted && s.wasRemadeIn(tenant, item) {
+			return true
 		}
 		if of := tenantAmong(creations, item); of.Known() {
 			return s.isCondemned(name, of, firstEpochFor(item, of, creations, tenant))
@@ -38,6 +38,22 @@ func (s *source) doomedUnder(name string, tenant *keyspace.Row) func(*shardpb.It
 		// Its tenant's creation was in force, so the epochs tell which tenant that was.
 		return tenant.Deleted || madeUnder(item) != 0 && madeUnder(item) <= lastEpoch
 	}
+}
+
+// wasRemadeIn reports whether a write has entered a tenant, whichever creation it was stranded with.
+func (s *source) wasRemadeIn(tenant *keyspace.Row, item *shardpb.Item) bool {
+	if s.beforeThirdRelease || item.RemadeBy == 0 {
+		return false
+	}
+	return ledger.WrittenTo(item) == tenant.Identity() || s.goesByName(item, tenant)
+}
+
+// isOneWith reports whether a creation in the ledger was replayed or forced into a tenant, or the tenant's own has
+// repeated it.
+func (s *source) isOneWith(tenant *keyspace.Row, creation *shardpb.Item) bool {
+	repeated := creation.State == ledger.Superseded && keyspace.IdentityOf(creation.Write) == tenant.Identity() &&
+		beganAt(creation) < tenant.FirstEpoch
+	return creation.State == ledger.Replayed || repeated && !s.beforeThirdRelease
 }
 
 // firstEpochFor returns the last epoch at which an item's tenant may have begun, or zero if no creation of it is known.
@@ -114,7 +130,7 @@ func (rs *resolver) sweep(c *change, p *shardpb.Purge, room page) {
 	var creations []*shardpb.Item
 	c.creationsOf(p.Tenant, func(creation *shardpb.Item) { creations = append(creations, creation) })
 	for _, creation := range creations {
-		if tenant.Deleted && creation.State == ledger.Replayed { // To force it was to say that the two tenants are one.
+		if tenant.Deleted && c.isOneWith(tenant, creation) {
 			d := keyspace.Condemnation{Tenant: keyspace.IdentityOf(creation.Write)}
 			if !c.beforeThirdRelease {
 				d.FirstEpoch = originalEpoch(creation)

@@ -81,3 +81,18 @@ func TestAWriteThatWentByNameGoesWithTheTenantThatItEntered(t *testing.T) {
 	c.Converge()
 	c.ReadsTenant("shop", "open", "1")
 }
+
+func TestADeletionTakesTheItemsOfBothAttemptsAtItsTenantsCreation(t *testing.T) {
+	c := withAcme(t)
+	c.Strand("acme", CreationUnder("shop", "shop", East))
+	c.BringBack(East)
+	c.FailBack("acme")
+	c.Converge()
+	c.Strand("acme", CreationUnder("shop", "shop", East), secretPut("shop", "replayed"), secretPut("shop", "open"))
+	c.BringBack(East)
+	items := c.ItemsOfShop()
+	c.Must(West, Resolve(items[0].Id, false))
+	c.Must(West, Resolve(items[2].Id, false))
+	c.Ended(West, c.Begin(West, deletion("shop", "")), "done")
+	wantEmptyLedger(c)
+}
