@@ -28,6 +28,11 @@ var oneFateMutants = []mutant{
 		catcher{"test/stories/deletions", "TestAStrandedDeletionSparesATenantThatWasCreatedAgainUnderTheSameKey"},
 	},
 	{
+		"take a stranded retry for a later write",
+		[]edit{{"shard/order.go", " || j.retriesEarlier(r, remade)", ""}},
+		catcher{"test/stories/ledger", "TestAStrandedRetryOfAnEarlierWriteIsNoConflict"},
+	},
+	{
 		"look behind a retry without minding the edits that it replaced",
 		[]edit{{"shard/retried.go", "seq := j.lastForeign(mark)", "seq := uint64(0)"}},
 		catcher{"test/stories/ledger", "TestRetriesOfEarlierWritesAreNoConflictAndHideNone"},

@@ -34,7 +34,7 @@ func (j judging) mayFollow(remade []*shardpb.Item) bool {
 	byOperator, ofOtherBranch := false, false
 	for _, r := range remade {
 		byOperator = byOperator || r.State == ledger.Replayed && !ledger.IsRescued(r)
-		if len(r.ReplayOf) > 0 && !ledger.SameBranch(r, j.item) {
+		if !ledger.SameBranch(r, j.item) && (len(r.ReplayOf) > 0 || j.retriesEarlier(r, remade)) {
 			continue
 		}
 		if earlier := r.Write.Epoch < j.item.Write.Epoch || j.earlierInBranch(r); !earlier {
@@ -43,6 +43,19 @@ func (j judging) mayFollow(remade []*shardpb.Item) bool {
 		ofOtherBranch = ofOtherBranch || !j.earlierInBranch(r)
 	}
 	return byOperator || !ofOtherBranch && slices.ContainsFunc(remade, j.earlierInBranch)
+}
+
+// retriesEarlier reports whether a later epoch's item retries one of some writes that precedes this one in its branch.
+// It would be no conflict if it were in force, and is none for having been stranded.
+func (j judging) retriesEarlier(retry *shardpb.Item, writes []*shardpb.Item) bool {
+	key := retry.Write.IdempotencyKey
+	if j.beforeThirdRelease || key == "" || ledger.IsRescued(retry) || retry.Write.Epoch <= j.item.Write.Epoch {
+		return false
+	}
+	return slices.ContainsFunc(writes, func(first *shardpb.Item) bool {
+		same := first.Write.IdempotencyKey == key && first.Write.Fingerprint == retry.Write.Fingerprint
+		return same && j.earlierInBranch(first)
+	})
 }
 
 // earlierInBranch reports whether another item is known to precede this one in its branch. A rescued item has no seq,

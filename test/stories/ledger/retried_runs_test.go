@@ -50,3 +50,23 @@ func TestRetriesOfEarlierWritesAreNoConflictAndHideNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrandedRetryOfAnEarlierWriteIsNoConflict(t *testing.T) {
+	t.Parallel()
+	for name, retriedAgain := range map[string]bool{"it is replayed": false, "it is retried again": true} {
+		t.Run(name, func(t *testing.T) {
+			first := func() *pb.Request { return Put("acme", "order", "1", "first") }
+			c := NewCluster(t, WithOneLog)
+			c.Create("acme", East)
+			c.Strand("acme", first(), Put("acme", "order", "2", "second"))
+			c.BringBack(East)
+			c.StrandInWest(first())
+			c.BringBack(West)
+			if retriedAgain {
+				c.Must(East, first())
+			}
+			Equal(c, "the replays that are refused", c.ReplayAll(East), "")
+			Equal(c, "the record", c.Document("acme", "order"), "2")
+		})
+	}
+}
