@@ -15,6 +15,7 @@ func TestTheLedgerShowsWhatADecisionWouldDo(t *testing.T) {
 		"an add and a put":       warnsOfAPutBesideAnAdd,
 		"the ninth record":       foldsNoChangedRecordAway,
 		"many fields":            foldsNoChangedFieldAway,
+		"a long value":           hidesNoSecondChangeOfAValue,
 		"values that look alike": tellsValuesApart,
 		"a useless force":        offersNoForceThatCannotWork,
 		"a rescued write":        showsTheDoubtsOfARescuedWrite,
@@ -126,6 +127,15 @@ func foldsNoChangedFieldAway(m *mock) {
 	m.see(".stranded", "ours0 0 1 0", "theirs0 0 0 7", "4 more fields differ · 2 of them have changed since")
 	m.click(".stranded", "Replay anyway")
 	m.see("dialog", `"theirs9": 7`)
+}
+
+func hidesNoSecondChangeOfAValue(m *mock) {
+	long := strings.Repeat("x", 200)
+	note := func(revision, account int) string { return fmt.Sprintf(`"%d%s pay %d %[2]s"`, revision, long, account) }
+	m.visitLedger(contested(1, change("order", note(1, 111), note(2, 111), note(3, 999))))
+	m.see(".stranded", "1 long value may have changed in more places")
+	m.click(".stranded", "Replay anyway")
+	m.see("dialog", "pay 999")
 }
 
 func tellsValuesApart(m *mock) {

@@ -27,10 +27,13 @@ function around(places, text) {
   return end < text.length ? `${kept}…` : kept;
 }
 
+/** Whether an excerpt may leave out some of a text, and so some of its differences. */
+export const isLong = text => text?.length > fewCharacters;
+
 /** Shortens long texts to their start and the places where any two of them part. One that is undefined stays so. */
 export function excerpts(texts) {
   const distinct = [...new Set(texts)].filter(text => text !== undefined);
   const partings = distinct.flatMap((text, i) => distinct.slice(0, i).map(other => firstDifference(text, other)));
   const places = [0, ...partings].sort((a, b) => a - b);
-  return texts.map(text => text && visible(text.length > fewCharacters ? around(places, text) : text));
+  return texts.map(text => text && visible(isLong(text) ? around(places, text) : text));
 }

@@ -2,7 +2,7 @@
 
 import { compare, indent } from '../lib/documents.js';
 import { h, redraw } from '../lib/dom.js';
-import { excerpts, visible } from '../lib/excerpts.js';
+import { excerpts, isLong, visible } from '../lib/excerpts.js';
 import { plural } from '../lib/format.js';
 import { askedByKey, changedSince, onlyEdit, verbOf } from './items.js';
 
@@ -30,6 +30,7 @@ const compared = remembered(documents => {
     fields: chosen.map((field, i) => ({ ...field, path: paths[i], shown: excerpts(field.texts) })),
     more: differing.length - chosen.length,
     moreByOthers: differing.filter(byOthers).length - chosen.filter(byOthers).length,
+    shortened: chosen.filter(field => byOthers(field) && field.texts.some(isLong)).length,
     same,
   };
 });
@@ -95,13 +96,14 @@ function presence(op, item) {
 }
 
 function record(op, item, asked, everyLaterChange) {
-  const { fields, more, moreByOthers, same } = compared(op);
+  const { fields, more, moreByOthers, shortened, same } = compared(op);
   const hidden = [
     more > 0 && plural(more, 'more field differs', 'more fields differ'),
     moreByOthers > 0 && `${plural(moreByOthers, 'of them has', 'of them have')} changed since`,
+    shortened > 0 && `${plural(shortened, 'long value')} may have changed in more places`,
     same > 0 && `${plural(same, 'field is', 'fields are')} the same`,
   ];
-  const needsWhole = everyLaterChange && moreByOthers > 0;
+  const needsWhole = everyLaterChange && moreByOthers + shortened > 0;
   return h('tbody',
     keyRow(op.key, presence(op, item)),
     askedRow(asked),
