@@ -10,6 +10,6 @@
 
 **Cost.** A replica that has last copies scans its shard before a purge. A purge still waits if a damaged record may be a stand-in whose value only the old bank or a last copy has, since nothing is destroyed on a guess. A put or a delete of that record ends the wait.
 
-**Test.** `TestANeighboursLostStrandedWriteHoldsUpNoPurge`, `TestAnOldBankThatHasNothingMakesWayForAPurge`, `TestALastCopyGoesWithItsTenantThoughAnotherStandInStays`.
+**Test.** `TestANeighboursLostStrandedWriteHoldsUpNoPurge`, `TestAnOldBankThatHasNothingMakesWayForAPurge`, `TestARecoveredRecordGoesWithItsTenantThoughAnotherStandInStays`. Only a unit test, `TestOnlyALastCopyWithNoStandInIsNeedless`, covers the choice of last copies: no story fails without their deletion.
 
 **Found by** reading for other forms of 971, by a model.

@@ -2,9 +2,9 @@ package mutants
 
 // purgeWaitMutants are in what a purge does about copies that are kept for some repair.
 var purgeWaitMutants = []mutant{
-	oneEdit("purge without looking at the last copies",
-		"raft/replica/purge.go", "pu.markRead && pu.repairer.loadedStandIns", "false",
-		catcher{"test/stories/damage", "TestALastCopyGoesWithItsTenantThoughAnotherStandInStays"}),
+	oneEdit("purge a last copy that is still sought",
+		"raft/replica/lastcopies.go", "delete(needless, string(id.lastCopyKey(lost.Checksum)))", "",
+		catcher{"internal/core/raft/replica", "TestOnlyALastCopyWithNoStandInIsNeedless"}),
 	oneEdit("drop an old bank for a purge before every replica has answered",
 		"shard/mirror/standins.go", "!pass.inDoubt && !pass.partial", "!pass.partial",
 		catcher{"test/stories/damage", "TestAPurgeWaitsForTheNodeWhoseOldBankMayHaveARecord"}),

@@ -52,7 +52,7 @@ func TestAnOldBankThatHasNothingMakesWayForAPurge(t *testing.T) {
 	c.Expect(pb.Code_CODE_UNAVAILABLE, East, Get("acme", "a", ""))
 }
 
-func TestALastCopyGoesWithItsTenantThoughAnotherStandInStays(t *testing.T) {
+func TestARecoveredRecordGoesWithItsTenantThoughAnotherStandInStays(t *testing.T) {
 	c, sound := reseedBesideALeaver(t, true)
 	c.Checkpoint()
 	holder := c.Nodes[East][0]
