@@ -44,10 +44,10 @@ type agent struct {
 // informed reports whether a controller has spoken to this process.
 func (a *agent) informed() bool { return a.session != 0 }
 
-// trustsSettings reports whether the founders are to be sought at their configured addresses, and not at the cluster
-// map's. That is so until a controller speaks. Once none has for a long time, the two take turns: the last controller
+// doubtsAddresses reports whether nodes are to be sought by the settings and their greetings, and not by the cluster
+// map. That is so until a controller speaks. Once none has for a long time, the two take turns: the last controller
 // may have been on an old disk, and gone before it had recorded where its nodes now are.
-func (a *agent) trustsSettings() bool {
+func (a *agent) doubtsAddresses() bool {
 	turns := a.m.Now().Sub(a.updated) / a.patience()
 	return !a.informed() || turns%2 == 1
 }

@@ -10,6 +10,7 @@ import (
 func (s *Service) receive(from machine.Sender, m *directorypb.Message) {
 	switch m := m.Body.(type) {
 	case *directorypb.Message_Hello:
+		s.noteAddress(s.greetedFrom, from.Name, from.Address)
 		if s.controller != nil {
 			s.controller.hello(from, m.Hello)
 			return
@@ -21,6 +22,9 @@ func (s *Service) receive(from machine.Sender, m *directorypb.Message) {
 			s.hint(from.Peer)
 		}
 	case *directorypb.Message_Hint:
+		for _, seat := range m.Hint.GetMoved() {
+			s.noteAddress(s.saidToBeAt, seat.Name, seat.Peer)
+		}
 		s.agent.hinted(from, m.Hint)
 	case *directorypb.Message_Update:
 		s.agent.update(from, m.Update)
@@ -36,7 +40,8 @@ func (s *Service) receive(from machine.Sender, m *directorypb.Message) {
 }
 
 func (s *Service) hint(to machine.Peer) {
-	s.send(to, &directorypb.Message{Body: &directorypb.Message_Hint{Hint: &directorypb.Hint{Leader: s.liveLeader()}}})
+	hint := &directorypb.Hint{Leader: s.liveLeader(), Moved: s.movedSeats()}
+	s.send(to, &directorypb.Message{Body: &directorypb.Message_Hint{Hint: hint}})
 }
 
 func (s *Service) ask(to machine.Peer, forClusterMap bool) {

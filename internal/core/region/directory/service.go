@@ -71,6 +71,9 @@ type Service struct {
 	status       replica.Status
 	controller   *controller // nil unless leading
 
+	// See addresses.go.
+	greetedFrom, saidToBeAt movedMembers
+
 	// See credential_lease.go. The first two are Instants.
 	credentialLeaseUntil, ranAt atomic.Int64
 	// voidUntil is the latest end of any grant that was asked for before this node last froze.
@@ -99,6 +102,8 @@ func New(m machine.Machine, c Config) *Service {
 	slices.SortFunc(s.firstSeats, placement.Compare)
 	s.firstSeats = s.firstSeats[:min(placement.Replicas, len(s.firstSeats))]
 	s.saved = clusterMapFile{m: m, fs: c.FS, path: filepath.Join(c.Dir, clusterMapsFile)}
+	s.greetedFrom = movedMembers{}
+	s.saidToBeAt = movedMembers{}
 	s.agent = agent{Service: s, ticket: s.random()}
 	s.bootstrapper = bootstrapper{Service: s, answers: map[string]*directorypb.Tell{}}
 	s.alone = func() (bool, bool) { return true, true }
@@ -136,15 +141,6 @@ func (s *Service) NewStateMachine(g *replica.Group) replica.StateMachine {
 	s.state = &state{service: s, group: g}
 	s.state.reset()
 	return s.state
-}
-
-// Resolve returns where a node of this region is.
-func (s *Service) Resolve(node string) (machine.Peer, bool) {
-	m := findMember(s.near.clusterMap, node)
-	if founder := findMember(s.founders, node); founder != nil && (m == nil || s.agent.trustsSettings()) {
-		m = founder
-	}
-	return s.peer(m.GetPeer()), m.GetPeer() != ""
 }
 
 // Leader returns the node that most likely leads the directory.

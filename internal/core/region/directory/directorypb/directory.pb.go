@@ -860,7 +860,10 @@ type Hint struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Leader string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	// From the leader, in answer to a Hello: the address of another node that runs under the receiver's name.
-	NameTakenAt   string `protobuf:"bytes,2,opt,name=name_taken_at,json=nameTakenAt,proto3" json:"name_taken_at,omitempty"`
+	NameTakenAt string `protobuf:"bytes,2,opt,name=name_taken_at,json=nameTakenAt,proto3" json:"name_taken_at,omitempty"`
+	// The directory's seats that have lately greeted the sender from other addresses than its cluster map has.
+	// Only name and peer are set.
+	Moved         []*Member `protobuf:"bytes,3,rep,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +910,13 @@ func (x *Hint) GetNameTakenAt() string {
 		return x.NameTakenAt
 	}
 	return ""
+}
+
+func (x *Hint) GetMoved() []*Member {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
 }
 
 // Update goes from the leader to a node, when a cluster map changes and in answer to a Report.
@@ -2181,10 +2191,11 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
 	"\ainstant\x18\x04 \x01(\x03R\ainstant\x12\x13\n" +
 	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\x128\n" +
-	"\bancestry\x18\x05 \x03(\v2\x1c.homeport.directory.AncestorR\bancestry\"B\n" +
+	"\bancestry\x18\x05 \x03(\v2\x1c.homeport.directory.AncestorR\bancestry\"t\n" +
 	"\x04Hint\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\"\n" +
-	"\rname_taken_at\x18\x02 \x01(\tR\vnameTakenAt\"\x8b\x03\n" +
+	"\rname_taken_at\x18\x02 \x01(\tR\vnameTakenAt\x120\n" +
+	"\x05moved\x18\x03 \x03(\v2\x1a.homeport.directory.MemberR\x05moved\"\x8b\x03\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
@@ -2349,30 +2360,31 @@ var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []
 	19, // 12: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
 	7,  // 13: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
 	2,  // 14: homeport.directory.Hello.ancestry:type_name -> homeport.directory.Ancestor
-	6,  // 15: homeport.directory.Update.near:type_name -> homeport.directory.Delta
-	6,  // 16: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
-	7,  // 17: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
-	12, // 18: homeport.directory.Update.introduction:type_name -> homeport.directory.Introduction
-	2,  // 19: homeport.directory.Introduction.ancestry:type_name -> homeport.directory.Ancestor
-	7,  // 20: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
-	16, // 21: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
-	14, // 22: homeport.directory.Report.work:type_name -> homeport.directory.Work
-	15, // 23: homeport.directory.Work.shards:type_name -> homeport.directory.ShardWork
-	17, // 24: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
-	1,  // 25: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
-	6,  // 26: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
-	1,  // 27: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
-	1,  // 28: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
-	1,  // 29: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
-	23, // 30: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
-	27, // 31: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
-	3,  // 32: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
-	2,  // 33: homeport.directory.Counters.ancestry:type_name -> homeport.directory.Ancestor
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	4,  // 15: homeport.directory.Hint.moved:type_name -> homeport.directory.Member
+	6,  // 16: homeport.directory.Update.near:type_name -> homeport.directory.Delta
+	6,  // 17: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
+	7,  // 18: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
+	12, // 19: homeport.directory.Update.introduction:type_name -> homeport.directory.Introduction
+	2,  // 20: homeport.directory.Introduction.ancestry:type_name -> homeport.directory.Ancestor
+	7,  // 21: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
+	16, // 22: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
+	14, // 23: homeport.directory.Report.work:type_name -> homeport.directory.Work
+	15, // 24: homeport.directory.Work.shards:type_name -> homeport.directory.ShardWork
+	17, // 25: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
+	1,  // 26: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
+	6,  // 27: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
+	1,  // 28: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
+	1,  // 29: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
+	1,  // 30: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
+	23, // 31: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
+	27, // 32: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
+	3,  // 33: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
+	2,  // 34: homeport.directory.Counters.ancestry:type_name -> homeport.directory.Ancestor
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_directory_directorypb_directory_proto_init() }
