@@ -68,7 +68,20 @@ const (
 	TopicParcel      Topic = 25 // sealed moves, which the witness passes on during a cut
 	TopicStopping    Topic = 18 // a node's notice to its region that it is about to stop
 	TopicLeaseRaft   Topic = 24 // as TopicRaft, for the directory, on which the lease depends
+	TopicArriving    Topic = 32 // the transport's own notice that more of a large TopicMirror message has come
 )
+
+// ArrivingBytes is how much comes between two notices of TopicArriving. The last part, which is at least as long, is
+// followed by the message itself.
+const ArrivingBytes = 128 << 10
+
+// Notices returns how many of TopicArriving precede a message of so many bytes.
+func (t Topic) Notices(bytes int) int {
+	if t != TopicMirror {
+		return 0
+	}
+	return max(bytes/ArrivingBytes-1, 0)
+}
 
 // Lane is a connection of its own, so that what is urgent never queues behind what is large.
 type Lane uint8
@@ -107,6 +120,8 @@ func (t Topic) Lane() Lane {
 // Allowed reports whether a process at one site may speak on the topic to a process at another.
 func (t Topic) Allowed(from, to Site) bool {
 	switch t {
+	case TopicArriving:
+		return false
 	case TopicGrant:
 		return true
 	case TopicParcel:

@@ -88,8 +88,9 @@ func (c *connection) send(manner manner, frames ...frame) (left bool, err error)
 func (c *connection) receive() {
 	defer c.close()
 	t, r := c.transport, bufio.NewReaderSize(c.stream, 16<<10)
+	arriving := func() { t.loop.post(event{from: &c.peer, topic: machine.TopicArriving}) }
 	for ahead := 0; ; {
-		f, err := readFrame(r)
+		f, err := readFrame(r, arriving)
 		if err == nil && (f.topic.Lane() != c.lane || !f.topic.Allowed(c.peer.Site, t.self.Site)) {
 			err = refusef("%s may not send %s messages to %s on lane %d", c.peer.Site, topicName(f.topic), t.self.Site, c.lane)
 		}

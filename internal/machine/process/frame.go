@@ -38,7 +38,8 @@ func writeFrame(w *bufio.Writer, f frame) {
 	_, _ = w.Write(f.body)
 }
 
-func readFrame(r *bufio.Reader) (frame, error) {
+// readFrame calls arriving for each of the notices that precede the frame.
+func readFrame(r *bufio.Reader, arriving func()) (frame, error) {
 	header, err := r.Peek(frameHeaderBytes)
 	if err != nil {
 		return frame{}, err
@@ -49,6 +50,14 @@ func readFrame(r *bufio.Reader) (frame, error) {
 	}
 	_, _ = r.Discard(frameHeaderBytes)
 	f := frame{topic: topic, body: make([]byte, length)}
-	_, err = io.ReadFull(r, f.body)
+	rest := f.body
+	for range topic.Notices(len(f.body)) {
+		if _, err := io.ReadFull(r, rest[:machine.ArrivingBytes]); err != nil {
+			return frame{}, err
+		}
+		rest = rest[machine.ArrivingBytes:]
+		arriving()
+	}
+	_, err = io.ReadFull(r, rest)
 	return f, err
 }

@@ -120,7 +120,7 @@ func FuzzFrame(f *testing.F) {
 		var again bytes.Buffer
 		r, w := bufio.NewReader(bytes.NewReader(wire)), bufio.NewWriter(&again)
 		for {
-			frame, err := readFrame(r)
+			frame, err := readFrame(r, func() {})
 			if len(frame.body) > limits.MessageBytes {
 				t.Fatalf("made room for %d bytes", len(frame.body))
 			}

@@ -260,3 +260,18 @@ func BenchmarkDeparture(b *testing.B) {
 	}
 	b.ReportMetric(float64(waited.Microseconds())/float64(b.N), "µs-to-leave")
 }
+
+func TestALargeMirrorMessageIsAnnouncedAsItArrives(t *testing.T) {
+	a, b := start(t, "east-0", machine.East), start(t, "west-0", machine.West)
+	a.reach(t, b, machine.TopicMirror)
+	b.Call(func() {
+		b.Handle(machine.TopicArriving, func(from machine.Sender, _ []byte) { b.inbox <- received{from: from} })
+	})
+	body := strings.Repeat("abc", machine.ArrivingBytes)
+	a.send(b.self.Peer, machine.TopicMirror, body)
+	for i, want := range []string{"", "", body} {
+		if got := b.next(t); got.from != a.self || string(got.body) != want {
+			t.Fatalf("event %d has %d bytes from %v, want %d from %v", i, len(got.body), got.from, len(want), a.self)
+		}
+	}
+}

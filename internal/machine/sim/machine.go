@@ -181,8 +181,18 @@ func (m *Machine) deliver(target *Machine, topic machine.Topic, body []byte) {
 		return
 	}
 	c := connection{target, topic.Lane()}
+	begins := max(m.arrivals[c], w.now)
 	m.arrivals[c] = max(m.arrivals[c], w.now+w.Delay(m.self.Peer, target.self.Peer))
-	target.schedule(m.arrivals[c]-w.now, func() {
+	notices := topic.Notices(len(body))
+	gap := (m.arrivals[c] - begins) / time.Duration(notices+1)
+	for i := range notices {
+		m.arrive(target, begins+time.Duration(i+1)*gap, machine.TopicArriving, nil)
+	}
+	m.arrive(target, m.arrivals[c], topic, body)
+}
+
+func (m *Machine) arrive(target *Machine, at time.Duration, topic machine.Topic, body []byte) {
+	target.schedule(at-m.world.now, func() {
 		if receive := target.handlers[topic]; receive != nil {
 			receive(m.self, body)
 		}

@@ -36,3 +36,22 @@ func TestLargeEntriesOnANarrowLinkAreNoStall(t *testing.T) {
 		c.Must(West, Get(tenant, "last", ""))
 	}
 }
+
+// Bug 1051. The entry needs about half a minute.
+func TestOneLargeEntryIsNoStallHoweverLongItKeepsArriving(t *testing.T) {
+	c := NewCluster(t)
+	c.Create("acme", East)
+	c.NarrowLink(180 << 10)
+	write := Put("acme", "last", "1", "")
+	for i := range 4 {
+		op := &pb.Op{Key: fmt.Sprint(i), Value: []byte(c.Noise(1000 << 10))}
+		write.GetCommit().Ops = append(write.GetCommit().Ops, op)
+	}
+	c.Must(East, write)
+	for range 90 {
+		c.Run(500 * time.Millisecond)
+		stalled := c.HasAlarm(East, "link_stalled") || c.HasAlarm(West, "link_stalled")
+		Equal(c, "that a stall is reported", stalled, false)
+	}
+	c.Must(West, Get("acme", "last", ""))
+}

@@ -115,6 +115,7 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 	machine.Receive(m, machine.TopicParcel, mr.receiveParcel)
 	m.Handle(machine.TopicMirror, mr.receive)
 	m.Handle(machine.TopicMirrorBeat, mr.receive)
+	m.Handle(machine.TopicArriving, func(from machine.Sender, _ []byte) { mr.peer(from.Peer).poured = m.Now() })
 	machine.Every(m, heartbeatPeriod, func() {
 		mr.CallRoll()
 		m.After(rollCallLead, mr.heartbeat)

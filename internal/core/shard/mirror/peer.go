@@ -43,10 +43,8 @@ type peer struct {
 	// reachedAt is when the latest probe that it has answered was sent.
 	reachedAt machine.Instant
 	heard     machine.Instant
-	// poured is when the latest envelope with a full batch's worth of bytes came from it.
+	// poured is when a full batch's worth of bytes last came from it, as an envelope or as part of one.
 	poured machine.Instant
-	// crossingUntil is when the large batches that are on their way to it should have arrived.
-	crossingUntil machine.Instant
 	// seeded is when it last answered a question of a re-seed.
 	seeded machine.Instant
 	// catchingUp is what the node last said of itself.

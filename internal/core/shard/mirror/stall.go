@@ -61,18 +61,15 @@ type stall struct {
 	lacksRoom bool
 	// peerStarved is the peer shard's latest word that what this stream sends does not arrive.
 	peerStarved bool
-	// peerQueued is its word that it waits its turn (largebatches.go), or for a large batch to cross.
-	// The path is then not at fault.
+	// peerQueued is its word that it waits its turn (largebatches.go). The path is then not at fault.
 	peerQueued bool
-	// allowedFor is the last offset of the latest large batch that was given time to cross.
-	allowedFor uint64
 	// peerLeader is the node that leads the peer shard, as one of its followers said at referredAt.
 	peerLeader string
 	referredAt machine.Instant
 }
 
-// starved reports whether entries are owed and none arrives. While other shards' entries pour in from the
-// same node, the path is sound and this shard's only wait their turn. A new leader would send them all again.
+// starved reports whether entries are owed and none arrives. While bytes pour in from the same node, of a large
+// entry or of other shards' entries, the path is sound. A new leader would send them all again.
 func (s *stream) starved() bool { return s.m.Now().Sub(max(s.fedAt, s.peer.poured)) >= starvedAfter }
 
 // stalled reports whether the path to the peer shard is at fault. A peer shard that is merely slow, or
@@ -84,28 +81,11 @@ func (s *stream) stalled() bool {
 	return s.flowing() && (s.starved() || s.peerStarved)
 }
 
-// allowForSize gives a large batch time to cross, and with it all that queues behind it on the way to the same node.
-// One that is sent again gets no more, or a path that loses large packets would never be found.
-func (s *stream) allowForSize() {
-	if len(s.flights) == 0 || s.flights[0].size <= largeBatchBytes || s.flights[0].last == s.allowedFor {
-		return
-	}
-	s.allowedFor = s.flights[0].last
-	bytes := 0
-	for _, other := range s.mirror.streams {
-		if other.peer == s.peer {
-			bytes += other.flying
-		}
-	}
-	s.peer.crossingUntil = s.m.Now().Add(limits.TimeForSize(bytes))
-}
-
 // queued is what the peer shard takes for peerQueued.
-func (s *stream) queued() bool { return s.wanted+s.allotted > 0 || s.m.Now() < s.peer.crossingUntil }
+func (s *stream) queued() bool { return s.wanted+s.allotted > 0 }
 
 // watchStall runs at every heartbeat.
 func (s *stream) watchStall(linkUp bool) {
-	s.allowForSize()
 	now, a := s.m.Now(), s.shard.ShardState()
 	if !s.flowing() || a.Halted || s.missing() == 0 || s.peerQueued || s.proposals > 0 || s.holding() || a.Inbox.End != s.fedTo {
 		s.fedAt, s.fedTo = now, a.Inbox.End
