@@ -199,6 +199,9 @@ func (c *Core) Ready() bool { return c.directory.KnowsPlace() && c.host.Ready() 
 // Drain readies the node for a planned stop; see router.Router.Drain. It runs on the loop.
 func (c *Core) Drain(done func()) { c.router.Drain(c.host, done) }
 
+// TookLargeWrite reports whether Drain may need limits.LongestWrite. Safe from any goroutine.
+func (c *Core) TookLargeWrite() bool { return c.router.TookLargeWrite() }
+
 // Avoided reports whether clients would do better in the other region. Safe from any goroutine.
 func (c *Core) Avoided() bool { return c.router.Avoided() }
 

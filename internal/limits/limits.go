@@ -96,6 +96,9 @@ func TimeForSize(bytes int) time.Duration {
 	return 5*time.Second + time.Duration(bytes)*2*time.Second>>20
 }
 
+// LongestWrite is what the largest write may take to cross the link to its owner, and back if it is for both regions.
+func LongestWrite() time.Duration { return 2 * (WriteWait + TimeForSize(RequestBytes)) }
+
 // What a client may send at once. The largest commit fits in a request, with its keys and conditions.
 const (
 	RequestBytes  = 6 << 20

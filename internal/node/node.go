@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/core"
@@ -152,16 +153,22 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 	}
 
 	n.log.Info("stopping")
-	wait := server.Drain(drainWait)
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), wait)
+	began := time.Now()
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), limits.LongestWrite())
 	defer cancel()
+	usualEnd := time.AfterFunc(server.Drain(drainWait), func() {
+		if !running.TookLargeWrite() {
+			cancel()
+		}
+	})
+	defer usualEnd.Stop()
 	drained := make(chan struct{})
 	running.Soon(func() { running.Drain(func() { close(drained) }) })
 	server.Shutdown(drain)
 	select {
 	case <-drained:
 	case <-drain.Done():
-		n.log.Warn("stopping with requests unanswered or groups not handed over", "waited", wait)
+		n.log.Warn("stopping with requests unanswered or groups not handed over", "waited", time.Since(began))
 	}
 	return err
 }

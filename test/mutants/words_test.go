@@ -49,8 +49,23 @@ var wordMutants = []mutant{
 	},
 	{
 		"stalls: give a large batch no time to cross",
-		[]edit{{"shard/mirror/stall.go", " || s.m.Now() < s.peer.crossingUntil", ""}},
+		[]edit{{"shard/mirror/mirror.go", "mr.peer(from.Peer).poured = m.Now()", ""}},
 		catcher{"test/stories/mirroring", "TestLargeEntriesOnANarrowLinkAreNoStall"},
+	},
+	{
+		"stalls: pass on no address of a seat that has moved",
+		[]edit{{"region/directory/messages.go", ", Moved: s.movedSeats()", ""}},
+		catcher{"internal/core/region/directory", "TestARegionThatHasReplacedFoundersFormsAtNewAddresses"},
+	},
+	{
+		"stalls: hand over while a large write for both regions is on the link",
+		[]edit{{"frontdoor/router/drain.go", "d.holdingLead > 0", "false"}},
+		catcher{"test/stories/requests", "TestAPlannedStopOfEitherLeaderLeavesNoLargeForwardedWriteInDoubt"},
+	},
+	{
+		"stalls: start a large write for both regions just before a handover",
+		[]edit{{"frontdoor/router/write.go", "w.jobs.stopping &&", "false &&"}},
+		catcher{"test/stories/requests", "TestALeaderThatIsAboutToStopStartsNoLargeWriteForBothRegions"},
 	},
 	{
 		"stalls: rebuild a replica only in its own cell",

@@ -7,9 +7,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// longestWrite is what the largest write may take to cross the link to its owner, and back if it is for both regions.
-var longestWrite = 2 * (limits.WriteWait + limits.TimeForSize(limits.RequestBytes))
-
 // Drain refuses further requests, and returns how long to wait for those that were taken. That is the usual time,
 // unless a large write may need more.
 func (s *Server) Drain(usual time.Duration) time.Duration {
@@ -20,6 +17,6 @@ func (s *Server) Drain(usual time.Duration) time.Duration {
 // noteWrite is called before the write is admitted, so that Drain misses none.
 func (s *Server) noteWrite(bytes int) {
 	if limits.TimeForSize(bytes) > 0 {
-		s.largeWritesUntil.Store(int64(s.now().Add(longestWrite)))
+		s.largeWritesUntil.Store(int64(s.now().Add(limits.LongestWrite())))
 	}
 }

@@ -4,11 +4,15 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
 // A planned stop leaves no write's outcome unknown. The node hands its groups over, asks the region's other nodes to
 // pass it nothing more, and goes on answering until they and the other region have stopped sending it changes.
+//
+// A new leader, in either region, has an entry that is on the link sent again from its start. A large write for both
+// regions has no time for that. So the node hands over only once it has answered those, and starts no more of them.
 
 const (
 	drainPeriod = 50 * time.Millisecond
@@ -20,9 +24,14 @@ const (
 
 // Drain calls done once the node could stop without leaving a change unanswered. That may be never.
 func (r *Router) Drain(host *replica.Host, done func()) {
+	d := &r.jobs
+	d.stopping = true
+	if d.holdingLead > 0 {
+		d.m.After(drainPeriod, func() { r.Drain(host, done) })
+		return
+	}
 	host.Resign()
 	r.leaderWatch.announceStop()
-	d := &r.jobs
 	d.lastChange = d.m.Now()
 	var check func()
 	check = func() {
@@ -46,6 +55,21 @@ func (d *dispatcher) noteChange(j *job) {
 		d.openChanges++
 		d.lastChange = j.began
 	}
+	if j.isLargeWrite() {
+		d.largeWritesUntil.Store(int64(j.began.Add(limits.LongestWrite())))
+	}
+	if j.needsSteadyLead() && !d.stopping {
+		j.holdsLead = true
+		d.holdingLead++
+	}
+}
+
+func (j *job) needsSteadyLead() bool { return j.isLargeWrite() && j.GetRequest().GetCommit().GetBoth() }
+
+// TookLargeWrite reports whether one has come within limits.LongestWrite, from a client or from another node.
+// Safe from any goroutine.
+func (r *Router) TookLargeWrite() bool {
+	return r.jobs.m.Now() < machine.Instant(r.jobs.largeWritesUntil.Load())
 }
 
 func (w *leaderWatch) announceStop() {

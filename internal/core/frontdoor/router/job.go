@@ -1,6 +1,7 @@
 package router
 
 import (
+	"sync/atomic"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
@@ -84,8 +85,8 @@ type job struct {
 	queued bool
 	// roomy says that the fence last found no disk full.
 	roomy bool
-	// counted says that it is one of the dispatcher's openChanges.
-	counted bool
+	// counted says that it is one of the dispatcher's openChanges, and holdsLead that it counts in holdingLead.
+	counted, holdsLead bool
 }
 
 func (j *job) answered() bool { return j.Question == nil }
@@ -164,8 +165,10 @@ type dispatcher struct {
 	passedMemory *quota.Memory     // of the requests that other nodes have passed on
 
 	// What a planned stop waits for (drain.go).
-	openChanges int
-	lastChange  machine.Instant
+	openChanges, holdingLead int
+	lastChange               machine.Instant
+	largeWritesUntil         atomic.Int64 // an Instant
+	stopping                 bool
 }
 
 func (d *dispatcher) askShard(actor string, id uint32, request *pb.Request, reply func(*pb.Response)) {
@@ -203,6 +206,9 @@ func (j *job) weigh() {
 
 func (d *dispatcher) start(j *job, maxWait time.Duration) {
 	j.began = d.m.Now()
+	if j.source != client {
+		j.weigh()
+	}
 	d.noteChange(j)
 	if j.deadline = j.began.Add(maxWait); j.isWrite() { // An order's deadline also bounds the wait for its answer.
 		j.deadline = j.untilExpiry(j.deadline)
@@ -210,7 +216,6 @@ func (d *dispatcher) start(j *job, maxWait time.Duration) {
 	if j.source == client {
 		d.advance(j)
 	} else {
-		j.weigh()
 		d.receive(j)
 	}
 	if !j.answered() {
@@ -316,6 +321,9 @@ func (d *dispatcher) end(j *job, response *pb.Response) {
 	}
 	if j.counted {
 		d.openChanges--
+	}
+	if j.holdsLead {
+		d.holdingLead--
 	}
 	// A queue may keep the job for a while.
 	j.Question, j.compressed = nil, nil

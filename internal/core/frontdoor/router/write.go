@@ -61,6 +61,10 @@ func (w *writer) write(j *job) {
 		w.confirmDelivery(j, s)
 		return
 	}
+	if w.jobs.stopping && j.needsSteadyLead() && !j.holdsLead {
+		w.jobs.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the shard's leader is about to stop; try again"))
+		return
+	}
 	if e := shard.Unwritable(s.ShardState()); e != nil {
 		w.hesitate(j, e, w.fence.soonConfirmed(s))
 		return
