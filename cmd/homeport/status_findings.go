@@ -31,6 +31,10 @@ var findings = []finding{
 		func(r, other *status) bool {
 			return waitsFor(r, pb.WaitNotFounded) && (showsNoCluster(other) || waitsFor(other, pb.WaitNotFounded))
 		}},
+	{"needs-a-human", "%[1]s cannot form until all its founders are up.",
+		func(r, _ *status) bool {
+			return waitsFor(r, pb.WaitFoundersMissing) && !alarm.ReleaseMismatch.In(r.GetAlarms())
+		}},
 	{"needs-a-human", "%[1]s waits for you. Mend what its alarms name, or run `homeport recover`.",
 		func(r, _ *status) bool { return len(r.GetWaits()) > 0 && !alarm.ReleaseMismatch.In(r.GetAlarms()) }},
 	{"region-died", "%s has taken over from %s, which has not come back.", survives},
@@ -93,7 +97,9 @@ func waitsFor(r *status, code string) bool {
 }
 
 // showsNoCluster reports whether a region is silent, or has yet to form, as when one of its founders is missing.
-func showsNoCluster(r *status) bool { return r.GetTerm() == 0 && len(r.GetWaits()) == 0 }
+func showsNoCluster(r *status) bool {
+	return r.GetTerm() == 0 && len(r.GetWaits()) == 0 || waitsFor(r, pb.WaitFoundersMissing)
+}
 
 func halted(r *status) bool {
 	return slices.ContainsFunc(r.Shards, func(s *pb.ShardStatus) bool { return s.State == "halted" })

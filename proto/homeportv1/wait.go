@@ -9,6 +9,8 @@ import (
 const (
 	// WaitNotFounded says that all disks are empty, and nobody has run `homeport init`.
 	WaitNotFounded = "not_founded"
+	// WaitFoundersMissing says that the node knows no directory of its region, and that a new one lacks a founder.
+	WaitFoundersMissing = "founders_missing"
 	// WaitRegionUnconfirmed says that the region may have forgotten or missed something, and the other does not answer.
 	WaitRegionUnconfirmed = "region_unconfirmed"
 	// WaitShardUnconfirmed says the same of one shard.

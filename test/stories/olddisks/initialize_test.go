@@ -110,3 +110,22 @@ func TestInitDoesNotRecoverACluster(t *testing.T) {
 		c.Must(East, Put("acme", "x", "1", ""))
 	})
 }
+
+// Bug 1053.
+func TestARegionOnEmptyDisksNamesTheFounderThatItWaitsFor(t *testing.T) {
+	inBothSettings(t, func(c *Cluster) {
+		c.Create("acme", East)
+		c.RestartWith(East, nil)
+		missing := c.Nodes[East][0]
+		missing.Kill()
+		c.Run(10 * time.Second)
+		Equal(c, "that the status names the wait", c.WaitsFor(East, pb.WaitFoundersMissing), true)
+		Equal(c, "that it names the founder", c.HasAlarm(East, "missing of "+missing.Name+", on"), true)
+		Equal(c, "that it blames the link", c.HasAlarm(East, "link_down"), false)
+
+		c.RestartNode(East, missing)
+		c.Recover()
+		Equal(c, "that the wait is still listed", c.WaitsFor(East, pb.WaitFoundersMissing), false)
+		c.Must(East, Put("acme", "x", "1", ""))
+	})
+}

@@ -64,13 +64,13 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		}
 		status.Link.LagSeconds = pb.LagSecondsOf(s.shards)
 		status.Link.LagUnknown = !pb.LagKnown(status.Link.LagSeconds)
-		status.Waits = s.waits
+		status.Waits = slices.Concat(r.surveys.foundingWaits(), s.waits)
 		status.State = r.state(standing, s, status, states)
 		status.Alarms = append(append(r.alarms(standing, status, states, awaitsOther), status.Alarms...), s.alarms...)
 		status.History = pb.HistoryName(r.lease.History())
 		status.WitnessAnswers = standing.WitnessAnswers
 		status.WitnessKeepsNoFile = standing.WitnessKeepsNoFile
-		status.Alarms = append(waitAlarms(s.waits), status.Alarms...)
+		status.Alarms = append(waitAlarms(status.Waits), status.Alarms...)
 		reply(&pb.Response{Body: &pb.Response_Status{Status: status}})
 	})
 }
@@ -176,7 +176,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(alarm.TakeoverUnrecorded, standing.WordHeldUp, "%s is taking over on an operator's word, and its directory's disks have yet to record that; do not vouch for %s", here, other)
 	raise(alarm.SettingsDiffer, standing.WitnessUnsettled, "the settings of %s and %s have yet to agree on whether there is a witness, so a cut would stop both; "+
 		"give every node of both the same", here, other)
-	raise(alarm.LinkDown, !standing.LinkUp, "%s cannot be reached", other)
+	formed := len(r.directory.AwaitedFounders()) == 0 // only a directory tries the link
+	raise(alarm.LinkDown, !standing.LinkUp && formed, "%s cannot be reached", other)
 	raise(alarm.LinkDown, !standing.LinkUp && standing.Deposed != r.region.Other() && !listsWaits,
 		"if %s is down, and %s does not take over by itself, run `homeport recover`", other, here)
 	raise(alarm.TenantsInTransit, status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+

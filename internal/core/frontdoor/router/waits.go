@@ -42,6 +42,20 @@ func (v *surveys) waits() []*pb.Wait {
 	return append(waits, v.mirror.Waits()...)
 }
 
+// foundingWaits is no part of a survey, since a node that can ask others knows more than this one.
+func (v *surveys) foundingWaits() []*pb.Wait {
+	founders := v.directory.AwaitedFounders()
+	if len(founders) == 0 {
+		return nil
+	}
+	return []*pb.Wait{{
+		Code: pb.WaitFoundersMissing,
+		Detail: fmt.Sprintf("this node knows no directory of %s, and a new one needs every founder. "+
+			"Start or reconnect whichever is missing of %s, on an empty disk if its own is gone",
+			v.region.Name(), strings.Join(founders, ", ")),
+	}}
+}
+
 // standingWaits lists those that any node can tell from the region's standing. A detail says what an operator sees, why,
 // and how to end it without a word.
 func (v *surveys) standingWaits() (waits []*pb.Wait) {
@@ -107,6 +121,8 @@ func wayOut(code string) string {
 	switch code {
 	case pb.WaitNotFounded:
 		return "If this is a new cluster, run `homeport init`"
+	case pb.WaitFoundersMissing:
+		return "Or replace it in every node's `founders`, and restart them. If they still wait, run `homeport recover`"
 	case pb.WaitForked:
 		return "To choose, run `homeport recover --keep REGION`"
 	default:

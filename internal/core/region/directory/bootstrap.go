@@ -10,6 +10,9 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
+// usualFounding is how long a node looks for its directory before it tells the operator.
+const usualFounding = 5 * time.Second
+
 // bootstrapper creates this node's replica of the directory when there is no controller to say so: in a new
 // region, or when the directory's disks were lost. An empty disk cannot tell those from a directory
 // that lives on elsewhere, so the bootstrapper first asks the region.
@@ -59,7 +62,7 @@ func (c *bootstrapper) tick() {
 		return
 	}
 	now, seats := c.m.Now(), c.seats()
-	remind := now.Sub(c.started) > 5*time.Second && c.reminding.due(now, 10*time.Second)
+	remind := now.Sub(c.started) > usualFounding && c.reminding.due(now, 10*time.Second)
 	if remind {
 		c.m.Log().Warn("waiting for the region's directory", "held_by", seats)
 	}
@@ -136,6 +139,20 @@ func (c *bootstrapper) silent() (names []string, tooMany bool) {
 	}
 	seats := c.seats()
 	return names, len(names) >= placement.Replicas || 2*len(without(seats, names)) <= len(seats)
+}
+
+// AwaitedFounders names those that may be keeping a region on empty disks from forming. Only the first seats ask who
+// is up, so any other node names all the rest. Call it on the loop.
+func (s *Service) AwaitedFounders() []string {
+	_, led := s.Leader()
+	if led || len(s.near.clusterMap.Members) > 0 || s.IsDuplicate() || s.m.Now().Sub(s.started) <= usualFounding {
+		return nil
+	}
+	if !s.bootstrapper.needed() {
+		return nil
+	}
+	silent, _ := s.bootstrapper.silent()
+	return without(silent, []string{s.name})
 }
 
 // overhear asks for the cluster map of a node that remembers more than this one.
