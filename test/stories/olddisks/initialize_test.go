@@ -125,6 +125,7 @@ func TestARegionOnEmptyDisksNamesTheFounderThatItWaitsFor(t *testing.T) {
 
 		c.RestartNode(East, missing)
 		c.Recover()
+		c.Converge()
 		Equal(c, "that the wait is still listed", c.WaitsFor(East, pb.WaitFoundersMissing), false)
 		c.Must(East, Put("acme", "x", "1", ""))
 	})
