@@ -87,7 +87,10 @@ func (s *stream) accept(b *mirrorpb.Beat, sent dating) {
 			return
 		}
 		size := batch.SizeVT()
-		if s.lacksRoom = s.shard.Space().Room.Inbox < int64(replica.DiskCopies*(s.mirror.heldBytes()+size)); s.lacksRoom {
+		fits := s.shard.Space().Room.Inbox >= int64(replica.DiskCopies*(s.mirror.heldBytes()+size))
+		// More batches that only wait would leave the node's other streams no room to accept any.
+		s.lacksRoom = !fits || s.holding() && s.awaitsRoom()
+		if s.lacksRoom {
 			return // The peer shard keeps it, and sends it again. Should its own disks fill, it refuses its clients.
 		}
 		// A batch would have a shard that is claiming its tenants stop for all the rest.

@@ -31,7 +31,9 @@ func (s *stream) awaitsRoom() bool {
 	if !s.lagProbes.farBehind(now) || !s.heardWithin(limits.PeerShardLostAfter) {
 		return false
 	}
-	if space := s.shard.Space(); space.Room.Writes >= space.Kept/2 {
+	space := s.shard.Space()
+	yields := space.Short() && slices.ContainsFunc(s.mirror.streams, s.yieldsTo)
+	if space.Room.Writes >= space.Kept/2 && !yields {
 		s.roomAwaitedSince = 0
 		return false
 	}
@@ -39,6 +41,12 @@ func (s *stream) awaitsRoom() bool {
 		s.roomAwaitedSince = now
 	}
 	return now.Sub(max(s.roomAwaitedSince, s.mirror.backlogs.movedAt)) < roomAwaitedFor
+}
+
+// yieldsTo gives scarce room to the shortest backlog. The other region may be able to free nothing of a backlog until
+// all of it has arrived, and it needs that room to take ours.
+func (s *stream) yieldsTo(other *stream) bool {
+	return other.holding() && other.missing() < s.missing() && other.lagProbes.farBehind(s.m.Now())
 }
 
 // keepRoom runs at every heartbeat.
