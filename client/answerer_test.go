@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,6 +60,44 @@ func TestOnlyTheRegionThatAnsweredAReadSaysThatAnEarlierWriteIsInForce(t *testin
 			_, err := c.Get(t.Context(), "acme", "stranded")
 			if !errors.Is(err, client.ErrStranded) {
 				t.Fatalf("the read of a stranded write gave %v", err)
+			}
+		})
+	}
+}
+
+// East answers a read, and then cannot be asked about the client's earlier write. West serves all along.
+func TestAReadBeginsAgainIfItsRegionCannotBeAskedAboutAnEarlierWrite(t *testing.T) {
+	for name, failing := range map[string]func(*pb.Request) *pb.Response{
+		"it is unavailable":              refusing(pb.Code_CODE_UNAVAILABLE),
+		"a gateway has no address there": refusing(pb.Code_CODE_INVALID),
+		"a gateway holds the question":   func(*pb.Request) *pb.Response { return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			east := stage(t, echo)
+			c := connect(t, east, stage(t, echo))
+			var failed atomic.Bool
+			for _, a := range east {
+				a.play(func(r *pb.Request) *pb.Response {
+					switch {
+					case r.GetCommit() != nil:
+						return saved("later", 2, 1)
+					case r.Token() == "token":
+						failed.Store(true)
+						return failing(r)
+					case failed.Load():
+						return refusing(pb.Code_CODE_UNAVAILABLE)(r)
+					}
+					return echo(r)
+				})
+			}
+			for _, region := range []pb.Region{pb.West, pb.East} {
+				if _, err := c.In(region).Put(t.Context(), "acme", "k", []byte("1")); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if _, err := c.Get(t.Context(), "acme", "k"); err != nil {
+				t.Errorf("the read gave %v", err)
 			}
 		})
 	}

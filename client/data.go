@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -121,9 +122,10 @@ func (c *Client) listAfterOwnWrites(
 	if cmp.Or(cmp.Compare(own.Epoch, before.Epoch), cmp.Compare(own.Seq, before.Seq)) < 0 {
 		request.After, probe.After = probe.After, request.After
 	}
+	began := time.Now()
 	result, err := c.do(ctx, Call{Request: &pb.Request{Body: &pb.Request_List{List: request}}})
 	if err == nil {
-		err = c.askAgain(ctx, result, &pb.Request{Body: &pb.Request_List{List: probe}})
+		err = c.askAgain(ctx, result, time.Since(began), &pb.Request{Body: &pb.Request_List{List: probe}})
 	}
 	if err != nil {
 		return nil, err

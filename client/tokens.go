@@ -83,7 +83,9 @@ func (c *Client) readOnce(
 		return c.Do(ctx, request(after))
 	}
 	latest := writes[len(writes)-1]
+	began := time.Now()
 	result, err := c.do(ctx, Call{Request: request(latest.token)})
+	took := time.Since(began)
 	if ofDeletedTenant(err) {
 		c.tokens.forget(tenant, latest, nil)
 		return c.readOnce(ctx, tenant, after, request)
@@ -96,7 +98,7 @@ func (c *Client) readOnce(
 	}
 	// Any other write that is in force there comes before that one, so the answer shows it. Ask whether each is.
 	for _, earlier := range writes[:len(writes)-1] {
-		fate := c.askAgain(ctx, result, request(earlier.token))
+		fate := c.askAgain(ctx, result, took, request(earlier.token))
 		if ofDeletedTenant(fate) {
 			fate = nil
 		}
@@ -113,20 +115,34 @@ func (c *Client) readOnce(
 // askAgain makes a read where another was answered, and returns its error. Only that region's word shows that a write
 // is in force in that answer: a deposed region still serves a write that the survivor has stranded. A gateway or a node
 // may pass either read on, so it is not enough to send both to the same place.
-func (c *Client) askAgain(ctx context.Context, first Result, request *pb.Request) error {
+//
+// That region may have died since, or be out of this client's reach. So the question gets only a little time, and if
+// it brings no word on the write, the read counts as split. It then begins again, wherever it can be answered.
+func (c *Client) askAgain(ctx context.Context, first Result, took time.Duration, request *pb.Request) error {
 	by, ways := first.answerer(), []pb.Region{first.Region}
 	if by != first.Region && c.pin == 0 && c.region(by) != nil {
 		ways = append(ways, by)
 	}
+	why := "the other region answered"
 	for _, via := range ways {
-		result, err := c.do(ctx, Call{Request: request, Prefer: by, Pinned: true, via: via})
-		if !served(err) || result.answerer() == by {
+		soon, cancel := context.WithTimeout(ctx, askAgainTime+2*took)
+		result, err := c.do(soon, Call{Request: request, Prefer: by, Pinned: true, via: via})
+		cancel()
+		switch {
+		case served(err) && result.answerer() != by:
+		case served(err) || cutOff(err) || ofDeletedTenant(err) || ctx.Err() != nil:
 			return err
+		default:
+			why = err.Error()
 		}
 	}
 	return splitReadError{pb.Errorf(pb.Code_CODE_UNAVAILABLE,
-		"%s answered the read, but could not be asked about this client's earlier writes; try again", by.Name())}
+		"%s answered the read, but could not be asked about this client's earlier writes (%s); try again",
+		by.Name(), why)}
 }
+
+// askAgainTime is what such a question has beyond twice the time of the first read, whose answer was as large.
+const askAgainTime = 2 * time.Second
 
 // splitReadError says that the parts of one read were answered by different regions.
 type splitReadError struct{ error }

@@ -72,6 +72,11 @@ var clientMutants = []mutant{
 		[]edit{{"../node/api/admit.go", "s.noteWrite(encoded)", ""}},
 		catcher{"internal/node/api", "TestAStopWaitsAsLongAsALargeWriteMayTake"},
 	},
+	{
+		"client: fail a read with the region that first answered it",
+		[]edit{{"../../client/tokens.go", "ofDeletedTenant(err) || ctx.Err() != nil", "err != nil"}},
+		catcher{"client", "TestAReadBeginsAgainIfItsRegionCannotBeAskedAboutAnEarlierWrite"},
+	},
 }
 
 func init() { mutants = append(mutants, clientMutants...) }
