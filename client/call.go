@@ -104,6 +104,7 @@ type call struct {
 	misses   int               // times that it found its region unavailable, sent or not
 	unknown  bool              // some attempt may have been applied
 	earlier  *pb.Error         // why the attempt before was refused
+	appealed *pb.Error         // the other region's refusal of its token
 	doubt    *doubt            // its answer, unless the other region has a better
 	detoured bool              // a fence or a cut has just sent it to the other region
 	room     *waitingRoom      // where it last waited

@@ -77,7 +77,11 @@ func (k *call) refused(refusal *pb.Error) {
 	if last := k.started.Add(keyProtects); k.unknown && k.expiry.After(last) {
 		k.expiry = last
 	}
+	if k.appealed != nil && refusal.Code == pb.Code_CODE_UNAVAILABLE && k.region.condition() == unfit {
+		refusal = k.appealed // Without its lease, the local region says no more than this of a token that it lacks.
+	}
 	if k.mayAppeal(refusal) {
+		k.appealed = refusal
 		k.region, k.traits.roams, k.detoured = k.elsewhere(), false, false
 		time.AfterFunc(0, k.dispatch)
 		return

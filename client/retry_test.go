@@ -77,3 +77,14 @@ func TestAReadWaitsForTheClientsOwnReplay(t *testing.T) {
 		t.Errorf("the read did not carry the replay's token: %v", err)
 	}
 }
+
+func TestTheSurvivorsRefusalOfATokenStandsIfTheDeposedRegionCannotJudgeIt(t *testing.T) {
+	east, west := stage(t, refusing(pb.Code_CODE_UNAVAILABLE)), stage(t, refusing(pb.Code_CODE_UNAUTHENTICATED))
+	for _, a := range east {
+		a.leaseless.Store(true)
+	}
+	c := open(t, client.Config{East: []string{east[0].address}, West: []string{west[0].address}, Token: adminToken})
+	if _, err := c.Get(t.Context(), "acme", "k"); client.Code(err) != pb.Code_CODE_UNAUTHENTICATED {
+		t.Errorf("the read gave %v", err)
+	}
+}

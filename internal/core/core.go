@@ -214,7 +214,12 @@ func (c *Core) Pressure() replica.Pressure { return c.host.Pressure() }
 // Credential returns the credential whose secret has this hash, or nil; see
 // directory.Service.Credential. Safe from any goroutine.
 func (c *Core) Credential(secretHash [32]byte) (_ *pb.Credential, trusted bool) {
-	return c.directory.Credential(secretHash)
+	credential, trusted := c.directory.Credential(secretHash)
+	if credential != nil || c.directory.Revoked(secretHash) {
+		return credential, trusted
+	}
+	// A region without its lease may have been taken over, and the secret made in the survivor.
+	return nil, trusted && c.lease.Holds(c.lease.Standing().Term)
 }
 
 // RemoteURLs returns the HTTP addresses of a few nodes of the other region. Safe from any goroutine.

@@ -77,6 +77,16 @@ var clientMutants = []mutant{
 		[]edit{{"../../client/tokens.go", "ofDeletedTenant(err) || ctx.Err() != nil", "err != nil"}},
 		catcher{"client", "TestAReadBeginsAgainIfItsRegionCannotBeAskedAboutAnEarlierWrite"},
 	},
+	{
+		"core: call an unknown secret bad without the lease",
+		[]edit{{"core.go", "trusted && c.lease.Holds(c.lease.Standing().Term)", "trusted"}},
+		catcher{"test/stories/credentials", "TestARegionWithoutItsLeaseCallsOnlyARevokedSecretBad"},
+	},
+	{
+		"client: wait for a deposed region to judge a token",
+		[]edit{{"../../client/retry.go", "k.appealed = refusal", ""}},
+		catcher{"client", "TestTheSurvivorsRefusalOfATokenStandsIfTheDeposedRegionCannotJudgeIt"},
+	},
 }
 
 func init() { mutants = append(mutants, clientMutants...) }

@@ -66,7 +66,7 @@ func (k *Keyring) Identify(hash Hash) (*pb.Credential, *pb.Error) {
 	switch credential, trusted := k.directory.Credential(hash); {
 	case !trusted:
 		// A token that is on the list may have been revoked since, and one that is not may be new.
-		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, CannotJudge+"; "+
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, CannotJudge+", or its region regains its lease; "+
 			"try another node or the other region. The bootstrap admin's token works meanwhile")
 	case credential == nil:
 		return nil, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the token is unknown or revoked; ask an admin for a new one")

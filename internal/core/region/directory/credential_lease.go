@@ -93,6 +93,12 @@ func (s *Service) Credential(secretHash [32]byte) (_ *credential, trusted bool) 
 	return s.view.Load().credentials[secretHash], s.m.Now() < min(until, ranAt.Add(frozenAfter))
 }
 
+// Revoked reports whether the node knows that the secret with this hash has ended. Safe from any goroutine.
+func (s *Service) Revoked(secretHash [32]byte) bool {
+	valid, listed := s.view.Load().credentials[secretHash]
+	return listed && valid == nil
+}
+
 // noticeFreeze must come before anything that takes or grants a credential lease, since messages that waited
 // through a freeze may be handled before the first tick.
 func (s *Service) noticeFreeze() {

@@ -76,6 +76,7 @@ func effective(list []*credential) (entries []*credential) {
 	return entries
 }
 
+// validCredentials has nil for each secret that is revoked.
 func validCredentials(list []*credential) map[[sha256.Size]byte]*credential {
 	valid, entries := map[[sha256.Size]byte]*credential{}, effective(list)
 	for _, c := range entries {
@@ -83,7 +84,7 @@ func validCredentials(list []*credential) map[[sha256.Size]byte]*credential {
 	}
 	for _, c := range entries {
 		if c.Revoked {
-			delete(valid, [sha256.Size]byte(c.SecretHash))
+			valid[[sha256.Size]byte(c.SecretHash)] = nil
 		}
 	}
 	return valid
