@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -12,6 +13,8 @@ import (
 
 // Status returns the state of the region that answers. Use [Client.In] to choose it.
 func (c *Client) Status(ctx context.Context, request *pb.StatusRequest) (*pb.StatusResponse, error) {
+	request = cmp.Or(request.CloneVT(), &pb.StatusRequest{})
+	request.EitherRegion = c.pin == 0
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Status{Status: request}})
 	return response.GetStatus(), err
 }

@@ -52,7 +52,8 @@ func traitsOf(r *pb.Request) traits {
 // roamsAtGateway differs from a request's own trait, since most callers of a gateway cannot choose the region. The list
 // of logs is made from the routes.
 func roamsAtGateway(r *pb.Request, t traits) bool {
-	return t.roams && r.GetStatus() == nil || r.GetRoutes() != nil || r.GetListOperations() != nil
+	ownStatus := r.GetStatus() != nil && !r.GetStatus().EitherRegion
+	return t.roams && !ownStatus || r.GetRoutes() != nil || r.GetListOperations() != nil
 }
 
 // knownOnlyIn returns the region that accepted the operation which a request asks for, or zero.

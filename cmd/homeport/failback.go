@@ -14,7 +14,7 @@ and changes nothing, until the region has rejoined and caught up. It is safe to 
 	to := requiredRegionFlag(command, "to", "the region that is back")
 	return remote(command, func(s *session, _ []string) error {
 		operation, err := s.client.Failback(s.ctx, *to)
-		operation, err = follow(s, to.Other(), operation, err)
+		operation, err = follow(s, operation, err)
 		if err != nil {
 			return err
 		}

@@ -62,7 +62,7 @@ or it could renew the region's lease later. If it cannot, stop or restart it, an
 		} else {
 			operation, err = s.client.Failover(s.ctx, *from, *confirmDown)
 		}
-		operation, err = follow(s, from.Other(), operation, err)
+		operation, err = follow(s, operation, err)
 		if err != nil {
 			return err
 		}

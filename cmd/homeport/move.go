@@ -43,7 +43,7 @@ For "-", the names are read from standard input.`,
 				continue
 			}
 			operation, err := s.client.In(owner).Move(s.ctx, *to, owned[owner]...)
-			operation, err = follow(s, owner, operation, err)
+			operation, err = follow(s, operation, err)
 			if err != nil {
 				return err
 			}

@@ -31,7 +31,7 @@ func operationsCommand() *cobra.Command {
 }
 
 // follow takes a region's answer to an order, and shows the operation's progress until it ends, or a takeover cuts it short.
-func follow(s *session, region pb.Region, o *pb.Operation, err error) (*pb.Operation, error) {
+func follow(s *session, o *pb.Operation, err error) (*pb.Operation, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func follow(s *session, region pb.Region, o *pb.Operation, err error) (*pb.Opera
 		}
 		progress("%s of %s  %s", number(o.Done), count(o.Total, unitOf(o)), o.Detail)
 		clock.Sleep(s.ctx, 100*time.Millisecond)
-		if o, err = s.client.In(region).Operation(s.ctx, id); err != nil {
+		if o, err = s.client.Operation(s.ctx, id); err != nil {
 			return nil, fmt.Errorf("stopped following operation %s: %w\nIt goes on, and `homeport operations` shows it", id, err)
 		}
 	}

@@ -16,7 +16,7 @@ func TestAnOrderThatIsNotDoneEndsItsCommandWithAnError(t *testing.T) {
 		"cut short": {State: "running", Detail: "waiting: west was taken over in term 2; " + pb.UntilTheRejoin},
 	} {
 		s := &session{terminal: terminal{side: io.Discard}, ctx: t.Context()}
-		if _, err := follow(s, pb.East, o, nil); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := follow(s, o, nil); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v ended as %v", o, err)
 		}
 	}

@@ -65,7 +65,7 @@ func (s *session) replayOnTheServers(filter *reconcile.Filter, yes bool) error {
 	var tally reconcile.Tally
 	for _, tenant := range filter.EachTenant() {
 		o, err := s.client.ReplayClean(s.ctx, tenant)
-		o, err = follow(s, o.Region(), o, err)
+		o, err = follow(s, o, err)
 		if err != nil {
 			return err
 		}

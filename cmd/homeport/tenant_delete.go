@@ -27,7 +27,7 @@ keep the documents. docs/admin-api.md lists what else purged does not cover.`,
 			return err
 		}
 		o, err := s.client.DeleteTenant(s.ctx, name)
-		o, err = follow(s, o.Region(), o, err)
+		o, err = follow(s, o, err)
 		if err == nil {
 			s.result(o, "%s is deleted in both regions. Operation %s says purged once no node's files hold it.", name, o.Id)
 		}

@@ -2214,7 +2214,9 @@ func (x *ClearLossesRequest) GetIds() []string {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Include every shard's own status.
-	Shards        bool `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards bool `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
+	// Lets a gateway ask the other region if its own does not answer. The Go client sets it unless it is pinned.
+	EitherRegion  bool `protobuf:"varint,2,opt,name=either_region,json=eitherRegion,proto3" json:"either_region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2252,6 +2254,13 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 func (x *StatusRequest) GetShards() bool {
 	if x != nil {
 		return x.Shards
+	}
+	return false
+}
+
+func (x *StatusRequest) GetEitherRegion() bool {
+	if x != nil {
+		return x.EitherRegion
 	}
 	return false
 }
@@ -5215,9 +5224,10 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x03(\v2\x11.homeport.v1.LossR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"&\n" +
 	"\x12ClearLossesRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"L\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\x87\t\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\x12#\n" +
+	"\reither_region\x18\x02 \x01(\bR\feitherRegion\"\x87\t\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +

@@ -3,6 +3,9 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -34,6 +37,16 @@ func TestOnlyAPinnedCallDiesWithItsRegion(t *testing.T) {
 			return c.Do("gateway-east", "GET", "/v1/"+path, "").OK()
 		})
 	}
+	if status, err := program.Status(t.Context(), &pb.StatusRequest{}); status.GetRegion() != pb.West {
+		t.Errorf("a status that was not pinned gave %v, %v", status.GetRegion(), err)
+	}
+	file := filepath.Join(t.TempDir(), "cluster.json")
+	const layout = `{"token": %q, "regions": {"east": [{"grpc": %q}]}}`
+	c.Must(os.WriteFile(file, fmt.Appendf(nil, layout, c.Token, c.Node("gateway-east").GRPC), 0o600))
+	harness.Eventually(t, "a command follows a replay in West through East's gateway", func() error {
+		_, err := harness.Run(t, "stranded", "replay", "--all", "--yes", "--cluster", file)
+		return err
+	})
 	soon, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	if _, err := program.In(pb.East).Put(soon, "shop", "pinned", []byte("1")); err == nil {

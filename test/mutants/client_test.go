@@ -87,6 +87,11 @@ var clientMutants = []mutant{
 		[]edit{{"../../client/retry.go", "k.appealed = refusal", ""}},
 		catcher{"client", "TestTheSurvivorsRefusalOfATokenStandsIfTheDeposedRegionCannotJudgeIt"},
 	},
+	{
+		"client: keep an unpinned status in a gateway's dead region",
+		[]edit{{"../../client/admin.go", "c.pin == 0", "false"}},
+		catcher{"test/gateway", "TestOnlyAPinnedCallDiesWithItsRegion"},
+	},
 }
 
 func init() { mutants = append(mutants, clientMutants...) }
