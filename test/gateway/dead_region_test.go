@@ -25,6 +25,9 @@ func TestOnlyAPinnedCallDiesWithItsRegion(t *testing.T) {
 	defer program.Close()
 	_, err = program.CreateTenant(t.Context(), "shop", pb.West)
 	c.Must(err)
+	// After a takeover, West deletes no tenant that East had yet to hear of.
+	_, err = program.Put(t.Context(), "shop", "k", []byte("1"), client.Both())
+	c.Must(err)
 	c.Must(c.Kill("east"))
 
 	var replay struct{ ID string }
