@@ -48,8 +48,13 @@ var dictionaryMutants = []mutant{
 		catcher{"internal/core/shard", "TestALoosenedWriteIsKnownForTheCompressedOne"},
 	},
 	{
+		"dictionaries: read one that is lost for a replay",
+		[]edit{{"shard/shard.go", "c.LostDictionaries = s.lostDictionaries(tenant)", ""}},
+		catcher{"test/stories/damage", "TestAReplayThatNeedsALostDictionaryStopsNoOther"},
+	},
+	{
 		"dictionaries: read one that is lost for a merge",
-		[]edit{{"shard/compress.go", "command.LostDictionaries = s.lostDictionaries(p.request)", ""}},
+		[]edit{{"shard/compress.go", "command.LostDictionaries = s.lostDictionaries(p.request.Tenant)", ""}},
 		catcher{"test/stories/damage", "TestALostDictionaryCostsOnlyTheRecordsThatNeedIt"},
 	},
 	{

@@ -51,7 +51,7 @@ var repairMutants = []mutant{
 		"raft/replica/host.go", "h.purgeOldLog()", "",
 		catcher{"internal/core/raft/replica", "TestANodeThatAGroupHasLeftGivesUpItsOldLog"}),
 	oneEdit("needs: weigh an add without the replay before it",
-		"shard/shard.go", "s.noteIfReplay(c, done)", "done",
+		"shard/shard.go", "unapplied{replays: 1}", "unapplied{}",
 		catcher{"internal/core/shard", "TestAnAddIsWeighedByAReplayThatIsNotYetApplied"}),
 	oneEdit("repair: list all damage at once",
 		"storage/segments/damage.go", "return all >= mostAwaitingRepair", "return all < 0",

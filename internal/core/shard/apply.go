@@ -61,7 +61,7 @@ type commandContext struct {
 func (c *change) beginEntry() {
 	c.commandContext = commandContext{}
 	c.beforeThirdRelease = false
-	c.lostDictionaries = nil
+	c.LostDictionaries = nil
 	c.MetHidden, c.MetLostDictionary = false, false
 }
 
@@ -227,7 +227,7 @@ func (ap *applier) command(c *change, data []byte) {
 	c.beforeThirdRelease = !command.AfterSecondRelease
 	c.effects.counted = c.effects.counted || command.AfterSecondRelease
 	c.scope = command.Scope
-	c.lostDictionaries = command.LostDictionaries
+	c.LostDictionaries = command.LostDictionaries
 	c.offered = command.Offered.GetStored()
 	c.stepTenants = int(command.StepTenants)
 	c.awaited = command.Id>>proposalBits == c.shard.proposer

@@ -101,9 +101,7 @@ func (w *working) apply(r *edit.Record, stored []byte) (document []byte, _ *pb.E
 		if w.inspected > limits.InspectedBytes {
 			return nil, tooMuch("look into", limits.InspectedBytes)
 		}
-		if !w.countsAsLost(compression.Needs(compressed)) {
-			document = w.Decompress(w.tenant, compressed)
-		}
+		document = w.Decompress(w.tenant, compressed)
 		if len(document) != size { // Its dictionary is lost.
 			return nil, damagedRecord(r.Key)
 		}

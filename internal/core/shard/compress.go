@@ -163,7 +163,9 @@ func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 	}
 	command := &s.commitHeader
 	*command = shardpb.Command{Lost: lost, MayRecount: s.mayRecount(p.request.Tenant, lost), Scope: p.Scope}
-	command.LostDictionaries = s.lostDictionaries(p.request)
+	if p.request.WorkedOut() {
+		command.LostDictionaries = s.lostDictionaries(p.request.Tenant)
+	}
 	if p.Scope == nil && t != nil && t.Exists() {
 		s.proposedFor = pb.TenantScope{FirstHome: t.FirstHome, Creation: t.Creation}
 		command.ProposedFor = &s.proposedFor

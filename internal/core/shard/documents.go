@@ -13,11 +13,7 @@ import (
 // compress returns a tenant's document as an operation that is about to be written holds it. Every replica gets the
 // same bytes. They may be the document's own.
 func (c *change) compress(tenant string, document []byte) []byte {
-	id := c.sharedDictionary(tenant)
-	if c.countsAsLost(id) {
-		return compression.Compress(nil, document)
-	}
-	return compression.Compress(c.Dictionary(tenant, id), document)
+	return compression.Compress(c.Dictionary(tenant, c.sharedDictionary(tenant)), document)
 }
 
 // loosen makes an entry readable without any other entry. If a hole has taken the tenant's dictionary, the documents

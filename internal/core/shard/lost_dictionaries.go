@@ -3,31 +3,33 @@ package shard
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // A lost dictionary costs only the documents that need it.
 //
-// No replica could apply a commit that reads one of those, and only applying it tells whether it does. So the leader
-// names the tenant's lost dictionaries in the command. Every replica then refuses to read a document that needs one,
+// No replica could apply a command that reads one of those, and only applying it tells whether it does. So the leader
+// names the lost dictionaries in a commit or a replay. Every replica then refuses to read a document that needs one,
 // and compresses none with it, whether or not its own copy is sound.
 //
 // Nor must the loss hide the other tenants' items of the ledger, or what is left of the tenant's own.
 
-// lostDictionaries returns those of which both copies are lost, if the commit may read documents. It runs on the loop.
-func (s *Shard) lostDictionaries(commit *pb.CommitRequest) (ids []uint64) {
-	if !s.group.HasLostValues() || !commit.WorkedOut() {
+// lostDictionaries returns those of which both copies are lost: a tenant's, or all if the name is empty. It runs on
+// the loop.
+func (s *Shard) lostDictionaries(tenant string) (ids []uint64) {
+	if !s.group.HasLostValues() {
 		return nil
 	}
-	first, _ := s.keys.OfTenant(schema.TenantDictionaries, commit.Tenant)
+	first, _ := s.keys.Table(schema.TenantDictionaries)
+	if tenant != anyTenant {
+		first, _ = s.keys.OfTenant(schema.TenantDictionaries, tenant)
+	}
 	for _, d := range s.group.LostValues() {
 		if !bytes.HasPrefix(d.Key, first) {
 			continue
@@ -38,10 +40,6 @@ func (s *Shard) lostDictionaries(commit *pb.CommitRequest) (ids []uint64) {
 		}
 	}
 	return ids
-}
-
-func (s *source) countsAsLost(id compression.ID) bool {
-	return slices.Contains(s.lostDictionaries, uint64(id))
 }
 
 // passOverLostDictionary clears the read's error if that is such a loss, and reports whether it was.

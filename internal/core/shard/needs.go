@@ -34,15 +34,12 @@ func (s *Shard) noteProposed(commit *pb.CommitRequest, done func(Result)) func(R
 	return s.noteUnapplied(commit.Tenant, more, done)
 }
 
-// noteIfReplay is noteProposed for any other command.
-func (s *Shard) noteIfReplay(c *shardpb.Command, done func(Result)) func(Result) {
+// replayedTenant reports whether a command may replay stranded writes, and whose.
+func replayedTenant(c *shardpb.Command) (tenant string, replays bool) {
 	if step := c.GetReplayClean(); step != nil {
-		return s.noteUnapplied(step.GetStep().GetTenant(), unapplied{replays: 1}, done)
+		return step.GetStep().GetTenant(), true
 	}
-	if tenant, ok := TenantOfStranded(c.GetResolve().GetRequest().GetId()); ok {
-		return s.noteUnapplied(tenant, unapplied{replays: 1}, done)
-	}
-	return done
+	return TenantOfStranded(c.GetResolve().GetRequest().GetId())
 }
 
 func (s *Shard) noteUnapplied(tenant string, more unapplied, done func(Result)) func(Result) {

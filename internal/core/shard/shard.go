@@ -209,7 +209,11 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 		return
 	}
 	c.StepTenants = cmp.Or(s.StepTenants, StepTenants)
-	s.propose(c, nil, s.needOfCommand(c), s.noteIfReplay(c, done))
+	if tenant, replays := replayedTenant(c); replays {
+		c.LostDictionaries = s.lostDictionaries(tenant)
+		done = s.noteUnapplied(tenant, unapplied{replays: 1}, done)
+	}
+	s.propose(c, nil, s.needOfCommand(c), done)
 }
 
 // propose takes a command in two parts, of which the second is encoded already. Protobuf reads two messages in a row as one.

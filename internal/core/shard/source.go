@@ -14,8 +14,6 @@ type source struct {
 	recordBytes int
 	// beforeThirdRelease says that the reads are for a command of release 0.1.0 or 0.2.0, whose rules then hold.
 	beforeThirdRelease bool
-	// lostDictionaries are those that the command does without (lost_dictionaries.go).
-	lostDictionaries []uint64
 }
 
 func sourceOf(from keyspace.Source) source { return source{Reader: ledger.Reader{Source: from}} }

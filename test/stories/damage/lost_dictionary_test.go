@@ -110,3 +110,25 @@ func TestAMergeNeedsOnlyItsOwnRecordsDictionary(t *testing.T) {
 		c.ReadsEverywhere(region, "later", `{"paid":true}`)
 	}
 }
+
+func TestAReplayThatNeedsALostDictionaryStopsNoOther(t *testing.T) {
+	c := Stocked(t)
+	c.Create("bolt", East)
+	storeDictionary(c)
+	loseDictionary(c, East, c.EveryNode())
+	c.Cut()
+	c.Must(East, Put("acme", "old7", `{"paid":false}`, ""))
+	merge := Put("acme", "old7", `{"paid":true}`, "")
+	merge.GetCommit().Ops[0].Merge = true
+	c.Must(East, merge)
+	c.Must(East, Put("bolt", "b", "2", ""))
+	c.Isolate(East)
+	c.AwaitOwner("acme", West)
+	c.Heal()
+	c.Eventually("both regions are at rest", func() bool { return c.AtRest(East) && c.AtRest(West) })
+	replay := &pb.ResolveRequest{Id: c.Ledger(West)[1].Id, Force: true}
+	refusal := c.Do(West, &pb.Request{Body: &pb.Request_Resolve{Resolve: replay}}).GetError()
+	Equal(c, "that the merge is surely refused", refusal != nil && !refusal.OutcomeUnknown, true)
+	c.ReplayAll(West)
+	Equal(c, "the neighbour's record", c.Document("bolt", "b"), "2")
+}

@@ -113,6 +113,10 @@ func (s *Source) Dictionary(tenant string, id compression.ID) *compression.Dicti
 	if id == 0 {
 		return nil
 	}
+	if slices.Contains(s.LostDictionaries, uint64(id)) {
+		s.meetLostDictionary(tenant, id)
+		return nil
+	}
 	if d := s.Dictionaries.Cached(tenant, id); d != nil {
 		return d
 	}

@@ -17,7 +17,10 @@ type Source struct {
 	JudgingListed bool
 	// MetHidden says that a read has taken an item that has a note for missing.
 	MetHidden bool
-	// MetLostDictionary says that a document has been read as empty, since a re-seed went without its dictionary.
+	// LostDictionaries are those that a command does without (shard/lost_dictionaries.go).
+	LostDictionaries []uint64
+	// MetLostDictionary says that a document has been read as empty, since its dictionary is one of those, or a re-seed
+	// went without it.
 	MetLostDictionary bool
 	Memo              *Memo // or nil
 	Err               error
@@ -26,7 +29,7 @@ type Source struct {
 
 // Apart returns a source of the same keys whose errors are its own.
 func (s *Source) Apart() Source {
-	return Source{Keys: s.Keys, From: s.From, Dictionaries: s.Dictionaries}
+	return Source{Keys: s.Keys, From: s.From, Dictionaries: s.Dictionaries, LostDictionaries: s.LostDictionaries}
 }
 
 // Check keeps an error, if it is the first.

@@ -232,7 +232,7 @@ type Command struct {
 	MetUnixMs int64 `protobuf:"varint,18,opt,name=met_unix_ms,json=metUnixMs,proto3" json:"met_unix_ms,omitempty"`
 	// Of a commit: the records that it replaces and that the leader cannot read. See lost.go.
 	Lost []*LostRecord `protobuf:"bytes,90,rep,name=lost,proto3" json:"lost,omitempty"`
-	// Of a commit: its tenant's dictionaries that the leader cannot read. See lost_dictionaries.go.
+	// Of a commit or a replay: the dictionaries that the leader cannot read. See lost_dictionaries.go.
 	LostDictionaries []uint64 `protobuf:"fixed64,91,rep,packed,name=lost_dictionaries,json=lostDictionaries,proto3" json:"lost_dictionaries,omitempty"`
 	// Of a commit: the leader knows of no other lost record of its tenant, so it may count the tenant's bytes afresh. See quota.go.
 	MayRecount bool `protobuf:"varint,261,opt,name=may_recount,json=mayRecount,proto3" json:"may_recount,omitempty"`
