@@ -21,9 +21,6 @@ const (
 	replayStepBytes     = 1 << 20
 )
 
-// HasLostValues reports whether a step might meet a value that no replica within reach can read.
-func (s *Shard) HasLostValues() bool { return s.group.HasLostValues() }
-
 func (rs *resolver) replayStep(c *change, r *shardpb.ReplayClean) Result {
 	if c.holes != nil { // it judges conflicts by records that may lie in holes
 		c.stopReplay(c.shardState.Outbox.End)

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
@@ -40,6 +41,13 @@ func (s *Shard) lostDictionaries(tenant string) (ids []uint64) {
 		}
 	}
 	return ids
+}
+
+// LacksMoreThanDictionaries reports whether any other value is lost. It runs on the loop.
+func (s *Shard) LacksMoreThanDictionaries() bool {
+	return slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool {
+		return !s.keys.Holds(d.Key) || !keyspace.HasTenantDictionaries(s.keys.TableOf(d.Key))
+	})
 }
 
 // passOverLostDictionary clears the read's error if that is such a loss, and reports whether it was.

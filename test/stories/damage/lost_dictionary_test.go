@@ -129,6 +129,7 @@ func TestAReplayThatNeedsALostDictionaryStopsNoOther(t *testing.T) {
 	replay := &pb.ResolveRequest{Id: c.Ledger(West)[1].Id, Force: true}
 	refusal := c.Do(West, &pb.Request{Body: &pb.Request_Resolve{Resolve: replay}}).GetError()
 	Equal(c, "that the merge is surely refused", refusal != nil && !refusal.OutcomeUnknown, true)
-	c.ReplayAll(West)
+	bulk := &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: &pb.ReplayStrandedRequest{}}}
+	c.Ended(West, c.Begin(West, bulk), "done")
 	Equal(c, "the neighbour's record", c.Document("bolt", "b"), "2")
 }

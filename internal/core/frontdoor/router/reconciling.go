@@ -32,7 +32,7 @@ func (w *writer) admitReplayStep(j *job, s *shard.Shard) {
 // mayReplay is to such a step what mayPropose is to every proposal.
 func (w *writer) mayReplay(j *job, s *shard.Shard) bool {
 	switch {
-	case s.HasLostValues(): // The step names no items, and one that met a lost value would hold every replica.
+	case s.LacksMoreThanDictionaries(): // The step names no items, and a lost one would hold every replica.
 		w.jobs.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT,
 			"some of its data is damaged; replay its writes by their ids, or try again once the alarm has ended"))
 	case !s.ShardState().LedgerComplete() && w.lease.Standing().LinkUp: // Items would be filed behind the steps.
