@@ -275,7 +275,7 @@ func TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce(t *testing.T) {
 		t.Errorf("the export's warnings are %q: %v", warnings, err)
 	}
 
-	tools.Client, tools.Regions = tools.Client.In(pb.West), []pb.Region{pb.West}
+	c.Must(c.Kill("east"))
 	plan, err := tools.PlanAll(t.Context(), backup)
 	c.Must(err)
 	if plan.Targets["usurped"] != "" || !errors.Is(errors.Join(plan.Refused...), archive.ErrAnother) {

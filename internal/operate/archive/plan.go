@@ -121,22 +121,15 @@ func (c Cluster) judgePresent(ctx context.Context, b *Backup, t *pb.Tenant, inta
 	if saved := b.own[t.Name]; saved.sharesCreation(t) || saved.isRestoredAs(t) {
 		return nil
 	}
-	response, err := c.Client.Do(ctx, latestTenant(t.Name, "")) // A listing has no history.
+	t, err := c.again(ctx, t) // A listing has no history.
 	if err != nil {
 		return err
 	}
-	if same, _ := b.isOf(response.GetTenant()); same && sameTenant(t, response.GetTenant()) {
+	// An application may create its tenants in a new cluster before the restore.
+	if same, _ := b.isOf(t); same || t.Seq == 0 && intact() {
 		return nil
 	}
-	if t.Seq > 0 || !intact() {
-		return ErrAnother
-	}
-	// The saved tenant was never here. An application may create its tenants in a new cluster before the restore.
-	t, err = c.again(ctx, t)
-	if err == nil && t.Seq > 0 {
-		return ErrAnother
-	}
-	return err
+	return ErrAnother
 }
 
 // hasUndoneNothing reports whether the cluster is known to have had no takeover and no loss.
