@@ -56,16 +56,22 @@ func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *
 // its own sender have all given nothing but that name. Its replay then does only what its sender's retry would. The
 // tenants stay two: neither gets the other's secrets or settings, sees its items, or is deleted with it.
 func (s *source) goesByName(write *shardpb.Item, tenant *keyspace.Row) bool {
+	return s.wentByName(write, tenant) &&
+		s.UnmadeCreation(s.original(write), s.WatchOf(write.Write.Tenant)).GetState() != ledger.Discarded
+}
+
+// wentByName stays true once the write's own creation is discarded.
+func (s *source) wentByName(write *shardpb.Item, tenant *keyspace.Row) bool {
 	if !tenant.Identity().ByName() || ledger.WrittenTo(write) == tenant.Identity() && len(write.ReplayOf) == 0 {
 		return false
 	}
 	write = s.original(write)
 	to := ledger.WrittenTo(write)
 	repeated := to != tenant.Identity() && to.ByName() && to.FirstHome == tenant.FirstHome
-	if !repeated || write.Write.Scoped || ledger.IsRescued(write) || s.isCondemned(write.Write.Tenant, to, 0) {
+	if !repeated || write.Write.Scoped || ledger.IsRescued(write) {
 		return false
 	}
-	return s.UnmadeCreation(write, s.WatchOf(write.Write.Tenant)).GetState() != ledger.Discarded
+	return !s.isCondemned(write.Write.Tenant, to, 0)
 }
 
 // isStray reports whether a write may be of another tenant than the one that has its name, and no forced creation says

@@ -45,7 +45,7 @@ func (s *source) wasRemadeIn(tenant *keyspace.Row, item *shardpb.Item) bool {
 	if s.beforeThirdRelease || item.RemadeBy == 0 {
 		return false
 	}
-	return ledger.WrittenTo(item) == tenant.Identity() || s.goesByName(item, tenant)
+	return ledger.WrittenTo(item) == tenant.Identity() || s.wentByName(item, tenant)
 }
 
 // isOneWith reports whether a creation in the ledger was replayed or forced into a tenant, or the tenant's own has

@@ -3,6 +3,7 @@ package deletions
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
@@ -95,4 +96,29 @@ func TestADeletionTakesTheItemsOfBothAttemptsAtItsTenantsCreation(t *testing.T) 
 	c.Must(West, Resolve(items[2].Id, false))
 	c.Ended(West, c.Begin(West, deletion("shop", "")), "done")
 	wantEmptyLedger(c)
+}
+
+func TestAWriteThatWentByNameGoesThoughItsOwnCreationWasDiscarded(t *testing.T) {
+	c := withAcme(t)
+	c.Strand("acme", CreationByName("1", East), Put("shop", "replayed", "1", ""))
+	c.Must(West, CreationByName("2", East))
+	c.BringBack(East)
+	items := c.ItemsOfShop()
+	c.Must(West, Resolve(items[1].Id, false))
+	c.Must(West, Resolve(items[0].Id, true))
+	c.Ended(West, c.Begin(West, deletion("shop", "")), "done")
+	Equal(c, "the items that are left", len(c.ItemsOfShop()), 1)
+}
+
+func TestACutRefusesTheRemoteWriteOfASecretFromBeforeARetriedCreation(t *testing.T) {
+	c := withAcme(t)
+	c.Cut()
+	c.Must(East, CreationUnder("shop", "shop", East))
+	asAnn := c.TokenOf(East, "ann", "shop")
+	c.Strand("acme")
+	c.Must(West, CreationUnder("shop", "shop", East))
+	c.BringBack(East)
+	c.Cut()
+	c.Run(5 * time.Second)
+	c.Expect(pb.Code_CODE_OWNER_UNREACHABLE, East, asAnn(Put("shop", "a", "1", "")))
 }

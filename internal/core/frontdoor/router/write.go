@@ -110,16 +110,12 @@ func (w *writer) hesitate(j *job, why *pb.Error, hope bool) {
 func (w *writer) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
 	request, other := j.GetRequest(), w.region.Other()
 	commit, linked := request.GetCommit(), w.mirror.Linked(s.ID)
-	stale := commit.GetEpoch() != 0 && commit.GetEpoch() < epoch
 	tenant, _ := tenantOf(request)
 	foreign, unsure := s.OutOfScope(request.GetScope(), tenant)
+	stale := commit.GetEpoch() != 0 && commit.GetEpoch() < epoch && !unsure // The owner judges the token first.
 	switch {
 	case foreign != nil:
 		w.jobs.refuse(j, foreign)
-	case unsure && linked:
-		w.cross(j, s, epoch)
-	case unsure:
-		w.jobs.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this token cannot be judged while the link is down"))
 	case (stale || !linked) && !looked && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
 		w.lookForRepeat(j, s, epoch)
 	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
