@@ -81,6 +81,9 @@ func (k *call) refused(refusal *pb.Error) {
 	if k.appealed != nil && refusal.Code == pb.Code_CODE_UNAVAILABLE && k.region.condition() == unfit {
 		refusal = k.appealed // Without its lease, the local region says no more than this of a token that it lacks.
 	}
+	if refusal.Code == k.earlier.GetCode() && (refusal.Detail == pb.OutOfTime || time.Now().After(k.expiry)) {
+		refusal = k.earlier // which names the cause
+	}
 	if k.mayAppeal(refusal) {
 		k.appealed = refusal
 		k.region, k.traits.roams, k.detoured = k.elsewhere(), false, false

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -86,5 +88,21 @@ func TestTheSurvivorsRefusalOfATokenStandsIfTheDeposedRegionCannotJudgeIt(t *tes
 	c := open(t, client.Config{East: []string{east[0].address}, West: []string{west[0].address}, Token: adminToken})
 	if _, err := c.Get(t.Context(), "acme", "k"); client.Code(err) != pb.Code_CODE_UNAUTHENTICATED {
 		t.Errorf("the read gave %v", err)
+	}
+}
+
+func TestAnAttemptThatRanOutOfTimeHidesNoCause(t *testing.T) {
+	t.Parallel()
+	var attempts atomic.Int64
+	east := stage(t, func(r *pb.Request) *pb.Response {
+		if r.GetInit() != nil && attempts.Add(1) == 1 {
+			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a founder is missing").Response()
+		}
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, pb.OutOfTime).Response()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if _, err := connect(t, east, nil).Init(ctx); err == nil || strings.Contains(err.Error(), pb.OutOfTime) {
+		t.Errorf("after %d attempts the error is %v", attempts.Load(), err)
 	}
 }

@@ -615,10 +615,12 @@ what that cost, which test shows it and who found it.
 - [973. A lost stranded write held up its shard's purges](bugs/973-a-lost-stranded-write-holds-up-purges.md)
 - [974. A ledger in a fresh cut passed for current](bugs/974-a-ledger-in-a-fresh-cut-passed-for-current.md)
 - [975. `vouch-after` made two writers](bugs/975-vouch-after-made-two-writers.md)
+- [976. A last attempt hid the cause of a refusal](bugs/976-a-last-attempt-hid-the-cause.md)
 - [980. A restore overwrote the namesake of a stranded creation](bugs/980-a-restore-overwrote-a-namesake.md)
 - [981. A takeover between a backup's two listings went unreported](bugs/981-a-takeover-between-two-listings.md)
 - [982. A tenant's successor got an import's records and quota](bugs/982-a-successor-got-an-imports-lines.md)
 - [983. A gateway filled a narrow line with pages that it dropped](bugs/983-a-gateway-filled-a-line-with-dropped-pages.md)
+- [984. The restore of an old backup needed a dead region](bugs/984-an-old-backup-needed-a-dead-region.md)
 - [990. A forced creation met a stranded deletion](bugs/990-a-forced-creation-met-a-stranded-deletion.md)
 - [991. A deletion stayed in an isolated region](bugs/991-a-deletion-stayed-in-an-isolated-region.md)
 - [992. A GET took an empty condition](bugs/992-a-get-took-an-empty-condition.md)
@@ -626,12 +628,18 @@ what that cost, which test shows it and who found it.
 - [994. A deletion spared a second attempt at its creation](bugs/994-a-deletion-spared-a-second-attempt-at-its-creation.md)
 - [995. A stranded retry made a false conflict](bugs/995-a-stranded-retry-made-a-false-conflict.md)
 - [996. A force overwrote a change that its dialog hid](bugs/996-a-force-overwrote-a-change-that-its-dialog-hid.md)
+- [997. A discarded creation kept deleted documents](bugs/997-a-discarded-creation-kept-deleted-documents.md)
+- [998. An older secret waited in a cut](bugs/998-an-older-secret-waited-in-a-cut.md)
 - [1000. Adds behind a replay exhausted memory](bugs/1000-adds-behind-a-replay-exhausted-memory.md)
 - [1001. Backlogs crawled on full disks](bugs/1001-backlogs-crawled-on-full-disks.md)
+- [1002. A replay beside a lost dictionary stopped its shard](bugs/1002-a-replay-beside-a-lost-dictionary-stopped-its-shard.md)
 - [1010. A change of leader dropped a word](bugs/1010-a-change-of-leader-dropped-a-word.md)
 - [1011. A plain kill raised `writers_overlapped`](bugs/1011-a-plain-kill-raised-writers-overlapped.md)
 - [1012. `recover` believed a stranger's directory](bugs/1012-recover-believed-a-strangers-directory.md)
 - [1013. `recover` failed after a deletion in a cut](bugs/1013-recover-failed-after-a-deletion-in-a-cut.md)
+- [1040. A deposed region refused a valid token](bugs/1040-a-deposed-region-refused-a-valid-token.md)
+- [1041. A read failed with its second question](bugs/1041-a-read-failed-with-its-second-question.md)
+- [1042. Commands behind gateways waited for a dead region](bugs/1042-commands-behind-gateways-waited-for-a-dead-region.md)
 - [1050. A region that had replaced founders never formed at new addresses](bugs/1050-a-moved-region-with-added-nodes-never-formed.md)
 - [1051. One large commit stalled a narrow link](bugs/1051-one-large-commit-stalled-a-narrow-link.md)
 - [1052. The owner's planned stop left a large forwarded write unknown](bugs/1052-the-owners-planned-stop-cut-a-large-write.md)

@@ -3840,7 +3840,8 @@ func (x *InitResponse) GetFounded() bool {
 
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "region", "disks", "replaced", "damage", "recovery", "fork" or "credentials".
+	// "region", "disks", "replaced", "damage", "recovery", "fork", "credentials" or "gone".
+	// "gone" says that the other region will not return on its disks, so that a survivor may drop its log.
 	// "credentials" says that this region's list lacks no revocation or rotation.
 	// "recovery" says that what the running nodes of both regions have is all that is left, though it may be old.
 	// "fork" keeps this region's side of each shard that has forked. What only the other side has goes to the ledger.
@@ -3927,7 +3928,7 @@ type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "not_founded", "region_unconfirmed", "shard_unconfirmed", "both_forgot", "predecessor_may_run", "forked",
 	// "voters_missing", "takeover_held_back", "credentials_frozen", "damaged", "lease_lapsed", "witness_awaited",
-	// "rival_founding" or "tokens_refused".
+	// "rival_founding", "founders_missing" or "tokens_refused".
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// Unset if it is the region's directory that waits.
 	Shard *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`

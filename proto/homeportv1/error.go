@@ -40,3 +40,6 @@ func (c Code) Passing() bool {
 	}
 	return false
 }
+
+// OutOfTime is the detail of an order that expired before it could be started. It names no cause.
+const OutOfTime = "the request could not be started in the time that it had; try again"

@@ -46,10 +46,6 @@ func (j *job) untilExpiry(deadline machine.Instant) machine.Instant {
 	return deadline
 }
 
-func errExpired() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request could not be started in the time that it had; try again")
-}
-
 // transit is the longest that a change may be on its way. It leaves a remote write time to cross the link.
 const transit = limits.RemoteWriteWait / 2
 

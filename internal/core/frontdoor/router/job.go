@@ -230,7 +230,7 @@ func (d *dispatcher) advance(j *job) {
 	case j.hops > 0 && now >= j.deadline:
 		d.expire(j)
 	case j.isOrder() && hasExpired(j.expiry, now):
-		d.refuse(j, errExpired())
+		d.refuse(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, pb.OutOfTime))
 	case hasExpired(j.expiry, now):
 		d.expire(j)
 	case j.isOrder():
