@@ -208,6 +208,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Ten thousand seeds](findings/ten-thousand-seeds.md)
 - [Earlier audits](findings/earlier-audits.md): the audit on 17 machines, and old sweeps and torture runs
 - [What the fixes of 0.3.0 cost](findings/what-the-fixes-cost.md)
+- [Seeds that still fail](findings/seeds-that-still-fail.md)
 
 ## Details
 
@@ -616,6 +617,7 @@ what that cost, which test shows it and who found it.
 - [974. A ledger in a fresh cut passed for current](bugs/974-a-ledger-in-a-fresh-cut-passed-for-current.md)
 - [975. `vouch-after` made two writers](bugs/975-vouch-after-made-two-writers.md)
 - [976. A last attempt hid the cause of a refusal](bugs/976-a-last-attempt-hid-the-cause.md)
+- [977. `recover` called a tenant in transit writable](bugs/977-recover-called-a-tenant-in-transit-writable.md)
 - [980. A restore overwrote the namesake of a stranded creation](bugs/980-a-restore-overwrote-a-namesake.md)
 - [981. A takeover between a backup's two listings went unreported](bugs/981-a-takeover-between-two-listings.md)
 - [982. A tenant's successor got an import's records and quota](bugs/982-a-successor-got-an-imports-lines.md)

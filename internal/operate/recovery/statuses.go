@@ -72,6 +72,7 @@ func (s Statuses) Writable() bool {
 		return false
 	}
 	owned, known := map[uint32]uint64{}, map[uint32]uint64{}
+	unsent, inTransit := map[uint32]uint64{}, map[uint32]bool{}
 	for _, region := range writers {
 		if len(s[region].Shards) != int(s[region].ShardCount) {
 			return false
@@ -82,13 +83,17 @@ func (s Statuses) Writable() bool {
 				return false
 			}
 			owned[shard.Shard] += shard.TenantsOwned
-			if len(writers) == 2 && !shard.Linked && shard.TenantsInTransit == 0 {
-				owned[shard.Shard] += shard.BacklogEvents // Each may have deleted a tenant that the other region still counts.
+			if len(writers) == 2 && !shard.Linked {
+				unsent[shard.Shard] += shard.BacklogEvents
 			}
+			inTransit[shard.Shard] = inTransit[shard.Shard] || shard.TenantsInTransit > 0
 			known[shard.Shard] = max(known[shard.Shard], shard.Tenants)
 		}
 	}
 	for id, tenants := range known {
+		if !inTransit[id] {
+			owned[id] += unsent[id] // Each entry may have deleted a tenant that the other region still counts.
+		}
 		if owned[id] < tenants {
 			return false
 		}

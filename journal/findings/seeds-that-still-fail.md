@@ -1,0 +1,16 @@
+# Seeds that still fail
+
+On `cfb5ca22`, 3 of 800 fresh seeds failed with regions of one cell, and 6 of 200 with several. The ranges began at
+150671000000, 151671000000, 152671000000, 153671000000 and 160671000000. One failure was
+[bug 975](../bugs/975-vouch-after-made-two-writers.md). The rest, and three from other runs, have not been traced.
+
+| Seeds | Complaint | On `e26c9296` |
+|---|---|---|
+| 160671000100 | East holds a lease in an earlier term than a takeover that West has lost with its disks | Fails |
+| 150671000170 | A takeover does not happen, after a latecomer and two words | Fails |
+| 160000000115 | Shards wait for a word that the status does not ask for | Fails |
+| 151671100041 | A node keeps a replica that it should have dropped | Fails |
+| 160671000058, 160671000171, 160671000186 | A survivor keeps every log past its budget | Fail |
+| 160671000131, 160671000152 | The same | Pass, perhaps by chance |
+| 151671000172 | Shards stay unconfirmed after damage | Passes, perhaps by chance |
+| 153670910045, on `a2e731e9` | Lag is understated after a pause | Not run |
