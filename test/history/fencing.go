@@ -106,9 +106,11 @@ func (t *tenant) recoveredAbove(w *write, epoch uint64, ack *Call) bool {
 	return slices.ContainsFunc(t.checker.calls, func(call *Call) bool {
 		order := call.Request.GetFailover()
 		floor := epochOfDate(order.GetUnixMs())
-		inEffect := order.GetConfirmDown() && !call.NotApplied() && call.End+longestLease < ack.End
+		ceiling := epochOfDate(order.GetUnixMs() + (10 * time.Second).Milliseconds())
+		inEffect := order.GetConfirmDown() && !order.GetDryRun() && call.OK() && call.End+longestLease < ack.End
 		buildsOn := func(later *write) bool {
-			return later != nil && later.seq > w.seq && later.epoch >= floor && writerOf(later.epoch) == call.Region
+			return later != nil && later.seq > w.seq && floor <= later.epoch && later.epoch < ceiling &&
+				writerOf(later.epoch) == call.Region
 		}
 		return inEffect && call.Region == ack.Region && floor > epoch && slices.ContainsFunc(w.line.writes, buildsOn)
 	})
