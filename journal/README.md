@@ -618,6 +618,7 @@ what that cost, which test shows it and who found it.
 - [975. `vouch-after` made two writers](bugs/975-vouch-after-made-two-writers.md)
 - [976. A last attempt hid the cause of a refusal](bugs/976-a-last-attempt-hid-the-cause.md)
 - [977. `recover` called a tenant in transit writable](bugs/977-recover-called-a-tenant-in-transit-writable.md)
+- [978. Two ignored copies and a restart stop a region](bugs/978-two-ignored-copies-and-a-restart-stop-a-region.md)
 - [980. A restore overwrote the namesake of a stranded creation](bugs/980-a-restore-overwrote-a-namesake.md)
 - [981. A takeover between a backup's two listings went unreported](bugs/981-a-takeover-between-two-listings.md)
 - [982. A tenant's successor got an import's records and quota](bugs/982-a-successor-got-an-imports-lines.md)

@@ -16,6 +16,8 @@ And a side on old disks that served on a false vouch passed for current, so the 
 
 **What stands.** If the rehearsal's own machines stay up, and meet a region that has just lost power, they confirm it. That is a region's return on old disks while the other remembers, which must need nobody. `homeport rehearse` renames the copies, and so rules it out.
 
+**Open.** Copies of one region alone are recovered, and so take over. If the real region is then started on them, the other rejoins, even under `recover --keep`. The disks look like a true survivor's. No fix was tried, and `TestTheWritesOfARehearsalThatTookOverDoNotComeIntoForce` is marked.
+
 **Tests.** `test/stories/olddisks/unrenamed_rehearsal_test.go`.
 
 **Found by** the project's own review of its admitted limits, made by a model.

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -55,5 +57,27 @@ func TestTheWritesOfARehearsalDoNotComeIntoForceAfterAVouch(t *testing.T) {
 	c.RestartWith(East, copies)
 	c.Attend()
 	c.Run(40 * time.Second)
+	Equal(c, "that the rehearsal's write is in force", c.InForce(West, "zenith", "rehearsed"), false)
+}
+
+func TestTheWritesOfARehearsalThatTookOverDoNotComeIntoForce(t *testing.T) {
+	knownissue.Expect(t, 743, "that the rehearsal's write is in force is true")
+	c := NewCluster(t, TwoSites)
+	c.UseRightCalendar()
+	c.Create("zenith", West)
+	c.Converge()
+	rehearsal := c.Elsewhere(map[pb.Region][]*memfs.FS{East: c.Disks(East), West: c.Disks(West)})
+	rehearsal.Kill(West)
+	rehearsal.RestartWith(East, c.Disks(East))
+	rehearsal.Recover()
+	rehearsal.Insist(East, Put("zenith", "rehearsed", "1", ""), "")
+	rehearsal.Kill(East)
+	c.Run(rehearsal.Now() - c.Now())
+
+	c.Kill(East)
+	c.RestartWith(West, c.Disks(West))
+	c.RestartWith(East, rehearsal.Disks(East))
+	c.Attend()
+	c.Run(time.Minute)
 	Equal(c, "that the rehearsal's write is in force", c.InForce(West, "zenith", "rehearsed"), false)
 }
