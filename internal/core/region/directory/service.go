@@ -149,6 +149,10 @@ func (s *Service) Leader() (machine.Peer, bool) {
 	case s.controller != nil:
 		return s.m.Self().Peer, true
 	case s.status.Leader != "":
+		// Only a session with the leader can correct the cluster map, so the way to the leader must not depend on that.
+		if leader, up := s.host.HeardAt(s.status.Leader); up {
+			return leader, true
+		}
 		return s.Resolve(s.status.Leader)
 	case s.agent.hearsOnlyAnother():
 		return s.IgnoredLeader()
