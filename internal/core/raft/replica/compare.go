@@ -124,6 +124,11 @@ func (vf *verifier) compare() {
 	if vf.awaitsOtherSites(p.voters) {
 		return
 	}
+	// Those present are a majority by the informant's membership, so Raft must count votes by the same one. If the
+	// informant is no voter, a recovery generation leaves it out, and its report then counts for nothing.
+	if vf.node == nil {
+		vf.log.head.Commit = vf.memberKeeper.commitShownBy(p.informant)
+	}
 	if absent := without(p.voters, present...); len(absent) > 0 && !vf.vouched && !vf.canSpare(absent[0], p.voters) {
 		vf.historian.beginRecoveryGeneration(present)
 	}

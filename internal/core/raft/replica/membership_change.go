@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
@@ -39,10 +40,7 @@ func (mk *memberKeeper) learnMembership(r *replicapb.Report) {
 	if mk.node == nil || mk.leader != nil || mk.lead != nil {
 		return
 	}
-	commit := mk.log.head.Commit
-	if at := (position{r.Membership.GetTerm(), r.Membership.GetIndex()}); mk.sharesHistory(r) && mk.log.holds(at) {
-		commit = max(commit, at.index)
-	}
+	commit := mk.commitShownBy(r)
 	if memberships := mk.log.memberships; len(memberships) > 1 {
 		commit = max(commit, memberships[len(memberships)-2].Index)
 	}
@@ -56,12 +54,26 @@ func (mk *memberKeeper) learnMembership(r *replicapb.Report) {
 	}
 }
 
-// sharesHistory reports whether a position means the same entry to another replica as to this one. The other
-// may know of the commit of a Restart that this one only has in its log.
+// commitShownBy returns the commit index, raised to a report's membership if that very entry is in this log.
+// The other replica need not have compared logs. One that knows of its own removal never does.
+func (mk *memberKeeper) commitShownBy(r *replicapb.Report) uint64 {
+	same := func(own *replicapb.Membership) bool { return proto.Equal(own, r.Membership) }
+	if !slices.ContainsFunc(mk.log.memberships, same) || !mk.sharesHistory(r) {
+		return mk.log.head.Commit
+	}
+	return max(mk.log.head.Commit, r.Membership.Index)
+}
+
+// sharesHistory reports whether the positions up to another replica's membership mean the same entries to it as to this
+// one. The other may know of the commit of a Restart that this one only has in its log.
 func (mk *memberKeeper) sharesHistory(r *replicapb.Report) bool {
-	committed, _ := mk.historian.lineage()
-	mine := wal.LastRestartID(committed)
-	return !r.Suspect && r.RecoveryGeneration.GetNumber() == mk.recoveryGeneration() &&
+	mine := mk.History()
+	for _, restart := range mk.log.restarts {
+		if restart.index <= r.Membership.Index {
+			mine = restart.restartID
+		}
+	}
+	return r.RecoveryGeneration.GetNumber() == mk.recoveryGeneration() &&
 		mk.historian.holdsRestartID(wal.LastRestartID(r.Lineage)) && (mine == 0 || slices.Contains(r.Lineage, mine))
 }
 

@@ -17,6 +17,8 @@ type picture struct {
 	// voters are all who may be: those of the newest membership that is known to be committed, and of the
 	// later ones in the best log, since those may be committed without that replica knowing.
 	voters []string
+	// informant is the replica that knows that membership to be committed.
+	informant *replicapb.Report
 }
 
 func (vf *verifier) picture() picture {
@@ -26,20 +28,21 @@ func (vf *verifier) picture() picture {
 		replicas = vf.reportsAround(slices.Sorted(maps.Keys(vf.reports)))
 	}
 	main := mainLine(replicas)
-	p := picture{restartID: wal.LastRestartID(main.Lineage), main: main, running: !main.Suspect}
+	p := picture{restartID: wal.LastRestartID(main.Lineage), main: main, running: !main.Suspect, informant: main}
 
-	membership, best := main.Membership, main
+	best := main
 	for _, r := range replicas {
 		if !holdsRestartID(r, p.restartID) {
 			continue
 		}
-		if r.Membership.GetIndex() > membership.GetIndex() {
-			membership = r.Membership
+		if r.Membership.GetIndex() > p.informant.Membership.GetIndex() {
+			p.informant = r
 		}
 		if lastOf(best).before(lastOf(r)) {
 			best = r
 		}
 	}
+	membership := p.informant.Membership
 	p.voters = membership.GetVoters()
 	for _, later := range best.Pending {
 		if later.Index > membership.GetIndex() {

@@ -1,0 +1,22 @@
+# 1081. Only a removed voter knew of its removal, and the group elected nobody
+
+**How it showed.** In seed 151671000172 on `cfb5ca22`, a shard had no leader for good, though all its nodes ran. The status
+listed no wait for it. Damage and `vouch disks` led there in the seed. But it takes only the leader's death at the end of a
+move, and a restart of the other processes.
+
+**Cause.** A group moves from c to d, and a dies when only c has heard that its removal is committed. b and d take c's word
+when they compare logs, so they go on as two of three. Their Raft still counts four voters. `learnMembership` would tell it,
+but believed only a replica that had compared logs, and one that knows of its own removal never does. After `vouch disks`,
+c is also left out of the recovery generation. If a returns, it then waits for b and d, which seem to be at work.
+
+**Fix.** A replica takes the commit from any other whose membership is that very entry of its own log, after the same Restarts
+(`commitShownBy` in `replica/membership_change.go`). It does so before it concludes, or begins a recovery generation.
+
+**Cost.** None.
+
+**What still waits.** If neither b nor d has the entry, because one of them is on an old disk, the group needs a's vote. Starting
+a on an empty disk ends that.
+
+**Test.** `TestARemovedReplicaThatRestartsDoesNotStrandTheOthers`.
+
+**Found by** the simulator's fresh seeds, run by a model.
