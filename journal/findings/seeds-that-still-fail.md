@@ -12,7 +12,6 @@ On `cfb5ca22`, 3 of 800 fresh seeds failed with regions of one cell, and 6 of 20
 | 151671100041 | A node keeps a replica that it should have dropped | Fails |
 | 160671000058, 160671000171, 160671000186 | A survivor keeps every log past its budget | Fail |
 | 160671000131, 160671000152 | The same | Pass, perhaps by chance |
-| 151671000172 | Shards stay unconfirmed after damage | Passes, perhaps by chance |
 | 153670910045 | Lag is understated by a status that spans a freeze | Not run; fails on `1ff7b263` |
 
 In 160671000100 epochs can fall. Disks are restored despite `vouch-after`, and by reading, `presumedWhole` then lets the regions agree a raise that has no date.
