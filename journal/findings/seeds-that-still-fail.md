@@ -6,7 +6,6 @@ On `cfb5ca22`, 3 of 800 fresh seeds failed with regions of one cell, and 6 of 20
 
 | Seeds | Complaint | On `e26c9296` |
 |---|---|---|
-| 160671000100 | East holds a lease in an earlier term than a takeover that West has lost with its disks | Fails |
 | 150671000170 | A takeover does not happen, after a latecomer and two words | Fails |
 | 160000000115 | Shards wait for a word that the status does not ask for | Fails |
 | 151671100041 | A node keeps a replica that it should have dropped | Fails |
@@ -14,5 +13,4 @@ On `cfb5ca22`, 3 of 800 fresh seeds failed with regions of one cell, and 6 of 20
 | 160671000131, 160671000152 | The same | Pass, perhaps by chance |
 | 153670910045 | Lag is understated by a status that spans a freeze | Not run; fails on `1ff7b263` |
 
-In 160671000100 epochs can fall. Disks are restored despite `vouch-after`, and by reading, `presumedWhole` then lets the regions agree a raise that has no date.
 150671000170 is probably the simulator's fault: its operator has revived East by the time it demands a takeover.

@@ -8,6 +8,26 @@ var generationMutants = []mutant{
 		catcher{"test/stories/olddisks", "TestARecoveryPassesAnyNumberOfForgottenEpochBumps"},
 	},
 	{
+		"generation: recover on the standing word with no date",
+		[]edit{{"region/lease/confirmation.go", "k.recoveryAt != 0 ||", "k.recoveryAt != 0 || k.presumedWhole ||"}},
+		catcher{"test/stories/olddisks", "TestEpochsRiseWhenBothRegionsAreRestoredDespiteTheStandingWord"},
+	},
+	{
+		"generation: take the date from calendars that disagree",
+		[]edit{{"region/lease/calendars.go", "latest.Sub(earliest) <= calendarsApart", "true"}},
+		catcher{"test/stories/olddisks", "TestTheStandingWordWaitsForADateUnlessTheCalendarsAgree"},
+	},
+	{
+		"generation: take the date from calendars that are behind the disks",
+		[]edit{{"region/lease/calendars.go", " || k.isPast(latest.UnixMilli())", ""}},
+		catcher{"test/stories/olddisks", "TestTheStandingWordWaitsWhileTheCalendarsAreBehindTheDisks"},
+	},
+	{
+		"generation: do not wait for the earliest calendar",
+		[]edit{{"region/lease/calendars.go", "now.Add(latest.Sub(earliest))", "now.Add(0 * latest.Sub(earliest))"}},
+		catcher{"test/stories/olddisks", "TestACalendarThatIsALittleAheadUsesNoGenerationBeforeItsTime"},
+	},
+	{
 		"generation: take any date",
 		[]edit{{"generation/generation.go", " && unixMs <= lastUnixMs", ""}},
 		catcher{"internal/node/api/validate", "TestAnAbsurdDateIsRefused"},

@@ -21,6 +21,16 @@ func (s setting) drawVouchAfter(plan *rand.Rand) time.Duration {
 	return pick(plan, 0, 0, time.Second, 10*time.Second)
 }
 
+// correctCalendars lets the standing word end a blackout, from now on.
+func (r *run) correctCalendars() {
+	r.world.Calendar = operatorsDate
+	for _, p := range r.processes {
+		if p.machine != nil {
+			p.machine.SetCalendar(operatorsDate)
+		}
+	}
+}
+
 // blackOut stops one region or both under load. One machine of each may never return.
 func (r *run) blackOut(plan *rand.Rand) {
 	r.reopen()

@@ -125,6 +125,9 @@ func drawRun(seed uint64, logs slog.Handler) *run {
 		return s
 	})
 	r.vouchAfter = r.drawVouchAfter(rand.New(rand.NewPCG(seed, 60)))
+	if r.vouchAfter != 0 && rand.New(rand.NewPCG(seed, 1060)).IntN(2) == 0 {
+		r.correctCalendars()
+	}
 	return r
 }
 

@@ -316,6 +316,7 @@ func (f *fault) tearInBlackout() {
 	f.world.Run(f.lasts + 5*time.Second)
 	await := f.awaitWithOperator
 	if f.vouchAfter != 0 && f.witness != nil {
+		f.correctCalendars()
 		await = f.await
 	}
 	await("a write to every tenant after a torn write", func() error {

@@ -30,8 +30,6 @@ type Cluster struct {
 	Nodes   map[pb.Region][]*Node
 	Witness *sim.Machine
 	turn    int
-	// calendar, if set, is the date at which the story began, by every machine that starts from then on.
-	Calendar time.Time
 	// Started has the machine of every node that may be running, and attended says that an operator is. See attend.
 	Started  []*sim.Machine
 	attended bool
@@ -116,9 +114,6 @@ func (c *Cluster) StartNode(region pb.Region, n *Node, disk *memfs.FS) {
 	var err error
 	n.Disk, config.FS, n.Machine = disk, disk, c.Start(n.Name, n.Peer, 0)
 	c.Started = append(slices.DeleteFunc(c.Started, (*sim.Machine).Dead), n.Machine)
-	if !c.Calendar.IsZero() {
-		n.Machine.WallError = c.Calendar.Add(c.Now()).Sub(n.Machine.Wall())
-	}
 	if n.Fault != nil {
 		config.FS = disk.Faulty(n.Fault)
 	}

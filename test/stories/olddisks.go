@@ -417,7 +417,10 @@ var RightCalendar = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 func (c *Cluster) UseRightCalendar() {
 	c.Calendar = RightCalendar
 	for _, n := range c.EveryNode() {
-		n.Machine.WallError += c.Calendar.Add(c.Now()).Sub(n.Machine.Wall())
+		n.Machine.SetCalendar(c.Calendar)
+	}
+	if c.Witness != nil {
+		c.Witness.SetCalendar(c.Calendar)
 	}
 }
 
@@ -435,7 +438,8 @@ func (c *Cluster) WantTheWriteOfEastInForce() {
 
 // Elsewhere starts both regions on other disks, at the same addresses but on a network of their own.
 func (c *Cluster) Elsewhere(old map[pb.Region][]*memfs.FS) *Cluster {
-	later := &Cluster{TB: c.TB, World: sim.NewWorld(2), Config: c.Config, Nodes: map[pb.Region][]*Node{}, Calendar: c.Calendar}
+	later := &Cluster{TB: c.TB, World: sim.NewWorld(2), Config: c.Config, Nodes: map[pb.Region][]*Node{}}
+	later.Calendar = c.Calendar
 	for region, disks := range old {
 		for i, n := range c.Nodes[region] {
 			later.Nodes[region] = append(later.Nodes[region], &Node{Name: n.Name, Peer: n.Peer, Disk: disks[i]})

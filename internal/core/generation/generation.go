@@ -8,7 +8,8 @@
 //   - When none may, an operator's word or order says what the date is. That is a recovery.
 //
 // The second passes the first because no generation is used before the calendar has reached it (lease/pace.go).
-// No node's calendar stands in for the date, since just after a power loss is when those are wrong.
+// No one node's calendar stands in for the date, since just after a power loss is when those are wrong. The standing
+// word needs three sites' that agree (lease/calendars.go).
 package generation
 
 import (

@@ -68,9 +68,15 @@ func (w *World) Start(name string, at machine.Peer, drift float64) *Machine {
 		arrivals:    map[connection]time.Duration{},
 	}
 	m.log = w.Log().With("node", name)
+	if !w.Calendar.IsZero() {
+		m.SetCalendar(w.Calendar)
+	}
 	w.machines[at] = m
 	return m
 }
+
+// SetCalendar has the machine believe that the world began on that date.
+func (m *Machine) SetCalendar(began time.Time) { m.WallError += began.Add(m.world.Now()).Sub(m.Wall()) }
 
 // Kill ends the boot: nothing more runs on it.
 func (m *Machine) Kill() { m.dead, m.held = true, nil }

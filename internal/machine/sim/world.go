@@ -24,6 +24,9 @@ type World struct {
 	Sent func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte)
 	// Logs receives what the machines log. By default nothing does.
 	Logs slog.Handler
+	// Calendar, if set, is the date at which the world began, by every machine that starts from then on. By default
+	// their calendars are days apart.
+	Calendar time.Time
 
 	now      time.Duration
 	events   events

@@ -205,6 +205,7 @@ func TestADirectoryWithoutALeaseConfirmsNobody(t *testing.T) {
 
 func TestOnTheStandingWordABlackoutNeedsNobody(t *testing.T) {
 	c := NewClusterWithATenantEach(t, StandingWord)
+	c.UseRightCalendar()
 	c.Witness.Kill()
 	c.BlackOut(10*time.Second, East, West)
 	c.Run(3 * time.Second)

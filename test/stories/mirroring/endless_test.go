@@ -21,6 +21,7 @@ import (
 // The sector in the middle of that write has not reached the disk. No synced byte is lost, so the standing word is true.
 func TestAStandingWordOutlastsAWriteThatThePowerTore(t *testing.T) {
 	c := NewCluster(t, func(config *core.Config) { config.VouchAfter, config.MemoryBytes = 30*time.Second, 64<<20 })
+	c.UseRightCalendar()
 	c.Create("acme", East)
 	c.Create("zenith", West)
 	token := c.Must(East, Put("acme", "a", "1", "")).GetCommit().Token

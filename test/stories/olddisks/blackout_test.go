@@ -66,6 +66,7 @@ func TestEveryProcessRestartsButOne(t *testing.T) {
 
 func TestAPowerLossWithAMachineMissingEndsByItselfOnAStandingWord(t *testing.T) {
 	c := NewCluster(t, func(config *core.Config) { config.VouchAfter = 30 * time.Second })
+	c.UseRightCalendar()
 	servesAgain(c, blackout(c, (*Node).Kill))
 	Equal(c, "the alarm", c.HasAlarm(East, "may have been lost"), true)
 }

@@ -16,12 +16,12 @@ import (
 // A peer remembers if it is confirmed and holds a lease. Continuous uptime is not enough, since a directory that was
 // cut off and replaced still has that. One that an operator has just vouched for remembers too (see hasWordFor).
 //
-// The operator's part is a recovery, or the standing word that no disk is ever restored. Two directories that have never
-// been confirmed need an order (initialize.go). predecessor.go has what else a confirmation needs.
+// The operator's part is a recovery, which the standing word can give too (calendars.go). Two directories that have
+// never been confirmed need an order (initialize.go). predecessor.go has what else a confirmation needs.
 
 // mayBeConfirmed reports whether that rule lets this directory's wait end.
 func (k *keeper) mayBeConfirmed() bool {
-	onWord := k.recoveryAt != 0 || k.confirmedDown() || k.presumedWhole
+	onWord := k.recoveryAt != 0 || k.confirmedDown()
 	return (k.remoteInForce || k.metAsNew || onWord) && !k.unfounded()
 }
 

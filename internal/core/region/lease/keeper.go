@@ -59,6 +59,7 @@ type keeper struct {
 	epochBumping
 	wishes
 	heardWords
+	calendars
 	succession
 	retirement
 	lastRestart
@@ -217,6 +218,7 @@ func (k *keeper) hearRegion(now machine.Instant, a *leasepb.RegionAnswer) {
 		k.remoteWaited = k.remoteWaited || a.GetWaiting()
 		k.noteClearance(now, a.PredecessorsOverIn)
 		k.noteMemory(a)
+		k.remoteCalendar = calendarReading{a.GetUnixMs(), asked, now}
 	}
 	if k.remoteHeard == 0 || asked.Sub(k.remoteHeard) >= contactTimeout {
 		k.remoteSince = asked
@@ -255,6 +257,7 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 		k.witnessSince = now
 	}
 	k.witness, k.witnessHeard = a, asked
+	k.witnessCalendar = calendarReading{a.GetUnixMs(), asked, now}
 	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
 	k.noteRetirement()
 	k.noteGranted(now, a.GetOwnOutstanding())

@@ -167,6 +167,7 @@ func (l *leadership) receive(from machine.Sender, e *leasepb.Envelope) {
 			}
 			answer := k.answer(s.m.Now(), e.GetAsk())
 			answer.Stamp, answer.DeclarationAge = s.stamp(s.m.Now()), k.declarationAge(s.m.Now())
+			answer.UnixMs = CalendarFor(e.GetAsk(), s.m.Wall())
 			answer.NeedsDeclaration = k.needsDeclaration(s.m.Now(), e.GetAsk().GetFounding().GetIncarnation())
 			s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_RegionAnswer{RegionAnswer: answer}})
 		})
@@ -197,6 +198,7 @@ func (l *leadership) advance() {
 func (l *leadership) swap() {
 	s, proposed := l.s, l.s.m.Now()
 	l.dropStaleWords(proposed)
+	l.keeper.recoverOnStandingWord(proposed, s.m.Wall())
 	l.keeper.keepPace(proposed)
 	l.keeper.vouchHeld = l.holdsVouch(proposed)
 	if l.keeper.mustBeginHistory(proposed) {

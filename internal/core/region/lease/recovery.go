@@ -80,8 +80,12 @@ func (k *keeper) recoverByOrder(c *leasepb.LeaseRecord) {
 
 // noteRecovery keeps the date for the status, which alone can tell an operator that it was wrong.
 func (k *keeper) noteRecovery(c *leasepb.LeaseRecord, unixMs int64) {
-	behind := unixMs != 0 && generation.Next(k.highestEpochBumps()) > generation.OfDate(unixMs)+dateSlack
-	c.Recovery = &leasepb.Recovery{UnixMs: unixMs, Behind: behind}
+	c.Recovery = &leasepb.Recovery{UnixMs: unixMs, Behind: unixMs != 0 && k.isPast(unixMs)}
+}
+
+// isPast reports whether the region remembers a generation of a later date.
+func (k *keeper) isPast(unixMs int64) bool {
+	return generation.Next(k.highestEpochBumps()) > generation.OfDate(unixMs)+dateSlack
 }
 
 // noteWordOfRecovery is for the end of a wait.

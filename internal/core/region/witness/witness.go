@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
@@ -96,6 +97,7 @@ func (w *Witness) answer(from machine.Sender, ask *leasepb.Ask) {
 	}
 	voted := w.boot.side(region).voted
 	answer := w.boot.answer(w.m.Now(), region, ask)
+	answer.UnixMs = lease.CalendarFor(ask, w.m.Wall())
 	answer.OwnHistory = w.histories.of(region).Present
 	if held := w.boot.side(region).voted; held != voted {
 		w.m.Log().Info("the vote changed", "for", region.Name(), "held", held, "attempt", answer.GetAttempt())

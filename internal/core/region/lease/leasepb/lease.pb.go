@@ -1677,7 +1677,9 @@ type RegionAnswer struct {
 	Retired  bool      `protobuf:"varint,503,opt,name=retired,proto3" json:"retired,omitempty"`
 	Settings *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Nanoseconds for which the answerer's takeover has been in effect, or less. It decides nothing.
-	InEffectFor   int64 `protobuf:"varint,7,opt,name=in_effect_for,json=inEffectFor,proto3" json:"in_effect_for,omitempty"`
+	InEffectFor int64 `protobuf:"varint,7,opt,name=in_effect_for,json=inEffectFor,proto3" json:"in_effect_for,omitempty"`
+	// The answerer's calendar. See calendars.go.
+	UnixMs        int64 `protobuf:"varint,8,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1866,6 +1868,13 @@ func (x *RegionAnswer) GetInEffectFor() int64 {
 	return 0
 }
 
+func (x *RegionAnswer) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 type WitnessAnswer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Asked        *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
@@ -1911,6 +1920,8 @@ type WitnessAnswer struct {
 	OwnHistory uint64 `protobuf:"fixed64,504,opt,name=own_history,json=ownHistory,proto3" json:"own_history,omitempty"`
 	// The other region's choice of a founding on other machines, if the asker's word is later than that.
 	WordOverrules *Choice `protobuf:"bytes,74,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
+	// The witness's calendar. See calendars.go.
+	UnixMs        int64 `protobuf:"varint,75,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2118,6 +2129,13 @@ func (x *WitnessAnswer) GetWordOverrules() *Choice {
 		return x.WordOverrules
 	}
 	return nil
+}
+
+func (x *WitnessAnswer) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 type ShareAsk struct {
@@ -2998,7 +3016,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
 	"\b_backlogB\v\n" +
 	"\t_word_ageB\x12\n" +
-	"\x10_declaration_age\"\xb1\a\n" +
+	"\x10_declaration_age\"\xca\a\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -3025,10 +3043,11 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x11needs_declaration\x18\xf6\x03 \x01(\bR\x10needsDeclaration\x12\x19\n" +
 	"\aretired\x18\xf7\x03 \x01(\bR\aretired\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\"\n" +
-	"\rin_effect_for\x18\a \x01(\x03R\vinEffectForB\v\n" +
+	"\rin_effect_for\x18\a \x01(\x03R\vinEffectFor\x12\x17\n" +
+	"\aunix_ms\x18\b \x01(\x03R\x06unixMsB\v\n" +
 	"\t_word_ageB\x12\n" +
 	"\x10_declaration_ageB\x17\n" +
-	"\x15_predecessors_over_in\"\xc7\a\n" +
+	"\x15_predecessors_over_in\"\xe0\a\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -3056,7 +3075,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eorder_recorded\x18\xf7\x03 \x01(\bR\rorderRecorded\x12 \n" +
 	"\vown_history\x18\xf8\x03 \x01(\x06R\n" +
 	"ownHistory\x12=\n" +
-	"\x0eword_overrules\x18J \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrulesB\v\n" +
+	"\x0eword_overrules\x18J \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\x12\x17\n" +
+	"\aunix_ms\x18K \x01(\x03R\x06unixMsB\v\n" +
 	"\t_replacesB\x10\n" +
 	"\x0e_other_backlogJ\x04\b~\x10\x7f\"\x9d\x03\n" +
 	"\bShareAsk\x12+\n" +

@@ -505,6 +505,7 @@ func (m *RegionAnswer) CloneVT() *RegionAnswer {
 	r.Retired = m.Retired
 	r.Settings = m.Settings.CloneVT()
 	r.InEffectFor = m.InEffectFor
+	r.UnixMs = m.UnixMs
 	if rhs := m.KnownSeats; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -557,6 +558,7 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.OrderRecorded = m.OrderRecorded
 	r.OwnHistory = m.OwnHistory
 	r.WordOverrules = m.WordOverrules.CloneVT()
+	r.UnixMs = m.UnixMs
 	if rhs := m.Replaces; rhs != nil {
 		tmpVal := *rhs
 		r.Replaces = &tmpVal
@@ -2507,6 +2509,11 @@ func (m *RegionAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.InEffectFor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InEffectFor))
 		i--
@@ -2656,6 +2663,13 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.WordOverrules != nil {
 		size, err := m.WordOverrules.MarshalToSizedBufferVT(dAtA[:i])
@@ -4246,6 +4260,9 @@ func (m *RegionAnswer) SizeVT() (n int) {
 	if m.InEffectFor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InEffectFor))
 	}
+	if m.UnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4382,6 +4399,9 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 	if m.WordOverrules != nil {
 		l = m.WordOverrules.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
 	}
 	if m.Retired {
 		n += 3
@@ -8497,6 +8517,25 @@ func (m *RegionAnswer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
@@ -9413,6 +9452,25 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
