@@ -59,8 +59,9 @@ type volume struct {
 }
 
 type projection struct {
-	Name  string
-	Items []struct{ Key, Path string }
+	Name     string
+	Optional bool
+	Items    []struct{ Key, Path string }
 }
 
 var helmPath = sync.OnceValues(exec.Command("go", "tool", "-modfile=../../tools/helm/go.mod", "-n", "helm").Output)
@@ -138,5 +139,31 @@ func TestOnlyTheDisruptionBudgetLetsANodeBeReplaced(t *testing.T) {
 	strategy, budget := kinds["StatefulSet"].Spec.UpdateStrategy.Type, kinds["PodDisruptionBudget"].Spec.MaxUnavailable
 	if strategy != "OnDelete" || budget != 1 {
 		t.Errorf("the update strategy is %q, and %d pods may be unavailable", strategy, budget)
+	}
+}
+
+// Kubernetes fills that field in for a rolling update, and refuses it beside any other strategy.
+func TestAnUpgradeRemovesTheSettingsOfARollingUpdate(t *testing.T) {
+	rendered, err := template(t, "site=east")
+	must(t, err)
+	if !bytes.Contains(rendered, []byte("rollingUpdate: null")) {
+		t.Errorf("the chart leaves them:\n%s", rendered)
+	}
+}
+
+// A kubelet updates no file of a volume while a secret that it requires is missing.
+func TestNoPodRequiresAnotherNodesSecret(t *testing.T) {
+	optional := 0
+	for _, o := range render(t, "site=east", "nodes.count=6") {
+		for _, v := range o.Spec.Template.Spec.Volumes {
+			for _, source := range v.Projected.Sources {
+				if secret := source["secret"]; strings.HasPrefix(secret.Name, "homeport-east-") && secret.Optional {
+					optional++
+				}
+			}
+		}
+	}
+	if optional != 6 {
+		t.Errorf("%d of the 6 nodes' secrets are optional", optional)
 	}
 }

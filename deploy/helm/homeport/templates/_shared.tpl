@@ -61,3 +61,17 @@ readinessProbe:
     resources:
       requests: {storage: {{ quote .storage }}}
 {{- end }}
+
+{{/*
+Helm 4 applies on the server, where a null cannot remove a field that Kubernetes has filled in. The nodes would be
+refused after the gateways had been upgraded, so this stops before anything is changed. Takes the root.
+*/}}
+{{- define "homeport.checkStrategy" -}}
+{{- $installed := lookup "apps/v1" "StatefulSet" .Release.Namespace .Values.site -}}
+{{- $rolls := dig "spec" "updateStrategy" "rollingUpdate" nil $installed -}}
+{{- if and $rolls (semverCompare ">=4.0.0-0" .Capabilities.HelmVersion.Version) -}}
+{{- $patch := `{"spec":{"updateStrategy":{"type":"OnDelete","rollingUpdate":null}}}` -}}
+{{- $command := printf "kubectl -n %s patch statefulset %s -p '%s'" .Release.Namespace .Values.site $patch -}}
+{{- fail (print "Helm 4 cannot turn the nodes' rolling updates off. Run this, and upgrade again: " $command) -}}
+{{- end -}}
+{{- end }}

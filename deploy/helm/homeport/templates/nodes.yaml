@@ -8,6 +8,7 @@
 {{- $founders = append $founders (printf "%s-%d=%s:7102" $region $i (include "homeport.host" (list $ $region $i))) }}
 {{- $far = append $far (printf "%s:7102" (include "homeport.host" (list $ (eq $region "east" | ternary "west" "east") $i))) }}
 {{- end }}
+{{- include "homeport.checkStrategy" . }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -18,7 +19,8 @@ spec:
   # No node is ready without the others.
   podManagementPolicy: Parallel
   # With that, a rolling update would stop a pod while another is not ready. An eviction obeys the budget below.
-  updateStrategy: {type: OnDelete}
+  # The null removes what Kubernetes had filled in for 0.2.0's chart.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
@@ -58,8 +60,7 @@ spec:
             - |
               trap 'exit 0' TERM
               while true; do
-                install -D -m 440 -t /own/next /region/"$NAME"/*
-                mv -f /own/next/* /own
+                install -D -m 440 -t /own/next /region/"$NAME"/* && mv -f /own/next/* /own
                 sleep 2
               done
           startupProbe:
@@ -125,6 +126,8 @@ spec:
               {{- range $i := until (int .Values.nodes.count) }}
               - secret:
                   name: homeport-{{ $region }}-{{ $i }}
+                  # One that is missing, as a removed node's may be, would stop the renewal of all the others.
+                  optional: true
                   items:
                     {{- range list "ca.crt" "tls.crt" "tls.key" }}
                     - {key: {{ . }}, path: {{ $region }}-{{ $i }}/{{ . }}}
