@@ -52,7 +52,7 @@ type member struct {
 	field    protoreflect.FieldDescriptor
 	name     string
 	optional bool
-	// nullable: an empty document, an unspecified enum, the cursor after the last page and an absent quota are null.
+	// nullable: an empty document, an unspecified enum, the cursor after the last page and an unset number are null.
 	nullable bool
 }
 
@@ -65,7 +65,8 @@ func membersOf(message protoreflect.MessageDescriptor) []member {
 	var members []member
 	for field := range each(message.Fields()) {
 		m := member{field: field, name: string(field.Name()), optional: omittedIfEmpty[field.FullName()]}
-		m.nullable = field.Kind() == protoreflect.BytesKind || field.Kind() == protoreflect.EnumKind || m.name == "next" || m.name == "max_bytes"
+		m.nullable = field.Kind() == protoreflect.BytesKind || field.Kind() == protoreflect.EnumKind ||
+			m.name == "next" || field.HasOptionalKeyword()
 		if name, ok := renamed[field.FullName()]; ok {
 			m.name = name
 		}

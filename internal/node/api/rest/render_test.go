@@ -98,3 +98,11 @@ func TestARecordIsRenderedAsItsDescriptionSays(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestTheDirectorysWaitIsNotShardZeros(t *testing.T) {
+	for want, wait := range map[string]*pb.Wait{`"shard":null`: {}, `"shard":0`: {Shard: new(uint32(0))}} {
+		if got := string(JSON(wait)); !strings.Contains(got, want) {
+			t.Errorf("%s lacks %s", got, want)
+		}
+	}
+}
