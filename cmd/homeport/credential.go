@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -113,10 +114,15 @@ func sameRights(a, b *pb.Credential) bool {
 
 func issue(s *session, c *client.Client, credential *pb.Credential) error {
 	secret, provisional, err := c.RotateCredential(s.ctx, credential.Name, credential.Role, credential.Tenant)
+	result := map[string]any{"name": credential.Name, "secret": secret}
+	if client.OutcomeUnknown(err) {
+		result["outcome"] = "unknown"
+		s.note("This token may be in force, in place of any old one. Keep it until the command has succeeded:")
+		s.result(result, "%s", secret)
+	}
 	if err != nil {
 		return err
 	}
-	result := map[string]any{"name": credential.Name, "secret": secret}
 	markProvisional(s, result, provisional)
 	s.note("This token is shown once, and cannot be recovered. The other region learns of it in a moment, or after a cut:")
 	s.result(result, "%s", secret)
@@ -149,19 +155,31 @@ func credentialRevokeCommand() *cobra.Command {
 		if err := s.confirm(*yes, name); err != nil {
 			return err
 		}
-		answers := askEachWithin(s, revocationTimeout, func(c *client.Client, ctx context.Context) (bool, error) {
-			return c.EndCredential(ctx, name)
-		})
-		inBoth := len(answers) == 2 && failures(answers) == nil
-		for _, a := range answers {
-			if a.err == nil {
-				result := map[string]any{"region": a.region.Name(), "revoked": name}
-				markProvisional(s, result, a.value && !inBoth)
-				s.result(result, "%s is revoked in %s.", name, a.region.Name())
+		return revoke(s, name)
+	})
+}
+
+func revoke(s *session, name string) error {
+	answers := askEachWithin(s, revocationTimeout, func(c *client.Client, ctx context.Context) (bool, error) {
+		return c.EndCredential(ctx, name)
+	})
+	if slices.ContainsFunc(answers, func(a answer[bool]) bool { return a.err == nil && !a.value }) {
+		// Both regions have recorded it. If it was the caller's own token, one may have done so before it was told.
+		for i := range answers {
+			if errors.Is(answers[i].err, client.ErrUnauthenticated) {
+				answers[i].err = nil
 			}
 		}
-		return failures(answers)
-	})
+	}
+	inBoth := len(answers) == 2 && failures(answers) == nil
+	for _, a := range answers {
+		if a.err == nil {
+			result := map[string]any{"region": a.region.Name(), "revoked": name}
+			markProvisional(s, result, a.value && !inBoth)
+			s.result(result, "%s is revoked in %s.", name, a.region.Name())
+		}
+	}
+	return failures(answers)
 }
 
 func credentialListCommand() *cobra.Command {

@@ -3,6 +3,11 @@ package mutants
 // doorMutants each let one caller harm the others.
 var doorMutants = []mutant{
 	{
+		"door: answer a revoked admin's read while its stream lasts",
+		[]edit{{"../node/api/exchange.go", "b.recheck = e.ofAdmin || ", "b.recheck = "}},
+		catcher{"internal/node/api", "TestAnAdminWhoEndsItsOwnTokenIsToldThatAndNothingElse"},
+	},
+	{
 		"door: keep the dictionaries of a bank that was replaced",
 		[]edit{{"shard/workspace.go", "c.bankDictionaries = keyspace.NewDictionaries(c.shard.library)", "c.bankDictionaries = c.shard.dictionaries"}},
 		catcher{"test/stories/requests", "TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces"},

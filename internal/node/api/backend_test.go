@@ -21,6 +21,7 @@ import (
 const (
 	memoryBytes = 64 << 20
 	adminToken  = "admin"
+	opsToken    = "an admin's, which can be revoked"
 	tenantToken = "acme's"
 )
 
@@ -38,6 +39,9 @@ func (s *script) Behind() []uint32 { return nil }
 func (s *script) Avoided() bool    { return s.avoided.Load() }
 
 func (s *script) Credential(hash auth.Hash) (*pb.Credential, bool) {
+	if hash == auth.HashOf(opsToken) && !s.revoked.Load() {
+		return &pb.Credential{Name: "ops", Role: auth.Admin, SecretHash: hash[:]}, true
+	}
 	if hash != auth.HashOf(tenantToken) || s.revoked.Load() {
 		return nil, true
 	}

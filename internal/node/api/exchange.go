@@ -16,6 +16,7 @@ import (
 	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/lean"
 	"tidewell.dev/homeport/internal/node/api/validate"
+	"tidewell.dev/homeport/internal/node/auth"
 	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -61,6 +62,8 @@ type exchange struct {
 	bulkyNext    bool
 	queued       int // answers in the queues
 	open         int // requests whose answers have not been sent
+	openChanges  int // those of them that were admitted, and may change something
+	ofAdmin      bool
 	working      int // batches whose first reads have yet to be made
 	lastSent     machine.Instant
 	attended     bool // the goroutine that receives is about to send what is queued
@@ -114,7 +117,7 @@ func (e *exchange) reviewUntilEnded() {
 			if refusal := shared.review(e.server.keyring); refusal != nil {
 				e.end(refusal)
 			}
-		} else if _, refusal := e.server.caller(e.ctx); refusal.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
+		} else if _, refusal, mustEnd := e.caller(); mustEnd && refusal.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
 			e.end(refusal)
 		}
 	}
@@ -149,16 +152,21 @@ func (e *exchange) receive() {
 			e.end(net.ErrClosed)
 			return
 		}
-		caller, refusal := e.server.caller(e.ctx)
-		if refusal == nil {
-			encoded, refusal = validate.Batch(encoded[:0], frame)
+		caller, refusal, mustEnd := e.caller()
+		var malformed *pb.Error
+		if !mustEnd {
+			encoded, malformed = validate.Batch(encoded[:0], frame)
 		}
 		var batches []*batch
 		switch {
-		case refusal != nil:
+		case mustEnd:
 			e.end(refusal)
+		case malformed != nil:
+			e.end(malformed)
 		case len(encoded) == 0:
 			e.ping()
+		case refusal != nil:
+			e.refuseAll(encoded, refusal)
 		default:
 			batches = e.admit(caller, encoded)
 		}
@@ -265,10 +273,17 @@ func (e *exchange) payFor(caller *pb.Credential) {
 
 func (e *exchange) newBatch(caller *pb.Credential, passes []pass) *batch {
 	b := e.server.newBatch(e.ctx.Done(), caller, passes, 1, e.mailbox.deliver)
-	b.connection, b.unfrozenPeriod, b.served, b.recheck = e.from.number, e.unfrozenPeriod, e.mailbox.served, e.shared() != nil
+	b.connection, b.unfrozenPeriod, b.served = e.from.number, e.unfrozenPeriod, e.mailbox.served
 	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.ofAdmin = caller.Role == auth.Admin
+	b.recheck = e.ofAdmin || e.shared() != nil
 	e.working++
-	e.mu.Unlock()
+	for i := range passes {
+		if passes[i].writes {
+			e.openChanges++
+		}
+	}
 	return b
 }
 

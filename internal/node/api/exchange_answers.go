@@ -193,11 +193,12 @@ func (e *exchange) timeout() time.Duration {
 
 // sendMessage sends the head of the queue. It returns io.EOF once the stream has nothing more to do.
 func (e *exchange) sendMessage() error {
-	p, answers := e.take(), 0
-	if p != nil {
+	var answers, changes int
+	if p := e.take(); p != nil {
+		changes = p.changes
 		answers = p.handOver(e.server.memory).answers
 		// A credential revoked while its requests waited gets no answers to them.
-		if _, refusal := e.server.caller(e.ctx); refusal != nil {
+		if _, refusal, mustEnd := e.caller(); mustEnd {
 			p.Put(nil)
 			return refusal
 		}
@@ -211,6 +212,7 @@ func (e *exchange) sendMessage() error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.open, e.lastSent = e.open-answers, e.server.now()
+	e.openChanges -= changes
 	signal(e.room)
 	if e.ended || e.closing && e.open == 0 {
 		return io.EOF

@@ -20,6 +20,7 @@ type parcel struct {
 	encoded []byte // in that memory, behind room for a frame's header
 	body    []byte // encoded without that room
 	answers int
+	changes int // how many of those are to changes
 	// held is what the answers' quota accounts are charged, until the parcel is handed over.
 	held []quota.Holding
 	// unpaid is what the connection is charged: at first for refusals, which have no quota account, and then for it all.
@@ -97,6 +98,9 @@ func (p *parcel) add(a answer) {
 	p.encoded = protowire.AppendVarint(protowire.AppendTag(p.encoded, responsesField, protowire.BytesType), uint64(a.size))
 	p.encode(a.Response, a.size)
 	p.answers++
+	if a.toWrite {
+		p.changes++
+	}
 	if a.held.Bytes > 0 {
 		p.held = append(p.held, a.held)
 	} else {
