@@ -122,7 +122,8 @@ torture:
 # A second opinion, from a client and a checker that share nothing with the rest. See docs/testing.md.
 # Its stories mostly wait, so three clusters share them.
 audit: BASE_PORT ?= 8100
-audit: build
+audit:
+	go build -tags=selfcheck -o bin/audited/homeport ./cmd/homeport
 	go build -o bin/audit ./test/audit
 	$(MAKE) --keep-going --jobs --output-sync audit-witness audit-two-sites audit-rivals BASE_PORT=$(BASE_PORT)
 

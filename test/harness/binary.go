@@ -17,7 +17,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Binary returns the path of homeport, built from this tree.
+// SelfChecks is the flag of go build that turns on the checks which a test's own process always makes.
+const SelfChecks = "-tags=selfcheck"
+
+// Binary returns the path of homeport, built from this tree with SelfChecks.
 func Binary(t testing.TB) string {
 	t.Helper()
 	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
@@ -80,7 +83,8 @@ func build(under string, flags ...string) (string, error) {
 	}
 
 	path := filepath.Join(dir, "homeport")
-	command := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false"}, flags, []string{"-o", path, "./cmd/homeport"})...)
+	arguments := []string{"build", "-buildvcs=false", SelfChecks, "-o", path}
+	command := exec.Command("go", slices.Concat(arguments, flags, []string{"./cmd/homeport"})...)
 	command.Dir = root
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build homeport: %w\n%s", err, output)

@@ -43,7 +43,7 @@ var rows = [][]string{
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"alarm", "core/storage/engine", "proto", "rawjson", "release", "system/userfile", "system/logqueue"},
 	{"core/storage/durable", "system/osfs", "system/aio"},
-	{"vfs"},
+	{"vfs", "selfcheck"},
 }
 
 // inCore reports whether a part runs on a machine.Machine and knows no other world, so that a

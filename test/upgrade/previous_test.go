@@ -89,7 +89,8 @@ func buildNext(t *testing.T) string {
 	next := dir + "/release.go"
 	rewrite(t, "../../"+file, next, `^const Name = ".*"$`, `$0 + "-next"`)
 	rewrite(t, next, next, `^\tNewest = \w+$`, `$0 + 1`)
-	runIn(t, "../..", "go", "build", "-buildvcs=false", overlay(t, file, next), "-o", dir, "./cmd/homeport")
+	asNext := overlay(t, file, next)
+	runIn(t, "../..", "go", "build", "-buildvcs=false", harness.SelfChecks, asNext, "-o", dir, "./cmd/homeport")
 	return dir + "/homeport"
 }
 

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"testing"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/selfcheck"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -99,7 +99,7 @@ func (s *Shard) adoptState(restated bool) {
 	a.Outbox.LastRequest, a.Inbox.LastRequest = from.ShardState.Outbox.LastRequest, from.ShardState.Inbox.LastRequest
 	a.MetUnixMs = from.ShardState.MetUnixMs
 	s.state.OwedBytes, s.state.KeysShared = from.OwedBytes, from.KeysShared
-	if testing.Testing() && !proto.Equal(s.state, from) {
+	if selfcheck.On() && !proto.Equal(s.state, from) {
 		panic(fmt.Sprintf("a command changed the state and did not set restated:\n%v\n%v", s.state, from))
 	}
 }

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"testing"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
+	"tidewell.dev/homeport/internal/selfcheck"
 )
 
 // readView is a space's memtables as they once were, newest first. They only grow, so it copies nothing.
@@ -68,7 +68,7 @@ func (s *Space) scan(at progress, way direction, start, end []byte, visit func(k
 
 // merge visits the memtables' keys and the saved ones, in order.
 func (m readView) merge(saved *segments.Iterator, way direction, start, end []byte, visit visitor) error {
-	if testing.Testing() {
+	if selfcheck.On() {
 		visit = spoiling(visit)
 	}
 	// The cursors may have keys that are newer than the view. It leaves those undecided.

@@ -1,0 +1,5 @@
+//go:build selfcheck
+
+package selfcheck
+
+func init() { on = true }
