@@ -15,6 +15,7 @@ which makes the matching exact; deletes have none, so unacknowledged ones are ma
 Porcupine is left with what is promised to be linearizable: surviving writes and failed preconditions. Its
 model lets a refusal stand anywhere between two of the writes that it is given, so any subset of a legal
 history is legal, and a violation can be shrunk by dropping calls. In the unit test 205 shrink to 2.
+Its search could explode, and [one pass has replaced it](../findings/strict-checks-of-records.md#two-seeds-of-25bedfdd).
 
 Events are the public protobuf messages, so the simulator and the HTTP recorder share one checker and one
 workload. Reading and judging 41,982 calls took 2.0 s.

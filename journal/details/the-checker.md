@@ -13,7 +13,7 @@ write that it had acknowledged is presented too, since its log may then hold [an
 |---|---|
 | P1 | An acknowledged write is on the trunk or in the ledger, and the final records are what the trunk leaves. A `both` write, or one that the other region showed itself, is on the trunk. The ledger has each stranded write once, with the right `before`, `current` and key. No item is resolved, and nothing is merged, unless a client asked. A replay without force undoes no later write, and an open item's `conflict` is true. A later branch may follow the replay of an earlier one, and a discard closes every replay of its write or request. A tenant that was created exists, or its creation is in the ledger. |
 | P2 | An epoch is written by one region, and none of its `seq`s is acknowledged again a lease later. Once a write is acknowledged under an epoch, nothing sent later is acknowledged under a lower one. That includes a repeat of a write that ends in the ledger, unless the later epoch was built on that write. `Homeport-Epoch` is obeyed. Each move of a tenant has an order of its own that was under way at the time. After `done` the former owner writes no more, and the target has the tenant. An operation that `failed` moved no more than it admits, and moves nothing later, unless both regions lose their disks. An outcome never changes. |
-| P3 | Sequence numbers have no gap or duplicate. Each write was asked for, is applied at most once for its key, and found its conditions true. Adds, merges and their replays leave what a model does, and give its results. Writes and failed preconditions are linearizable (by porcupine). A read or a page shows one prefix. A token is honoured, or refused for a true reason. Tokens and ETags are unique, and a log's entries never change. Nothing shows a tenant whose deletion is done, and the tenants of one name share nothing. |
+| P3 | Sequence numbers have no gap or duplicate. Each write was asked for, is applied at most once for its key, and found its conditions true. Adds, merges and their replays leave what a model does, and give its results. Writes and failed preconditions are linearizable. A read or a page shows one prefix. A token is honoured, or refused for a true reason. Tokens and ETags are unique, and a log's entries never change. Nothing shows a tenant whose deletion is done, and the tenants of one name share nothing. |
 | P4 | A write answered `not_applied` is never applied, nor is a remote write sent into a cut. In a cut with no other fault near it, both regions serve, the link is reported down and lag grows. The simulator also holds every status, in any state, to the true lag. |
 | P5 | Both regions list the same tenants, records, ledger, takeovers and logs, and have the same digest. |
 | P6 | A node shows no less after a restart, even in a read that it passes on. What it showed of the other region binds only the reads that it passes on again. A write is lost only if its region lost a majority of disks, and then both regions list a loss window for its log. |

@@ -1,16 +1,12 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/anishathalye/porcupine"
-
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
-
-// searchLimit bounds one search. The writes' order is given, so it is rarely more than linear.
-const searchLimit = time.Minute
 
 // step is a surviving write or a failed precondition. Those are what the owner judges at one
 // instant between request and answer; plain reads may be served by a copy that lags.
@@ -22,20 +18,19 @@ type step struct {
 
 func (t *tenant) checkLinearizable() {
 	steps := slices.Concat(t.writeSteps(), t.refusalSteps())
-	switch t.linearize(steps) {
-	case porcupine.Unknown:
-		t.violate(ruleLinear, "the search for an order of the writes to "+t.name+" was given up")
-	case porcupine.Illegal:
-		var evidence []any
-		for _, s := range shrink(steps, func(s []step) bool { return t.linearize(s) == porcupine.Illegal }) {
-			if s.call != nil {
-				evidence = append(evidence, s.call)
-			} else {
-				evidence = append(evidence, s.write)
-			}
-		}
-		t.violate(ruleLinear, "no order of these agrees with both their answers and their times", evidence...)
+	illegal := func(steps []step) bool { return !t.linearize(steps) }
+	if !illegal(steps) {
+		return
 	}
+	var evidence []any
+	for _, s := range shrink(steps, illegal) {
+		if s.call != nil {
+			evidence = append(evidence, s.call)
+		} else {
+			evidence = append(evidence, s.write)
+		}
+	}
+	t.violate(ruleLinear, "no order of these agrees with both their answers and their times", evidence...)
 }
 
 // writeSteps returns the trunk. A write that was never acknowledged was still applied before the
@@ -103,29 +98,71 @@ func (t *tenant) failsIn(commit *pb.CommitRequest, l *line, from, to uint64) boo
 	return false
 }
 
-// linearize searches for an order of the steps. The state is how many of their writes are applied.
-// A refusal may stand anywhere between two of those, so leaving steps out never makes a legal
-// history illegal, and whatever shrink leaves is proof by itself.
-func (t *tenant) linearize(steps []step) porcupine.CheckResult {
+// linearize reports whether the steps have an order. A refusal may stand anywhere between two of their writes, so
+// leaving steps out never makes a legal history illegal, and whatever shrink leaves is proof by itself.
+func (t *tenant) linearize(steps []step) bool {
 	positions := []uint64{0}
-	operations := make([]porcupine.Operation, len(steps))
-	for i, s := range steps {
-		operations[i] = porcupine.Operation{Input: s, Call: int64(s.start), Return: int64(s.end)}
+	for _, s := range steps {
 		if s.write != nil {
 			positions = append(positions, s.write.seq)
 		}
 	}
 	positions = append(positions, t.trunk.end()+1)
-	return porcupine.CheckOperationsTimeout(porcupine.Model{
-		Init: func() any { return 0 },
-		Step: func(state, input, _ any) (bool, any) {
-			applied, s := state.(int), input.(step)
-			if s.write != nil {
-				return s.write.seq == positions[applied+1], applied + 1
+	return hasOrder(steps, func(refusal step, applied int) bool {
+		return t.failsIn(refusal.call.Request.GetCommit(), t.trunk, positions[applied], positions[applied+1]-1)
+	})
+}
+
+// hasOrder reports whether each step can be given an instant between its start and its end, such that the writes keep
+// the order that they have in steps, and each refusal fails with as many writes applied as are before it.
+//
+// It needs no search. It applies a write only when a step ends that cannot do without it, so at every time it has
+// applied no more writes than any legal order has. If it needs one that has not been sent, then so does every order.
+func hasOrder(steps []step, fails func(refusal step, applied int) bool) bool {
+	var writes []step
+	least := make([]int, len(steps)) // how many writes must be applied by the end of each step
+	for i, s := range steps {
+		if s.write != nil {
+			writes = append(writes, s)
+			least[i] = len(writes)
+		}
+	}
+	applied := 0
+	for _, e := range edgesOf(steps) {
+		s := steps[e.step]
+		if !e.ends {
+			least[e.step] = max(least[e.step], applied)
+			continue
+		}
+		needed := least[e.step]
+		for s.write == nil && needed <= len(writes) && !fails(s, needed) {
+			needed++
+		}
+		for ; applied < needed; applied++ {
+			if applied == len(writes) || writes[applied].start > e.at {
+				return false
 			}
-			return t.failsIn(s.call.Request.GetCommit(), t.trunk, positions[applied], positions[applied+1]-1), applied
-		},
-	}, operations, searchLimit)
+		}
+	}
+	return true
+}
+
+// edge is the start or the end of a step.
+type edge struct {
+	at   time.Duration
+	step int
+	ends bool
+}
+
+// edgesOf returns them by time. Starts come first in one instant, so that steps which touch may have either order.
+func edgesOf(steps []step) []edge {
+	edges := make([]edge, 2*len(steps))
+	for i, s := range steps {
+		edges[i] = edge{at: s.start, step: i}
+		edges[len(steps)+i] = edge{at: s.end, step: i, ends: true}
+	}
+	slices.SortStableFunc(edges, func(a, b edge) int { return cmp.Compare(a.at, b.at) })
+	return edges
 }
 
 // shrink drops ever smaller runs of items for as long as the rest still fails.
