@@ -74,6 +74,8 @@ func (w *write) mayRepeat(other *write) bool {
 // replay of a write from an earlier branch than w's. Unless w's own branch made that write again after w, w comes after it.
 func (t *tenant) mayFollowEarlierBranch(w *write, key string, seq uint64) bool {
 	last, sure := t.trunk.at(key, seq)
+	// The fork of a branch that left another branch is no position of the trunk, but a later epoch is later anywhere.
+	madeSince := last.seq() > w.line.fork || last.write != nil && last.write.epoch > w.epoch
 	return slices.ContainsFunc(t.writes, func(earlier *write) bool {
 		if earlier.item == nil || earlier.line == w.line || earlier.epoch >= w.epoch {
 			return false
@@ -83,7 +85,7 @@ func (t *tenant) mayFollowEarlierBranch(w *write, key string, seq uint64) bool {
 		}
 		madeAgain := func(later *write) bool { return later.intent != nil && later.intent == earlier.intent }
 		return slices.ContainsFunc(earlier.ops, func(op *pb.Op) bool { return op.Key == key }) &&
-			(!sure || last.seq() > w.line.fork && last.write.mayRepeat(earlier)) &&
+			(!sure || madeSince && last.write.mayRepeat(earlier)) &&
 			slices.ContainsFunc(t.writes, wasReplayed) && !slices.ContainsFunc(w.line.writes[w.seq-w.line.fork:], madeAgain)
 	})
 }
