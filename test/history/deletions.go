@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -15,21 +17,36 @@ import (
 // other rules rest on. So such names have rules of their own. Each write to one must be scoped, as by a tenant's own
 // token, must put a record that no other write of its tenant puts, and must have that tenant's Tag in its document.
 
-// Tag returns a text that says which tenant a document was written to, given the tenant's creation.
-func Tag(creation uint64) string { return fmt.Sprintf("tenant~%016x", creation) }
+// A region that lacks a tenant's creation may be sent it again, and gives it the same identity and a higher first epoch.
+// That is a retry unless the first was deleted. So a deletion reaches its own first epoch and those below, and no others.
 
-var tagPattern = regexp.MustCompile(`tenant~([0-9a-f]{16})`)
+// Tag returns a text that says which tenant a document was written to, given the scope of its write.
+func Tag(scope *pb.TenantScope) string {
+	return fmt.Sprintf("tenant~%016x~%d~", scope.Creation, scope.FirstEpoch)
+}
 
-// tenantsShown returns the creations of the tenants whose documents an answer has, wherever in it they are.
-func tenantsShown(response *pb.Response) (creations []uint64) {
+var tagPattern = regexp.MustCompile(`tenant~([0-9a-f]{16})~([0-9]{1,19})~`)
+
+// tenantsShown returns the tenants whose documents an answer has, wherever in it they are. Each has the lowest first
+// epoch that is shown of it.
+func tenantsShown(response *pb.Response) (shown []*pb.TenantScope) {
 	encoded, _ := response.MarshalVT() // It was decoded from the same.
 	for _, match := range tagPattern.FindAllSubmatch(encoded, -1) {
 		creation, _ := strconv.ParseUint(string(match[1]), 16, 64) // The pattern has matched.
-		if !slices.Contains(creations, creation) {
-			creations = append(creations, creation)
+		firstEpoch, _ := strconv.ParseUint(string(match[2]), 10, 64)
+		if i := slices.IndexFunc(shown, func(s *pb.TenantScope) bool { return s.Creation == creation }); i >= 0 {
+			shown[i].FirstEpoch = min(shown[i].FirstEpoch, firstEpoch)
+		} else {
+			shown = append(shown, &pb.TenantScope{Creation: creation, FirstEpoch: firstEpoch})
 		}
 	}
-	return creations
+	return shown
+}
+
+// Deleted reports whether an operation says that the tenant of a scope is gone.
+func Deleted(o *pb.Operation, scope *pb.TenantScope) bool {
+	done := o.GetKind() == "delete" && o.State == "done"
+	return done && scope != nil && scope.Creation == o.Creation && scope.FirstEpoch <= o.FirstEpoch
 }
 
 // longestOrder is how long after its caller gave up an order may still be carried out.
@@ -41,8 +58,10 @@ type life struct {
 	creation uint64
 	// writes are those that were acknowledged, by start.
 	writes []*Call
-	// ordered is the first answer that showed an operation to delete it, and done the first that showed that done.
-	ordered, done *Call
+	// ordered is the first answer that showed an operation to delete it.
+	ordered *Call
+	// done has the answers that showed such an operation done.
+	done []*Call
 }
 
 // gatherLives finds the names that are judged here alone.
@@ -63,28 +82,9 @@ func (c *checker) gatherLives() {
 			lifeOf(call.Tenant(), scope.Creation).noteScoped(call)
 		}
 		if o := call.Response.GetOperation(); o.GetKind() == "delete" {
-			lifeOf(o.Tenant, o.Creation).noteOperation(call, c)
+			lifeOf(o.Tenant, o.Creation).noteOperation(call)
 		}
 	}
-}
-
-// CreatedAgain reports whether a region that knew nothing of a deleted tenant has taken its creation for a new one.
-// The second tenant is then spared, and has the same Tag.
-func CreatedAgain(calls []*Call, deletion *pb.Operation, disksLost bool) bool {
-	done := forever
-	for _, call := range calls {
-		if o := call.Response.GetOperation(); o.GetId() == deletion.Id && o.GetState() == "done" && !disksLost {
-			done = min(done, call.End)
-		}
-		made := call.Response.GetCreateTenant()
-		if call.Start > done {
-			return false // Both regions have the deletion.
-		}
-		if made.GetCreated() && made.Tenant.Creation == deletion.Creation && made.Tenant.Epoch > deletion.FirstEpoch {
-			return true
-		}
-	}
-	return false
 }
 
 func (l *life) noteScoped(call *Call) {
@@ -93,13 +93,12 @@ func (l *life) noteScoped(call *Call) {
 	}
 }
 
-func (l *life) noteOperation(call *Call, c *checker) {
+func (l *life) noteOperation(call *Call) {
 	if l.ordered == nil {
 		l.ordered = call
 	}
-	o := call.Response.GetOperation()
-	if l.done == nil && o.State == "done" && !CreatedAgain(c.calls, o, c.disksLostSince(0)) {
-		l.done = call
+	if call.Response.GetOperation().State == "done" {
+		l.done = append(l.done, call)
 	}
 }
 
@@ -166,26 +165,35 @@ func (c *checker) mayHaveJoined(order *Call) bool {
 	})
 }
 
-// isGoneFor reports whether a call must not find a tenant. A region that is back on old disks may show it until it has
-// met the other, and if both are, the deletion may be lost.
-func (c *checker) isGoneFor(l *life, call *Call) bool {
-	if l == nil || l.done == nil || call.Start <= l.done.End {
-		return false
+// deletionBefore returns the answer after which a call must not find the tenant of a scope, or nil. A region that is
+// back on old disks may show it until it has met the other, and so may one that was made to give way to those.
+// If both are on old disks, the deletion may be lost.
+func (c *checker) deletionBefore(call *Call, of *pb.TenantScope) *Call {
+	l := c.lives[of.Creation]
+	if l == nil || l.done == nil {
+		return nil
 	}
-	inEast, inWest := c.disksLostIn(pb.East, l.ordered.Start), c.disksLostIn(pb.West, l.ordered.Start)
-	return !inEast && !inWest || call.Final && inEast != inWest
+	since := l.ordered.Start
+	lostInBoth := c.disksLostIn(pb.East, since) && c.disksLostIn(pb.West, since)
+	remembered := !c.copyGivenUp(call.Region, since) || call.Final && !lostInBoth
+	for _, done := range l.done {
+		if remembered && done.End < call.Start && Deleted(done.Response.GetOperation(), of) {
+			return done
+		}
+	}
+	return nil
 }
 
 // checkShown is given the tenant whose token the call has, or nil.
 func (c *checker) checkShown(call *Call, ofToken *life) {
 	shown := tenantsShown(call.Response)
-	for _, creation := range shown {
-		switch l, scope := c.lives[creation], call.Request.GetScope(); {
-		case c.isGoneFor(l, call):
-			c.violate(ruleDeleted, "a deleted tenant's document is shown", l.done, call)
-		case scope != nil && scope.Creation != creation:
+	for _, of := range shown {
+		switch done, scope := c.deletionBefore(call, of), call.Request.GetScope(); {
+		case done != nil:
+			c.violate(ruleDeleted, "a deleted tenant's document is shown", done, call)
+		case scope != nil && (scope.Creation != of.Creation || c.deletionBefore(call, scope) != nil):
 			c.violate(ruleNameReused, "a tenant's own token is shown another tenant's document", call)
-		case ofToken != nil && ofToken != l:
+		case ofToken != nil && ofToken.creation != of.Creation:
 			c.violate(ruleNameReused, "a write's token is served by another tenant", call)
 		}
 	}
@@ -202,13 +210,15 @@ func (c *checker) checkScopedWrite(call *Call, l *life) {
 	if saved == nil {
 		return
 	}
-	if c.isGoneFor(l, call) {
-		c.violate(ruleDeleted, "a write to a deleted tenant is acknowledged", l.done, call)
+	if done := c.deletionBefore(call, call.Request.Scope); done != nil {
+		c.violate(ruleDeleted, "a write to a deleted tenant is acknowledged", done, call)
+	}
+	noLower := func(w *Call) bool {
+		return w.Response.GetCommit().Epoch >= saved.Epoch && c.deletionBefore(call, w.Request.Scope) != nil &&
+			!proto.Equal(w.Request.Scope, call.Request.Scope)
 	}
 	for _, earlier := range c.lives {
-		noLower := func(w *Call) bool { return w.Response.GetCommit().Epoch >= saved.Epoch }
-		namesake := earlier != l && earlier.name == l.name
-		if namesake && c.isGoneFor(earlier, call) && slices.ContainsFunc(earlier.writes, noLower) {
+		if earlier.name == l.name && slices.ContainsFunc(earlier.writes, noLower) {
 			c.violate(ruleNameReused, "a tenant's epoch is no higher than that of one which was deleted before", call)
 			return
 		}

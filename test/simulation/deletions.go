@@ -31,22 +31,28 @@ func (r *run) checkPurged() {
 	if r.logRetention > time.Minute || r.damaging || r.mayHaveForgotten(pb.East) && r.mayHaveForgotten(pb.West) {
 		return
 	}
-	forgot := r.mayHaveForgotten(pb.East) || r.mayHaveForgotten(pb.West)
+	sought := map[string]bool{}
 	for _, call := range r.history.Calls {
 		o := call.Response.GetOperation()
-		if o.GetKind() == "delete" && o.State == "done" && !history.CreatedAgain(r.history.Calls, o, forgot) {
-			r.await("the purge of a deleted tenant", func() error { return r.purged(o) })
+		if o.GetKind() != "delete" {
+			continue
+		}
+		for _, scoped := range r.history.Calls {
+			if scope := scoped.Request.GetScope(); history.Deleted(o, scope) && !sought[history.Tag(scope)] {
+				sought[history.Tag(scope)] = true
+				r.await("the purge of a deleted tenant", func() error { return r.purged(o, history.Tag(scope)) })
+			}
 		}
 	}
 }
 
-func (r *run) purged(deletion *pb.Operation) error {
+func (r *run) purged(deletion *pb.Operation, tag string) error {
 	for _, region := range regions {
 		for _, p := range r.running(region) {
 			if p.placedReplica(pb.ShardOf(deletion.Tenant, r.shards)) == nil {
 				continue
 			}
-			if file := fileWith(p.disk.files, dataDir, []byte(history.Tag(deletion.Creation))); file != "" {
+			if file := fileWith(p.disk.files, dataDir, []byte(tag)); file != "" {
 				return fmt.Errorf("%s of %s has a document of the tenant of %v", file, p.label, deletion)
 			}
 		}

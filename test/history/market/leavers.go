@@ -25,9 +25,10 @@ type leaver struct {
 }
 
 type life struct {
+	// scope has the first epoch of the latest answer to its creation. A repeated write keeps the scope that it had.
 	scope *pb.TenantScope
 	// commits has every write that was sent, and token is the last acknowledged one's.
-	commits []*pb.CommitRequest
+	commits []*pb.Request
 	token   string
 }
 
@@ -99,16 +100,13 @@ func (m *Market) readOf(l *leaver) *pb.Request {
 
 func (m *Market) writeTo(l *leaver) *pb.Request {
 	to := m.someLife(l)
-	repeats := len(to.commits) > 0 && m.chance(0.15)
-	if !repeats {
-		to.commits = append(to.commits, m.commitOf(l.name, to))
+	if len(to.commits) > 0 && m.chance(0.15) {
+		return pick(m.rand, to.commits).CloneVT()
 	}
-	request := commitRequest(to.commits[len(to.commits)-1])
-	if repeats {
-		request = commitRequest(pick(m.rand, to.commits))
-	}
-	request.Scope = to.scope.CloneVT()
-	return request
+	request := commitRequest(m.commitOf(l.name, to))
+	request.Scope = to.scope
+	to.commits = append(to.commits, request)
+	return request.CloneVT()
 }
 
 func (m *Market) commitOf(name string, to *life) *pb.CommitRequest {
@@ -119,7 +117,7 @@ func (m *Market) commitOf(name string, to *life) *pb.CommitRequest {
 	commit := &pb.CommitRequest{Tenant: name, IdempotencyKey: fmt.Sprint("write-", n)}
 	for i := range count {
 		m.serial++
-		document := fmt.Appendf(nil, `{"of":%q,"order":%s}`, history.Tag(to.scope.Creation), m.document())
+		document := fmt.Appendf(nil, `{"of":%q,"order":%s}`, history.Tag(to.scope), m.document())
 		commit.Ops = append(commit.Ops, &pb.Op{Key: fmt.Sprintf("order-%d-%d", n, i), Value: document})
 	}
 	return commit
@@ -129,7 +127,7 @@ func (m *Market) learnOfALeaver(call *history.Call, l *leaver) {
 	switch body := call.Response.GetBody().(type) {
 	case *pb.Response_CreateTenant:
 		t := body.CreateTenant.Tenant
-		l.makeLatest(&pb.TenantScope{FirstHome: t.FirstHome, Creation: t.Creation})
+		l.makeLatest(&pb.TenantScope{FirstHome: t.FirstHome, Creation: t.Creation, FirstEpoch: t.FirstEpoch})
 	case *pb.Response_Commit:
 		for _, life := range l.lives {
 			if life.scope.Creation == call.Request.Scope.Creation {
@@ -146,7 +144,7 @@ func (m *Market) learnOfALeaver(call *history.Call, l *leaver) {
 }
 
 func (l *leaver) makeLatest(scope *pb.TenantScope) {
-	latest := &life{scope: scope}
+	latest := &life{}
 	var others []*life
 	for _, life := range l.lives {
 		if life.scope.Creation == scope.Creation {
@@ -155,5 +153,6 @@ func (l *leaver) makeLatest(scope *pb.TenantScope) {
 			others = append(others, life)
 		}
 	}
+	latest.scope = scope
 	l.lives = append(others, latest)
 }
