@@ -83,19 +83,24 @@ func TestTheTenantsThatOutrunAHealthyLinkAreSlowed(t *testing.T) {
 	}
 }
 
+// The backlog must grow for 15 s before anybody is slowed. The flood then takes over 4 s to fill the least window.
 func TestAFloodDoesNotKeepABacklogFromDraining(t *testing.T) {
 	c := clusterWith(t, "hog")
 	c.Cut()
-	startWriter(c, 30*time.Millisecond, 10<<10, "hog")
+	flood := startWriter(c, 30*time.Millisecond, 10<<10, "hog")
 	quiet := startWriter(c, 200*time.Millisecond, 100, "quiet")
 	c.Run(3 * time.Second)
 	c.Heal()
 	c.NarrowLink(256 << 10)
-	c.Run(20 * time.Second)
-	early := c.Status(East).Link.BacklogEvents
 	c.Run(15 * time.Second)
-	if late := c.Status(East).Link.BacklogEvents; late >= early {
-		t.Errorf("the backlog went from %d to %d on a link that is up", early, late)
+	flood.mustNotHaveWaited(c)
+	c.Run(5 * time.Second)
+	for range 3 {
+		early := c.Status(East).Link.BacklogEvents
+		c.Run(5 * time.Second)
+		if late := c.Status(East).Link.BacklogEvents; late >= early {
+			t.Errorf("the backlog went from %d to %d on a link that is up", early, late)
+		}
 	}
 	quiet.mustNotHaveWaited(c)
 }
