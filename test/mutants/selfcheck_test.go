@@ -4,7 +4,7 @@ package mutants
 var selfCheckMutants = []mutant{
 	{
 		"on real processes: change a shard's state unannounced",
-		[]edit{{"shard/apply.go", "t.RaftTerm, true", "t.RaftTerm, c.restated"}},
+		[]edit{{"shard/entry.go", "log.End++", "log.End++; c.state.ClockMs++"}},
 		catcher{"test/faults", "TestNoFaults"},
 	},
 	{
