@@ -84,38 +84,36 @@ func TestARegionThatHadMovedAndLosesEveryDiskIsReseededWithNoFailover(t *testing
 
 // West records one move, and its answers are lost. A second move then keeps a quorum at the seats that East knows to be recorded,
 // but not at those that West has. So East must stop granting its own lease.
-func TestAMoveWhoseAnswerWasLostCountsAsRecorded(t *testing.T) {
+func TestAMoveWhoseAnswerWasLostCountsAsRecorded(t *testing.T) { WithSeeds(t, 8, moveTwiceUnanswered) }
+
+// Each move is a change of address. A drain passes through four seats, and West might record those.
+func moveTwiceUnanswered(t *testing.T) {
 	c := NewClusterOf(t, 6, TwoSites)
 	c.Create("acme", East)
 	c.Run(5 * time.Second)
-	order := func(n *Node, change string) {
-		c.Must(East, &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: &pb.ChangeNodeRequest{Name: n.Name, Change: change}}})
+	move := func(n *Node, address string) {
+		n.Crash()
+		n.Peer.Address = address
+		c.StartNode(East, n, n.Disk)
 	}
 	known := NodesHolding(c, East, replica.DirectoryGroup)
-	var recorded []string
+	recorded := false
 	c.DropFrom(West, func(topic machine.Topic, body []byte) bool {
 		answer := GrantEnvelope(topic, body).GetRegionAnswer()
-		if answer != nil {
-			recorded = answer.GetKnownSeats()
-		}
+		recorded = recorded || slices.Contains(answer.GetKnownSeats(), "newer:1")
 		return answer != nil
 	})
-	order(known[0], "drain")
+	first := known[0].Peer.Address
+	move(known[0], "newer:1")
 	c.Run(20 * time.Second)
-	Equal(c, "that West has recorded the move", slices.Contains(recorded, known[0].Peer.Address), false)
+	Equal(c, "that West has recorded the move", recorded, true)
 
 	// The new seat goes back to the first address, and a second seat changes address.
 	c.Cut()
-	stands := NodesHolding(c, East, replica.DirectoryGroup)
-	newcomer := stands[slices.IndexFunc(stands, func(n *Node) bool { return !slices.Contains(known, n) })]
-	known[0].Kill()
-	newcomer.Crash()
-	newcomer.Peer.Address = known[0].Peer.Address
-	c.StartNode(East, newcomer, newcomer.Disk)
+	move(known[0], first)
 	c.Run(10 * time.Second)
-	known[1].Crash()
-	known[1].Peer.Address = "later:1"
-	c.StartNode(East, known[1], known[1].Disk)
+	Equal(c, "that East has a lease at its first seats", known[2].Core.Vitals().HoldsLease, true)
+	move(known[1], "later:1")
 	c.Run(15 * time.Second)
 	Equal(c, "that East grants its own lease", known[2].Core.Vitals().HoldsLease, false)
 }

@@ -42,7 +42,7 @@ func (g *Group) metMajorityAt() machine.Instant {
 	for _, p := range g.votersJustHeard() {
 		met = append(met, p.metAt)
 	}
-	needed := len(g.membership().GetVoters()) / 2
+	needed := len(g.committedVoters()) / 2
 	switch {
 	case needed == 0:
 		return 0
@@ -53,11 +53,17 @@ func (g *Group) metMajorityAt() machine.Instant {
 	return met[needed-1]
 }
 
+// committedVoters goes by the log, since a replica applies none of that until it has compared it.
+func (g *Group) committedVoters() []string {
+	membership, _ := g.memberKeeper.committedMembership()
+	return membership.GetVoters()
+}
+
 // justHeard goes by the clock, since no tick passes while the process is paused.
 func (p *peer) justHeard() bool { return p.heard && p.host.m.Now().Sub(p.calendar.at) < time.Second }
 
 func (g *Group) votersJustHeard() (heard []*peer) {
-	for _, name := range g.membership().GetVoters() {
+	for _, name := range g.committedVoters() {
 		p := g.host.peers[raftID(name)]
 		if p != nil && p.justHeard() {
 			heard = append(heard, p)
@@ -72,7 +78,7 @@ func (h *Host) tellMajorityMet(heartbeat *replicapb.NodeHeartbeat) {
 	if g == nil || g.verifier.compared {
 		return
 	}
-	if voters := g.membership().GetVoters(); len(voters) > 1 && slices.Contains(voters, h.name) {
+	if voters := g.committedVoters(); len(voters) > 1 && slices.Contains(voters, h.name) {
 		heartbeat.MajorityHeardNs = int64(h.m.Now().Sub(g.metMajorityAt()))
 	}
 }
