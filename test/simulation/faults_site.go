@@ -66,7 +66,14 @@ func (f *fault) loseRegionDisks() {
 
 func (f *fault) swapRegionDisks(empty bool) {
 	f.note(f.kind, f.region.Name(), "empty", empty)
-	f.noteDisksLost(!empty)
+	oldest := f.world.Now()
+	for _, p := range f.nodes[f.region] {
+		oldest = min(oldest, p.backedUp)
+	}
+	if empty {
+		oldest = 0
+	}
+	f.noteDisksLost(!empty, oldest)
 	f.down(f.nodes[f.region]...)
 	f.swapDisksSparingRecords(empty)
 }

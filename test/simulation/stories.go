@@ -93,7 +93,7 @@ func (f *fault) goOnFromStaleReplica() {
 	}
 	replaced := slices.ContainsFunc(f.holders(id), func(p *process) bool { return !slices.Contains(holders, p) })
 	f.lasts = between(f.rand, 0, 2*time.Second)
-	f.noteDisksLost(true)
+	f.noteDisksLost(true, 0)
 	f.down(emptied...)
 	for _, p := range emptied {
 		p.swapDisk(true)
@@ -108,11 +108,12 @@ func (f *fault) goOnFromStaleReplica() {
 	}
 }
 
-// noteDisksLost is noteForgetting for the one region of a run that may lose its disks.
-func (f *fault) noteDisksLost(rolledBack bool) {
+// noteDisksLost is noteForgetting for the one region of a run that may lose its disks. They go back to those of
+// a time, which is zero for empty ones.
+func (f *fault) noteDisksLost(rolledBack bool, to time.Duration) {
 	f.regionLost, f.diskLost[f.region] = f.region, true
 	f.noteForgetting(rolledBack)
-	f.truth.noteRollback(f.region, 0)
+	f.truth.noteRollback(f.region, to)
 }
 
 // returnToSlowPeer brings a region back on disks from before a move, which the other region is still committing or has yet
@@ -160,7 +161,7 @@ func (f *fault) foundAgain() {
 	f.impairUntilCalm(impairment{loss: 1, on: func(from, to machine.Peer) bool {
 		return isFirst(from) != isFirst(to) && from.Site != machine.Witness && to.Site != machine.Witness
 	}})
-	f.noteDisksLost(false)
+	f.noteDisksLost(false, 0)
 	f.truth.disksLost[f.region] += time.Hour // nothing that the first founding still writes will cross the link
 	empty := func(p *process) {
 		f.kill(p, true)
