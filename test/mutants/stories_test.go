@@ -10,6 +10,14 @@ var storyMutants = []mutant{
 		stories,
 	},
 	{
+		"story: let the witness serve a founding that was replaced",
+		[]edit{
+			{"region/witness/witness.go", "if retired || w.boot.disowned(region, ask)", "if false"},
+			{"region/witness/boot.go", " && !l.disowned(r, ask)", ""},
+		},
+		stories,
+	},
+	{
 		"story: confirm a second founding on other machines",
 		presuming(edit{"region/lease/founding.go", "!k.isStranger() || k.current()", "true || k.current()"}),
 		stories,

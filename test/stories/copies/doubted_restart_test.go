@@ -140,7 +140,7 @@ func TestALatecomerThatIsStillAwaitedAddsNoDowntime(t *testing.T) {
 	t.Parallel()
 	for _, order := range [][2]int{{0, 1}, {1, 0}, {0, 2}, {2, 0}, {1, 2}, {2, 1}} {
 		t.Run(fmt.Sprint(order), func(t *testing.T) {
-			WithSeeds(t, 3, func(t *testing.T) {
+			WithSeeds(t, 12, func(t *testing.T) {
 				restartTwoAndListNoLoss(t, order, 3500*time.Millisecond, 2*time.Second)
 			})
 		})
