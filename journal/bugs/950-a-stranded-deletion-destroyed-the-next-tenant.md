@@ -6,7 +6,7 @@
 
 **Fix.** A condemnation has its tenant's first epoch, and spares a tenant that began later, with that tenant's items of the ledger. Those of 0.2.0 have none, and spare nothing.
 
-The history checker had demanded the loss, since it knows a tenant by its identity. It no longer demands that an identity is gone if a client was told that it had created that again, under a higher epoch.
+The history checker had demanded the loss, since it knows a tenant by its identity. It now [goes by first epochs too](../findings/strict-checks-of-records.md#tenants-that-are-created-again).
 
 **Rejected.** Going by the epoch of the last creation: a tenant that the survivor had replayed then outlived its deletion, so a replay keeps the original's. A new identity for every creation: a retry after a takeover could then not supersede its stranded first attempt. Giving the second tenant a new identity when the deletion arrives: that entry can be stranded in its turn.
 

@@ -33,7 +33,7 @@ These were settled by argument and by the model. Only the chosen designs were bu
   and never read a new one. Two of the 16 random runs of the lease with a witness found that. It now hears a pair that name each other, once their predecessors' leases are over (`notePair`).
 - The peer first said only that a predecessor was over. A region whose peer died in those 3 s then stayed unconfirmed, which two old stories showed. The peer now tells how long is left.
 - The rules hid 19 planted bugs in the older guards. 14 are now planted together with the loss of the rules (`presuming`), and four have other tests.
-  One of those four was also planted for the simulator's stories, which no longer catch it even then. That second entry was removed, and the cause was not traced.
+  One of those four was also planted for the simulator's stories, which no longer catch it even then. That second entry was removed, and [later put back](../findings/strict-checks-of-records.md#checks-that-had-been-loosened).
 
 ## What it cost
 
