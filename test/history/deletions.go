@@ -17,8 +17,8 @@ import (
 // other rules rest on. So such names have rules of their own. Each write to one must be scoped, as by a tenant's own
 // token, must put a record that no other write of its tenant puts, and must have that tenant's Tag in its document.
 
-// A region that lacks a tenant's creation may be sent it again, and gives it the same identity and a higher first epoch.
-// That is a retry unless the first was deleted. So a deletion reaches its own first epoch and those below, and no others.
+// A region that lacks a tenant's creation may be sent it again, and gives it the same identity and a higher first
+// epoch. That is a retry unless the first was deleted. So a deletion reaches only its own first epoch and those below.
 
 // Tag returns a text that says which tenant a document was written to, given the scope of its write.
 func Tag(scope *pb.TenantScope) string {

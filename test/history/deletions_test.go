@@ -8,7 +8,7 @@ import (
 
 // deletes is told that the tenant with that first epoch is gone.
 func (s *story) deletes(firstEpoch uint64) {
-	done := &pb.Operation{Id: "west-1", Kind: "delete", State: "done", Tenant: "gone", Creation: 7, FirstEpoch: firstEpoch}
+	done := &pb.Operation{Kind: "delete", State: "done", Tenant: "gone", Creation: 7, FirstEpoch: firstEpoch}
 	s.call(pb.West, &pb.Request{Body: &pb.Request_DeleteTenant{DeleteTenant: &pb.DeleteTenantRequest{Tenant: "gone"}}},
 		&pb.Response{Body: &pb.Response_Operation{Operation: done}})
 }
@@ -16,8 +16,9 @@ func (s *story) deletes(firstEpoch uint64) {
 // creates is told that its request has made a tenant of the same identity.
 func (s *story) creates(firstEpoch, epoch uint64) {
 	tenant := &pb.Tenant{Name: "gone", Creation: 7, FirstEpoch: firstEpoch, Epoch: epoch}
+	made := &pb.CreateTenantResponse{Tenant: tenant, Created: true}
 	s.call(pb.West, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: "gone"}}},
-		&pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: &pb.CreateTenantResponse{Tenant: tenant, Created: true}}})
+		&pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: made}})
 }
 
 // westShows lists a document of the tenant with that first epoch.
