@@ -31,7 +31,9 @@ once it has seen every tenant writable. It says nothing to a cluster that needs 
 
 If a region answers neither this command nor the other region, the plan is to take over from it.
 So in a cut it must be able to ask both, and gives no word under --region.
-Mending the cause, such as the link or a machine that is down, is always safer. It is safe to repeat.`,
+Mending the cause, such as the link or a machine that is down, is always safer. It is safe to repeat.
+
+With --keep it fails if no shard awaits a choice.`,
 		Example: "  homeport recover\n  homeport recover --dry-run\n  homeport recover --keep east",
 		Args:    cobra.NoArgs,
 	}

@@ -16,7 +16,12 @@ And a side on old disks that served on a false vouch passed for current, so the 
 
 **What stands.** If the rehearsal's own machines stay up, and meet a region that has just lost power, they confirm it. That is a region's return on old disks while the other remembers, which must need nobody. `homeport rehearse` renames the copies, and so rules it out.
 
-**Open.** Copies of one region alone are recovered, and so take over. If the real region is then started on them, the other rejoins, even under `recover --keep`. The disks look like a true survivor's. No fix was tried, and `TestTheWritesOfARehearsalThatTookOverDoNotComeIntoForce` is marked.
+So it is with copies of one region that went on by `vouch region`, and took nothing over. That word was false of them, and they look like a region that wrote its own tenants in a cut.
+A choice would have no right answer there, since both sides' writes must stay.
+
+**A rehearsal of one region.** Its copies are recovered alone, and so take over. When the real region was started on them, the other rejoined, and its later writes went to the ledger.
+The takeover's word had given those up, so this was no fork. It now is one, if the takeover is open, follows a recovery that the other side never saw, and its shard has since restarted on unproved disks (`doubtsTakeover`).
+Any restart counts if the other side has run all along. A true survivor that was recovered alone, and loses power again before the rejoin, has the same disks. It needed `recover` already, and now needs `--keep`. The status names it.
 
 **Tests.** `test/stories/olddisks/unrenamed_rehearsal_test.go`.
 

@@ -33,6 +33,16 @@ var forkMutants = []mutant{
 		catcher{"internal/core/shard/ownership", "TestATakeoverThatLacksWhatBothRegionsHadNeedsAWord"},
 	},
 	{
+		"forks: rejoin the takeover of a rehearsal",
+		[]edit{{"shard/ownership/fork.go", " || a.doubtsTakeover(b) || b.doubtsTakeover(a)", ""}},
+		catcher{"test/stories/olddisks", "TestTheWritesOfARehearsalThatTookOverDoNotComeIntoForce"},
+	},
+	{
+		"forks: ignore a choice where nothing has forked",
+		[]edit{{"../operate/recovery/run.go", "r.options.Keep.Valid() && !r.chose", "false && !r.chose"}},
+		catcher{"test/stories/olddisks", "TestAChoiceIsRefusedWhereNothingHasForked"},
+	},
+	{
 		"forks: let both sides serve",
 		[]edit{{"shard/ownership/fork.go", "case b.Readable() && peerHoldsLease", "case false && peerHoldsLease"}},
 		catcher{"test/stories/olddisks", "TestOfTwoSidesOfAForkThatServeOneStopsAndStaysStoppedInACut"},

@@ -66,9 +66,11 @@ func ordersTakeover(step recovery.Step) bool {
 // recoveryOptions keeps the side of a fork that serves, which is the one that does not wait. But it follows the
 // advice for a side that merely has more, since no run has a rehearsal.
 func (r *run) recoveryOptions(statuses recovery.Statuses) recovery.Options {
-	options := recovery.Options{Date: r.date(), Keep: pb.East}
-	if slices.ContainsFunc(statuses[pb.East].GetWaits(), func(w *pb.Wait) bool { return w.Code == pb.WaitForked }) {
-		options.Keep = pb.West
+	options := recovery.Options{Date: r.date()}
+	for _, region := range []pb.Region{pb.West, pb.East} {
+		if slices.ContainsFunc(statuses[region].GetWaits(), func(w *pb.Wait) bool { return w.Code == pb.WaitForked }) {
+			options.Keep = region.Other()
+		}
 	}
 	for _, region := range []pb.Region{pb.East, pb.West} {
 		advises := func(w *pb.Wait) bool { return strings.Contains(w.Detail, "Keep "+region.Name()) }

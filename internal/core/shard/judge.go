@@ -14,6 +14,8 @@ type Judgement struct {
 	AwaitsChoice bool
 	// MerelyHasMore says that this side has all that the other knows both regions to have had, and more.
 	MerelyHasMore bool
+	// MerelyTookOver says that this side is the survivor, and is doubted only because it has restarted.
+	MerelyTookOver bool
 	// AwaitsRecovery says that the shard may have forgotten, and that its peer shard cannot make up for that.
 	AwaitsRecovery bool
 	// Recovers says that it goes on all the same, by an operator's word.
@@ -43,6 +45,7 @@ func judge(state *shardpb.State, m *shardpb.Reconcile, beforeThirdRelease bool) 
 		j.Forked = true
 		j.AwaitsChoice = a.AwaitsChoice(b)
 		j.MerelyHasMore = a.MerelyHasMore(b)
+		j.MerelyTookOver = a.MerelyTookOver(b)
 	case !bothForgot(a.ShardState, m):
 	case m.Word != nil:
 		j.Recovers = true

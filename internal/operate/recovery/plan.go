@@ -20,6 +20,8 @@ var (
 		"Leave out --region, and list the nodes of both in the cluster's file. If they are listed, mend or stop them")
 	ErrMustChoose = errors.New("some shards have forked, and each region has writes that the other lacks; " +
 		"choose the side that stays in force with --keep REGION")
+	ErrNothingToKeep = errors.New("no shard awaits a choice, so --keep has kept nothing. If a region is on the " +
+		"wrong disks, start it on the right ones. If you have chosen already, or accept both, leave out --keep")
 )
 
 // Options is what the operator brings.
@@ -44,6 +46,10 @@ type Step struct {
 	Assumes []Assumption
 	// Loses says what could be lost even if all that is true, or is empty.
 	Loses string
+
+	// letsShardsMeet says that it settles nothing between the regions' shards. No fork can show before such a step.
+	letsShardsMeet bool
+	choosesSide    bool
 }
 
 // key tells apart steps that do the same on different assumptions.
@@ -74,7 +80,7 @@ func Make(statuses Statuses, options Options) (Plan, error) {
 	if slices.ContainsFunc(regions, statuses.unknown) {
 		return Plan{}, ErrUnknownRegion
 	}
-	plan.Foreseen = slices.DeleteFunc(planner{foresee(statuses), options}.steps(), plan.needs)
+	plan.Foreseen = slices.DeleteFunc(planner{foresee(statuses, options), options}.steps(), plan.needs)
 	return plan, nil
 }
 
@@ -105,7 +111,7 @@ func (p Plan) Loses() (all []string) {
 }
 
 // foresee adds the waits that may lie behind those which are listed, so that the operator is asked only once.
-func foresee(now Statuses) Statuses {
+func foresee(now Statuses, options Options) Statuses {
 	later := Statuses{}
 	for _, region := range now.answering() {
 		later[region] = now[region].CloneVT()
@@ -127,6 +133,7 @@ func foresee(now Statuses) Statuses {
 		add(len(now.listing(forgot...)) == 2 && linked, pb.WaitBothForgot)
 		add(now.alone(region) && (now.lists(region, forgot...) || isBehind(now[region])), pb.WaitTakeoverHeldBack)
 		add(now.alone(region) && now.lists(region, restarted...), pb.WaitTokensRefused)
+		add(options.Keep.Valid(), pb.WaitForked)
 	}
 	return later
 }

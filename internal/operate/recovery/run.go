@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 const (
@@ -49,6 +51,8 @@ type Run struct {
 	lastGiven time.Duration
 	// lastKnown is when no region was last unknown.
 	lastKnown time.Duration
+	// chose says that the word for a side of a fork has been given.
+	chose bool
 }
 
 // Begin starts a recovery. ask shows the operator a plan, and returns an error unless they agree. It is called at most
@@ -73,7 +77,8 @@ func (r *Run) Next(statuses Statuses, elapsed time.Duration) (step *Step, done b
 	case err != nil:
 		return nil, false, err
 	case len(plan.Steps) == 0 && statuses.Writable():
-		return nil, true, nil
+		err = r.unusedChoice(statuses)
+		return nil, err == nil, err
 	}
 	changed := r.agreed != nil && r.noteHistories(statuses)
 	r.noteWanted(plan, elapsed)
@@ -81,6 +86,8 @@ func (r *Run) Next(statuses Statuses, elapsed time.Duration) (step *Step, done b
 	switch {
 	case step == nil:
 		return nil, false, nil
+	case !step.letsShardsMeet && r.unusedChoice(statuses) != nil:
+		return nil, false, r.ifItLasts(ErrNothingToKeep, *step, elapsed)
 	case r.agreed == nil && !r.mayAsk(statuses, plan, *step, elapsed):
 		return nil, false, nil
 	case r.agreed == nil:
@@ -91,12 +98,28 @@ func (r *Run) Next(statuses Statuses, elapsed time.Duration) (step *Step, done b
 	case r.unshown(*step) == nil:
 		r.tries[step.Does]++
 		r.last, r.lastGiven = *step, elapsed
+		r.chose = r.chose || step.choosesSide
 		return step, false, nil
-	case elapsed-max(r.wanted[step.key()], r.lastGiven) >= takesEffect:
-		return nil, false, r.unshown(*step)
 	default:
-		return nil, false, nil
+		return nil, false, r.ifItLasts(r.unshown(*step), *step, elapsed)
 	}
+}
+
+// unusedChoice returns an error if the operator has named a side, and there has been none to choose. To go on could
+// undo that side's writes, and to succeed would say that it was kept.
+func (r *Run) unusedChoice(statuses Statuses) error {
+	if r.options.Keep.Valid() && !r.chose && len(statuses.listing(pb.WaitForked)) == 0 {
+		return ErrNothingToKeep
+	}
+	return nil
+}
+
+// ifItLasts returns why a step cannot be given, once the earlier ones have had time to make it needless.
+func (r *Run) ifItLasts(why error, step Step, elapsed time.Duration) error {
+	if elapsed-max(r.wanted[step.key()], r.lastGiven) < takesEffect {
+		return nil
+	}
+	return why
 }
 
 // noteHistories remembers the first history that each group is seen in, and reports whether any has another by now.

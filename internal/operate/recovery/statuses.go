@@ -131,6 +131,18 @@ func (s Statuses) histories() map[group]string {
 	return histories
 }
 
+// forgetfulDirectories returns the histories of those that wait because both have forgotten.
+func (s Statuses) forgetfulDirectories() (names []string) {
+	for _, region := range s.answering() {
+		for _, wait := range s[region].Waits {
+			if wait.Code == pb.WaitBothForgot && wait.Shard == nil {
+				names = append(names, wait.History)
+			}
+		}
+	}
+	return names
+}
+
 // historyNames returns all that a word may hold for: those of the directories, and of the shards that cannot write.
 func (s Statuses) historyNames() (names []string) {
 	for _, region := range s.answering() {

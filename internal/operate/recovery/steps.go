@@ -75,6 +75,7 @@ func (p planner) spareVoters(region pb.Region) Step {
 		Assumes: []Assumption{{NothingElseLeft, region}, {FormerMachinesOff, region}},
 		Loses: about(region, "writes that only %[1]s's missing nodes have, "+
 			"if a running node is on an old, empty or damaged disk"),
+		letsShardsMeet: true,
 	}
 }
 
@@ -94,6 +95,7 @@ func (p planner) declareFormerMachinesOff() []Step {
 		return nil
 	}
 	step := Step{Does: "declare the former machines powered off", Orders: p.words("replaced", successors...)}
+	step.letsShardsMeet = true
 	return []Step{withFormerMachinesOff(step)}
 }
 
@@ -108,6 +110,12 @@ func (p planner) goOnFromWhatIsLeft() []Step {
 		Assumes: ofBoth(NothingElseLeft),
 		Loses:   "writes that neither region's running nodes have; `homeport losses` will list when those were made",
 	}
+	if directories := p.forgetfulDirectories(); p.Keep.Valid() && len(directories) > 0 {
+		step.letsShardsMeet = true
+		for _, order := range step.Orders {
+			order.Request.GetVouch().Histories = directories
+		}
+	}
 	if len(p.listing(pb.WaitPredecessorMayRun, pb.WaitWitnessAwaited)) > 0 {
 		step = withFormerMachinesOff(step)
 	}
@@ -119,9 +127,10 @@ func (p planner) chooseFork() []Step {
 		return nil
 	}
 	return []Step{{
-		Does:   about(p.Keep, "keep %[1]s's side of the shards that have forked"),
-		Orders: p.words("fork", p.Keep),
-		Loses:  about(p.Keep, "writes that only %[2]s's side of a fork has; they go to the ledger"),
+		Does:        about(p.Keep, "keep %[1]s's side of the shards that have forked"),
+		Orders:      p.words("fork", p.Keep),
+		Loses:       about(p.Keep, "writes that only %[2]s's side of a fork has; they go to the ledger"),
+		choosesSide: true,
 	}}
 }
 

@@ -45,6 +45,10 @@ func (s *stream) waits() []*pb.Wait {
 		return one(pb.WaitForked, "some shards have writes in HERE that OTHER should have too, and lacks. "+
 			"Keep HERE, unless its disks are copies from a rehearsal. "+
 			"If a region is on the wrong disks, start it on the right ones")
+	case s.awaitsChoice() && s.judgement.MerelyTookOver:
+		return one(pb.WaitForked, "some shards of HERE were recovered without OTHER, took over, and have restarted. "+
+			"Keep HERE, unless its disks are copies from a rehearsal. "+
+			"If a region is on the wrong disks, start it on the right ones")
 	case s.awaitsChoice():
 		return one(pb.WaitForked, "some shards have another history in HERE than in OTHER, "+
 			"and to keep either undoes writes of the other. "+

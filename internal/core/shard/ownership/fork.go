@@ -36,7 +36,7 @@ func (a Side) ForkedFrom(b Side) bool {
 		return false // there is nothing to choose
 	}
 	return a.forgot(b) && b.forgot(a) || a.tookOverUnawares(b) || b.tookOverUnawares(a) ||
-		a.missedRecovery(b) || b.missedRecovery(a)
+		a.missedRecovery(b) || b.missedRecovery(a) || a.doubtsTakeover(b) || b.doubtsTakeover(a)
 }
 
 // missedRecovery reports whether a has served all along, and b has turned up with entries from behind a recovery that a
@@ -47,16 +47,38 @@ func (a Side) ForkedFrom(b Side) bool {
 func (a Side) missedRecovery(b Side) bool {
 	neitherRemembers := (a.Waiting || a.PresumedCurrent) && b.Waiting && b.MayHaveForgotten()
 	turnedUp := b.Forked || neitherRemembers || (b.Waiting || b.PresumedCurrent) && a.stayedCurrent()
+	return a.neverSawRecovery(b, turnedUp) && a.forgot(b)
+}
+
+// doubtsTakeover reports whether a would have to give way to a takeover that may have been a rehearsal:
+//
+//  1. Copies of East's disks are recovered alone, on the word that West is down. They take over, and write.
+//  2. East is started on them, and meets West.
+//
+// A true survivor that has lost power has the same disks. One that remembers is believed, unless a has run all along.
+func (a Side) doubtsTakeover(b Side) bool {
+	turnedUp := b.Forked || b.Waiting && (b.MayHaveForgotten() || a.Readable() && a.stayedCurrent())
+	wins := b.ForkOpen() && b.Term >= a.Term && !b.yieldsTo(a.ShardState, a.BeforeThirdRelease)
+	return a.neverSawRecovery(b, turnedUp) && wins
+}
+
+// neverSawRecovery reports whether b carries a recovery that a had no part in, and has turned up or was chosen against.
+func (a Side) neverSawRecovery(b Side, turnedUp bool) bool {
 	// A vouch is itself a later recovery. So is the choice of a's side, which must not end the fork before b gives way.
 	another := b.Recovery != nil && b.Recovery.UnixMs != a.Recovery.GetUnixMs()
 	unseen := b.Recovery.laterThan(a.Recovery) || a.PresumedCurrent && another
 	missed := turnedUp && unseen || a.WasKeptOver(b.ShardState)
-	return missed && a.forgot(b) && !a.BeforeThirdRelease
+	return missed && !a.BeforeThirdRelease
 }
 
 // MerelyHasMore reports whether to keep a's side of a fork would undo nothing that both regions had.
 func (a Side) MerelyHasMore(b Side) bool {
-	return b.forgot(a) && !a.forgot(b) && !b.tookOverUnawares(a)
+	return b.forgot(a) && !a.forgot(b) && !b.tookOverUnawares(a) && !b.MerelyTookOver(a)
+}
+
+// MerelyTookOver reports whether a's side of a fork would have stayed in force unasked, had it not restarted.
+func (a Side) MerelyTookOver(b Side) bool {
+	return b.doubtsTakeover(a) && !a.tookOverUnawares(b) && (!a.forgot(b) || !b.forgot(a))
 }
 
 // stayedCurrent reports whether the shard is known to have forgotten nothing, on nobody's word.
