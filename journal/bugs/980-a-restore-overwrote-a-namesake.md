@@ -12,4 +12,4 @@
 
 **Found by** a review of the fixes of backups, made by a model.
 
-**Suspected, by reading.** A survivor with no tenants passes for a new cluster, so a restore could revive what the dead region deleted. A backup of 0.2.0 could overwrite a namesake whose name was never deleted, once its history of epochs is trimmed.
+**Two more of this kind** are [1101](1101-a-survivor-with-no-tenants-passed-for-new.md) and [1102](1102-an-old-backup-overwrote-a-namesake.md).

@@ -38,6 +38,11 @@ var archiveMutants = []mutant{
 		catcher{"test/commands", "TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce"},
 	},
 	{
+		"archive: overwrite a tenant that an old backup may not be of",
+		[]edit{{"../operate/archive/plan.go", "same && sure ||", "same && (sure || true) ||"}},
+		catcher{"test/commands", "TestAnOldBackupOverwritesNoTenantWhoseBeginningIsForgotten"},
+	},
+	{
 		"archive: take a takeover between two listings for a move",
 		[]edit{{"../operate/archive/sources.go", "s.rival == nil", "true"}},
 		catcher{"test/commands", "TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce"},

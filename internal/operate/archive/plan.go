@@ -28,8 +28,6 @@ type Plan struct {
 
 	// present has the tenants that were seen, by their names.
 	present map[string]*pb.Tenant
-	// rebuilds says that the cluster had no tenants but those that a restore of this backup had created.
-	rebuilds bool
 }
 
 var errDeleted = errors.New("it was deleted after the backup")
@@ -67,14 +65,12 @@ func (c Cluster) findUncrossed(ctx context.Context, p *Plan) {
 
 // PlanAll plans to restore a whole backup, but for the tenants that were deleted or whose names others may have.
 func (c Cluster) PlanAll(ctx context.Context, b *Backup) (*Plan, error) {
-	p := &Plan{Targets: map[string]string{}, present: map[string]*pb.Tenant{}, rebuilds: true}
+	p := &Plan{Targets: map[string]string{}, present: map[string]*pb.Tenant{}}
 	for t, err := range c.Client.Tenants(ctx, pb.Region_REGION_UNSPECIFIED) {
 		if err != nil {
 			return nil, fmt.Errorf("the tenants cannot be listed: %w", err)
 		}
 		p.present[t.Name] = t
-		saved := b.own[t.Name]
-		p.rebuilds = p.rebuilds && saved != nil && saved.isRestoredAs(t)
 	}
 	deleted := map[string]*pb.Tenant{}
 	for t, err := range c.Client.DeletedTenants(ctx) { // They come second, so that no successor is seen without them.
@@ -126,7 +122,7 @@ func (c Cluster) judgePresent(ctx context.Context, b *Backup, t *pb.Tenant, inta
 		return err
 	}
 	// An application may create its tenants in a new cluster before the restore.
-	if same, _ := b.isOf(t); same || t.Seq == 0 && intact() {
+	if same, sure := b.isOf(t); same && sure || t.Seq == 0 && intact() {
 		return nil
 	}
 	return ErrAnother

@@ -107,7 +107,7 @@ func (t *restoration) findOrCreate(ctx context.Context) (*pb.Tenant, error) {
 	}
 	found, created, err := t.ensure(ctx, &t.own, &pb.CreateTenantRequest{
 		IdempotencyKey: t.own.restoreKey(), Restores: true,
-		UnlessDeleted: !t.plan.Named, UnlessRegionAway: !t.plan.Named && !t.plan.rebuilds,
+		UnlessDeleted: !t.plan.Named, UnlessRegionAway: !t.plan.Named,
 	})
 	switch {
 	case errors.Is(err, client.ErrPreconditionFailed):

@@ -1,0 +1,75 @@
+package commands
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/operate/archive"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/harness"
+)
+
+// West has never heard of any tenant, and so looks like a new cluster.
+func TestASurvivorWithNoTenantsRestoresNoneThatTheDeadRegionDeleted(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{Shards: 1})
+	c.Must(c.Cut())
+	homeport(t, c, "tenant", "create", "shop", "--home", "east")
+	backup, err := archive.Check(bytes.NewReader(homeport(t, c, "backup", "-")))
+	c.Must(err)
+	tools := toolsFor(c)
+	_, err = tools.Client.DeleteTenant(t.Context(), "shop")
+	c.Must(err)
+	harness.Eventually(t, "the deletion in East", func() error {
+		if _, err := tools.Client.In(pb.East).Tenant(t.Context(), "shop"); !errors.Is(err, client.ErrTenantNotFound) {
+			return errors.Join(errors.New("the tenant is not gone"), err)
+		}
+		return nil
+	})
+	c.Must(c.Kill("east"))
+	homeport(t, c, "failover", "--from", "east", "--yes")
+
+	plan, err := tools.PlanAll(t.Context(), backup)
+	c.Must(err)
+	if totals, err := tools.Restore(t.Context(), backup, plan); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("East has deleted the tenant, and the restore returned %+v and %v", totals, err)
+	}
+	_, err = tools.Restore(t.Context(), backup, planAs(t, tools, "shop", "shop"))
+	c.Must(err)
+}
+
+// The backup is as release 0.2.0 wrote them, and is older than the tenant that has the name.
+func TestAnOldBackupOverwritesNoTenantWhoseBeginningIsForgotten(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{Shards: 1, RTT: time.Millisecond})
+	lines := []byte(`{"homeport_backup":1,"taken":"2020-01-01T00:00:00Z"}
+{"tenant":"shop","home":"east","epoch":1,"seq":1}
+{"tenant":"shop","key":"k","value":1}
+`)
+	lines = fmt.Appendf(lines, `{"sha256":"%x"}`+"\n", sha256.Sum256(lines))
+	encoder, err := zstd.NewWriter(nil)
+	c.Must(err)
+	backup, err := archive.Check(bytes.NewReader(encoder.EncodeAll(lines, nil)))
+	c.Must(err)
+
+	homeport(t, c, "tenant", "create", "shop", "--home", "east")
+	homeport(t, c, "put", "shop", "k", "2")
+	tools := toolsFor(c)
+	for range 16 {
+		homeport(t, c, "move", "shop", "--to", "west")
+		homeport(t, c, "move", "shop", "--to", "east")
+	}
+	plan, err := tools.PlanAll(t.Context(), backup)
+	c.Must(err)
+	if len(plan.Targets) > 0 || !errors.Is(errors.Join(plan.Refused...), archive.ErrAnother) {
+		t.Errorf("somebody else has the name, and the plan is %+v", plan)
+	}
+}
