@@ -36,6 +36,11 @@ var sameKeyMutants = []mutant{
 		[]edit{{"shard/kind_creation.go", "!c.shardState.LedgerComplete()", "false"}},
 		catcher{"test/stories/deletions", "TestNoCreationIsForcedIntoATenantWhoseDeletionMayBeStranded"},
 	},
+	{
+		"replay a write by name into a tenant whose deletion may be stranded",
+		[]edit{{"shard/creations.go", "!now.logs().LedgerComplete()", "false"}},
+		catcher{"test/stories/deletions", "TestNoWriteIsReplayedByNameIntoATenantWhoseDeletionMayBeStranded"},
+	},
 }
 
 func init() { mutants = append(mutants, sameKeyMutants...) }

@@ -60,6 +60,17 @@ func (s *source) goesByName(write *shardpb.Item, tenant *keyspace.Row) bool {
 		s.UnmadeCreation(s.original(write), s.WatchOf(write.Write.Tenant)).GetState() != ledger.Discarded
 }
 
+// awaitsRejoinToGoByName reports whether a write would enter another tenant, whose deletion may be stranded. That
+// deletion came first, and would yet take the write and its item.
+func (s *source) awaitsRejoinToGoByName(write *shardpb.Item, now present) bool {
+	return !now.logs().LedgerComplete() && s.goesByName(write, now.storedRow(write.Write.Tenant))
+}
+
+func (c *change) errMayBeDeleted(name string) *pb.Error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s may have deleted the present tenant %q, which would take "+
+		"the earlier one's writes with it; try again once that region has rejoined", c.here.Other().Name(), name)
+}
+
 // wentByName stays true once the write's own creation is discarded.
 func (s *source) wentByName(write *shardpb.Item, tenant *keyspace.Row) bool {
 	if !tenant.Identity().ByName() || ledger.WrittenTo(write) == tenant.Identity() && len(write.ReplayOf) == 0 {

@@ -73,8 +73,7 @@ func (creationKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdic
 		return errCreatedAgain(item.Write.Tenant,
 			"if the two are one, force its creation alone, and otherwise discard it and its writes")
 	case v.conflict == conflictTenant && !c.shardState.LedgerComplete() && !c.beforeThirdRelease:
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s may have deleted the present tenant %q, which would take "+
-			"this one's writes with it; try again once that region has rejoined", c.here.Other().Name(), item.Write.Tenant)
+		return c.errMayBeDeleted(item.Write.Tenant)
 	default:
 		rs.replayCreation(c, item, r)
 		return nil

@@ -104,6 +104,9 @@ func (writeKind) judge(s *source, item *shardpb.Item, now present) verdict {
 	if s.excludedByResolves(item, now) {
 		return verdict{conflict: conflictGuard}
 	}
+	if s.awaitsRejoinToGoByName(item, now) {
+		return verdict{conflict: conflictTenant}
+	}
 	v := s.judgeWrite(item, now)
 	if original := s.original(item); v.conflict == noConflict && original != item {
 		return s.judgeWrite(original, now)
@@ -126,6 +129,8 @@ func (writeKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdict, 
 		return errRestsOnHidden()
 	case !tenant.Exists():
 		return c.errTenantUndone(item)
+	case c.awaitsRejoinToGoByName(item, c):
+		return c.errMayBeDeleted(name)
 	case conflict != nil:
 		return conflict
 	case anothers:

@@ -122,3 +122,21 @@ func TestACutRefusesTheRemoteWriteOfASecretFromBeforeARetriedCreation(t *testing
 	c.Run(5 * time.Second)
 	c.Expect(pb.Code_CODE_OWNER_UNREACHABLE, East, asAnn(Put("shop", "a", "1", "")))
 }
+
+func TestNoWriteIsReplayedByNameIntoATenantWhoseDeletionMayBeStranded(t *testing.T) {
+	c := withAcme(t)
+	c.Strand("acme", CreationByName("ann", East), Put("shop", "anns", "1", ""))
+	c.Must(West, CreationByName("bob", East))
+	c.BringBack(East)
+	write := c.ItemsOfShop()[1]
+	c.StrandInWest(deletion("shop", "bob"))
+	c.Expect(pb.Code_CODE_UNAVAILABLE, East, Resolve(write.Id, false))
+	c.Expect(pb.Code_CODE_UNAVAILABLE, East, Force(write.Id))
+	listed := c.Must(East, LedgerOfShop()).GetListStranded().Items
+	Equal(c, "its conflict", listed[len(listed)-1].Conflict, pb.StrandedConflict_STRANDED_CONFLICT_TENANT)
+	c.BringBack(West)
+	c.Ended(East, c.Begin(East, deletion("shop", "bob")), "done")
+	Equal(c, "the replays that are refused", c.ReplayAll(East), "")
+	c.Converge()
+	c.ReadsTenant("shop", "anns", "1")
+}
