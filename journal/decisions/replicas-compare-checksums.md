@@ -16,7 +16,7 @@ A replica that may be the odd one answers nobody meanwhile, even if it leads. Th
 It goes on once a comparison finds a second replica like it.
 
 If it may have led since it diverged, as one under 0.2.0 may have, it can have acknowledged writes that the group refused, under the group's offsets. So it hands over all its writes, and the leader files
-those whose request its outbox lacks and whose documents its records do not show. They say `may_be_in_force`.
+those whose request its outbox lacks and whose documents its records do not show. They say `may_be_in_force`, and a possible loss is listed.
 
 A reader's token may ask for a comparison, since it could always run `verify`. So a node's scans take turns at one worker, which is idle half of the time. A scan whose read hangs for 30 s is given up, and its replica counts as unread.
 
@@ -28,6 +28,7 @@ A reader's token may ask for a comparison, since it could always run `verify`. S
 
 **Limits.**
 
+- A replica that is refilled sides with its source. So with one disk lost, the election decides between two that differ ([1120](../bugs/1120-the-odd-replica-won-with-no-loss-listed.md)).
 - Once the logs are trimmed, a record that differs does not say which replica missed a write. It is filed either way. A delete or an overwritten put that only the odd replica made has then left no trace of its own. The ledger is not `complete` until the kept files are taken away.
 - A replica that misapplies an entry answers until heartbeats show it: one for a follower, and about three for one that is elected at that moment. No fault that the promises cover makes one do so. To rule it out, every answer would have to wait until a second replica had applied its entry.
 - The running checksum leaves out the tenants' rows, the undos and the shard's state. A scan has the rows and the ends of the logs. The simulator compares the whole state.

@@ -1962,6 +1962,7 @@ type Loss struct {
 	Region Region `protobuf:"varint,2,opt,name=region,proto3,enum=homeport.v1.Region" json:"region,omitempty"`
 	// "restart": most of the shard's replicas restarted, and could not prove that their disks were current.
 	// "reseed": the shard found that its disks were old or empty.
+	// "divergence": a replica that may have led was rebuilt, since it differed from the others.
 	Cause string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
 	// Its to_unix_ms is zero until the region is confirmed after the restart.
 	Window        *LossWindow `protobuf:"bytes,4,opt,name=window,proto3" json:"window,omitempty"`

@@ -1,17 +1,43 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // A replica that has diverged sets aside all its writes (salvage/diverged.go), and its group has nearly all of them.
 // The leader looks for each among the requests of its outbox, at whatever offset. Once that has been trimmed, only the
 // records can tell. If one differs, nothing says which of the two replicas has missed a write, so the item says that it
 // may be in force.
+
+const causeDivergence = "divergence"
+
+// unlistedDivergences returns a possible loss for each diverged replica that may have led, until it is listed. Nothing
+// says since when it differed. Nor need it have been the wrong one: one of the two that outvoted it may be a copy of
+// the other.
+func (r *reading) unlistedDivergences(setAside []*shardpb.Item, unixMs int64) (records []*shardpb.LossRecord) {
+	for _, item := range setAside {
+		if item.Diverged == nil {
+			continue
+		}
+		id := fmt.Sprintf(lossIDFormat, r.shard.ID, xxh3.Hash(codec.Encode(item)))
+		if indexOfLoss(r.view.losses, id) >= 0 {
+			continue
+		}
+		window := &pb.LossWindow{Log: pb.LogName(r.shard.region, r.shard.ID), ToUnixMs: unixMs}
+		loss := &pb.Loss{Id: id, Region: r.shard.region, Cause: causeDivergence, Window: window}
+		records = append(records, &shardpb.LossRecord{Loss: loss, Serial: nextSerial(r.view.losses)})
+	}
+	return records
+}
 
 // withoutShared leaves out those items of a diverged replica whose writes the group has made too.
 func (r *reading) withoutShared(items []*shardpb.Item) []*shardpb.Item {

@@ -64,14 +64,14 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 				r.kindOf(item.Write.GetKind()) // If that is unknown, the replica keeps its file.
 				if item.Known == nil {
 					rescue.Items = append(rescue.Items, item)
-				} else if !salvage.Covers(r.view.ShardState, item.Known) {
+				} else if item.Diverged != nil || !salvage.Covers(r.view.ShardState, item.Known) {
 					others = append(others, item)
 				}
 			}
 			if r.Err != nil || !r.view.Writable() {
 				return
 			}
-			unlisted = r.unlistedLosses(others, now)
+			unlisted = slices.Concat(r.unlistedLosses(others, now), r.unlistedDivergences(others, now))
 			if others = slices.DeleteFunc(others, onlyNamesLogs); unlisted != nil || slices.ContainsFunc(slices.Concat(rescue.Items, others), r.view.mayYetArrive) {
 				return
 			}

@@ -54,6 +54,7 @@ func TestAReplicaThatDiffersFallsSilentKeepsItsFilesAndIsRebuilt(t *testing.T) {
 	kept, _ := odd.Disk.List("data/copies/unfiled")
 	Equal(c, "that they have its own record", filesHave(odd, "data/copies/unfiled/"+kept[0], "wrong"), true)
 	Equal(c, "the items of the ledger", len(c.Ledger(East)), 0)
+	Equal(c, "the losses, where it has surely not led", len(c.Losses(East)), 0)
 }
 
 func filesHave(n *Node, folder, text string) bool {
@@ -142,6 +143,30 @@ func TestTheRecordsThatOnlyADivergedReplicaHasGoToTheLedger(t *testing.T) {
 	c.Converge()
 	Equal(c, "the ledger", doubtedPuts(c), "wrong=1")
 	Equal(c, "that only a record told of it", c.Ledger(West)[0].Incomplete, true)
+}
+
+// Once the logs are trimmed, nothing is left of a delete that only the rebuilt replica made.
+func TestRebuildingAReplicaThatMayHaveLedListsALoss(t *testing.T) {
+	c := NewCluster(t, func(config *core.Config) { config.Shards, config.LogRetention = 1, time.Second })
+	c.Create("acme", East)
+	c.Must(East, Put("acme", "right", "1", ""))
+	c.Must(East, Put("acme", "wrong", "1", ""))
+	_, followers := c.LeaderOf(East, "acme")
+	odd := followers[0]
+	odd.Kill()
+	c.Must(East, Put("acme", "right", "", ""))
+	c.Run(40 * time.Second)
+	misinform(c, odd, "right", "wrong")
+	c.RestartNode(East, odd)
+	c.Run(time.Minute)
+	c.Converge()
+	for _, region := range []pb.Region{East, West} {
+		losses := c.Losses(region)
+		Equal(c, "the number of losses", len(losses), 1)
+		Equal(c, "its cause", losses[0].Cause, "divergence")
+		Equal(c, "its log", losses[0].Window.Log, pb.LogName(East, 0))
+		Equal(c, "where it begins", losses[0].Window.AfterOffset, 0)
+	}
 }
 
 func doubtedPuts(c *Cluster) string {

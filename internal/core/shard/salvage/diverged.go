@@ -11,9 +11,12 @@ import (
 // A replica that led after it had diverged (replica/divergence.go) may have acknowledged writes that the others
 // refused. Its outbox then has other entries than its group's at the same places, so a place proves nothing. It sets
 // aside every write of its region that it can still tell, with no incarnation. The leader judges those by what they
-// wrote (shard/diverged.go).
+// wrote (shard/diverged.go). It also lists a possible loss, since a delete may have left no trace.
 
 func (a *Audit) auditDiverged() {
+	logs := a.withLogs(&shardpb.Entry{})
+	logs.Diverged = &shardpb.Diverged{GroupEnd: a.group.Outbox.End}
+	a.SetAside(logs)
 	log, entries := a.own.Outbox, &keyspace.Cursor{Series: a.Log(a.own.Region)}
 	for offset := log.Trimmed + 1; offset <= log.End && a.failure == nil; offset++ {
 		e, raw := &shardpb.Entry{}, a.ItemAt(entries, offset)

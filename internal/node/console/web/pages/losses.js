@@ -7,7 +7,11 @@ import { count, moment, plural } from '../lib/format.js';
 import { badge, panel, regionName, table } from '../lib/parts.js';
 
 const pageItems = 1000;
-const causes = { restart: 'Restarted on disks that could not be proved current', reseed: 'Its disks were old or empty' };
+const causes = {
+  restart: 'Restarted on disks that could not be proved current',
+  reseed: 'Its disks were old or empty',
+  divergence: 'A replica differed from the others',
+};
 
 /** From the earliest start of some loss windows to their latest end. */
 export function span(windows) {
