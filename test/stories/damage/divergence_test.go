@@ -12,13 +12,15 @@ import (
 	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
-// misinform changes a text in the Raft entries that a node is sent.
-func misinform(c *Cluster, n *Node, text, by string) {
+// misinform changes a text in the Raft entries that some nodes are sent.
+func misinform(c *Cluster, text, by string, nodes ...*Node) {
 	c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
-		if to == n.Peer && (topic == machine.TopicRaft || topic == machine.TopicLeaseRaft) {
+		isOne := slices.ContainsFunc(nodes, func(n *Node) bool { return n.Peer == to })
+		if isOne && (topic == machine.TopicRaft || topic == machine.TopicLeaseRaft) {
 			copy(body, bytes.ReplaceAll(body, []byte(text), []byte(by)))
 		}
 	}
@@ -28,7 +30,7 @@ func misinform(c *Cluster, n *Node, text, by string) {
 func withAnOddFollower(c *Cluster) *Node {
 	_, followers := c.LeaderOf(East, "acme")
 	odd := followers[0]
-	misinform(c, odd, "right", "wrong")
+	misinform(c, "right", "wrong", odd)
 	c.Must(East, Put("acme", "right", "1", ""))
 	c.Run(20 * time.Millisecond)
 	c.Must(East, Put("acme", "later", "1", ""))
@@ -94,7 +96,7 @@ func TestAReplicaOfTheDirectoryThatDiffersIsNamedAndRebuilt(t *testing.T) {
 	if odd == c.Leader(East, replica.DirectoryGroup) {
 		odd = c.Nodes[East][1]
 	}
-	misinform(c, odd, "right may hold", "wrong may hold") // in the audit trail
+	misinform(c, "right may hold", "wrong may hold", odd) // in the audit trail
 	c.Must(East, SetQuota("right", new(uint64(1000))))
 	c.Run(20 * time.Millisecond)
 	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicSnapshot })
@@ -120,7 +122,7 @@ func TestTheWritesThatOnlyADivergedReplicaHasGoToTheLedger(t *testing.T) {
 	c.Must(East, Put("acme", "shared", "2", ""))
 	c.Must(East, Put("acme", "right", "1", "right-1"))
 	c.Must(East, Put("acme", "right", "2", "right-2"))
-	misinform(c, odd, "right", "wrong")
+	misinform(c, "right", "wrong", odd)
 	c.RestartNode(East, odd)
 	c.Run(time.Minute)
 	c.Converge()
@@ -137,7 +139,7 @@ func TestTheRecordsThatOnlyADivergedReplicaHasGoToTheLedger(t *testing.T) {
 	c.Must(East, Put("acme", "shared", "2", ""))
 	c.Must(East, Put("acme", "right", "1", ""))
 	c.Run(40 * time.Second)
-	misinform(c, odd, "right", "wrong")
+	misinform(c, "right", "wrong", odd)
 	c.RestartNode(East, odd)
 	c.Run(time.Minute)
 	c.Converge()
@@ -156,7 +158,7 @@ func TestRebuildingAReplicaThatMayHaveLedListsALoss(t *testing.T) {
 	odd.Kill()
 	c.Must(East, Put("acme", "right", "", ""))
 	c.Run(40 * time.Second)
-	misinform(c, odd, "right", "wrong")
+	misinform(c, "right", "wrong", odd)
 	c.RestartNode(East, odd)
 	c.Run(time.Minute)
 	c.Converge()
@@ -167,6 +169,26 @@ func TestRebuildingAReplicaThatMayHaveLedListsALoss(t *testing.T) {
 		Equal(c, "its log", losses[0].Window.Log, pb.LogName(East, 0))
 		Equal(c, "where it begins", losses[0].Window.AfterOffset, 0)
 	}
+}
+
+// Both followers misapply the write alike, and so outvote the leader that acknowledged it.
+func TestTheTokenOfAWriteThatOnlyADivergedLeaderMadeIsRefused(t *testing.T) {
+	knownissue.Expect(t, 1121, "the answer to its token is CODE_NOT_FOUND")
+	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.Create("acme", East)
+	leader, followers := c.LeaderOf(East, "acme")
+	c.Cut()
+	misinform(c, "right", "wrong", followers...)
+	token := c.Must(East, Put("acme", "right", "1", "right-1")).GetCommit().Token
+	leader.Kill()
+	c.Run(5 * time.Second)
+	c.RestartNode(East, leader)
+	c.Run(time.Minute)
+	c.Heal()
+	c.Eventually("the write is filed", func() bool { return len(c.Ledger(West)) > 0 })
+	Equal(c, "the ledger", doubtedPuts(c), "right=1")
+	answer := c.Do(East, Get("acme", "right", token)).GetError().GetCode()
+	Equal(c, "the answer to its token", answer, pb.Code_CODE_LOST)
 }
 
 func doubtedPuts(c *Cluster) string {
