@@ -63,6 +63,11 @@ var bulkMutants = []mutant{
 		ownItems,
 	},
 	{
+		"try a creation with nobody to own the uncreated tenants",
+		[]edit{{"shard/summary.go", "if !uncreated.Exists() {", "if false {"}},
+		catcher{"test/stories/ledger", "TestASummaryTriesALostCreationInAShardThatWasNeverTakenOver"},
+	},
+	{
 		"count the writes of a tenant's namesake",
 		[]edit{{"shard/summary.go", "r.hasForeignItems(scope, q.Tenant)", "r.hasForeignItems(nil, q.Tenant)"}},
 		ownItems,

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
@@ -83,7 +85,11 @@ func (r *reading) summarize(tenant string) *pb.StrandedSummary {
 		return summary
 	}
 	c.edit(tenant).Owner = c.here
-	c.edit(keyspace.Uncreated).Owner = c.here
+	uncreated := c.edit(keyspace.Uncreated)
+	if !uncreated.Exists() { // It is stored only once it has changed.
+		*uncreated = *firstUncreated(r.shard.ID)
+	}
+	uncreated.Owner = c.here
 	summary.Open = c.openItems(tenant)
 	replay := &shardpb.ReplayClean{Step: &pb.ReplayStep{Tenant: tenant, Order: trialOrder}, Items: itemsScannedPerStep}
 	for more := true; more && c.trial.bytes < r.shard.TrialBytes; {
@@ -92,7 +98,8 @@ func (r *reading) summarize(tenant string) *pb.StrandedSummary {
 		if c.Err != nil {
 			break
 		}
-		replay.Step.From, more = made.Next, made.Next != nil
+		more = bytes.Compare(made.Next, replay.Step.From) > 0
+		replay.Step.From = made.Next
 		summary.Clean += made.Replayed
 		summary.Superseded = summary.Open - left - summary.Clean
 		summary.Conflicting = min(summary.Conflicting+made.Conflicting, left) // A replay may close an earlier item too.
