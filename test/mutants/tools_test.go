@@ -73,6 +73,16 @@ var toolMutants = []mutant{
 		catcher{"internal/core/shard", "TestAReplayInOrderDoesNotUndoThatOfALaterItem"},
 	},
 	{
+		"tools: force several items while the ledger is incomplete",
+		[]edit{{"shard/resolve.go", "retriesKnown := c.shardState.LedgerComplete() && ", "retriesKnown := "}},
+		catcher{"internal/core/shard", "TestAReplayInOrderWaitsUntilALaterWritesRetryIsFiled"},
+	},
+	{
+		"tools: force several items before their retries are matched",
+		[]edit{{"shard/resolve.go", " && c.state.MatchFrom == nil", ""}},
+		catcher{"internal/core/shard", "TestAReplayInOrderWaitsUntilALaterWritesRetryIsMatched"},
+	},
+	{
 		"tools: order a stranded replay by its own epoch",
 		[]edit{{"shard/resolve.go", "w, first := item.Write, s.original(item)", "w, first := item.Write, item"}},
 		catcher{"internal/core/shard", "TestAStrandedReplayHasThePlaceOfItsOriginalInTheOrder"},

@@ -36,6 +36,49 @@ func TestAReplayInOrderDoesNotUndoThatOfALaterItem(t *testing.T) {
 	}
 }
 
+func (l *lone) wantInOrder(item *pb.StrandedWrite, want pb.Code) {
+	l.t.Helper()
+	if code := l.forceInOrder(item); code != want {
+		l.t.Fatalf("the replay was answered %v, want %v", code, want)
+	}
+}
+
+func (l *lone) pay() { l.ask("payment", &pb.Op{Key: "order", Value: []byte(`"paid"`)}) }
+
+func TestAReplayInOrderWaitsUntilALaterWritesRetryIsFiled(t *testing.T) {
+	east, west := peerShards(t)
+	east.put("order", `"placed"`)
+	placedAt := east.ShardState().Outbox.End
+	east.pay()
+	west.takeOver()
+	west.pay()
+	east.undoFor(west)
+	east.deliver(west, placedAt)
+	placed := west.ledger()[0]
+	west.wantInOrder(placed, pb.Code_CODE_UNAVAILABLE)
+	east.deliverAll(west)
+	west.matchAll()
+	west.wantInOrder(placed, pb.Code_CODE_PRECONDITION_FAILED)
+	west.mustHold("order", `"paid"`)
+}
+
+// The retry has no item of its own, and that of its first attempt is open until the new owner has matched the two.
+func TestAReplayInOrderWaitsUntilALaterWritesRetryIsMatched(t *testing.T) {
+	east, west := peerShards(t)
+	east.put("order", `"placed"`)
+	east.pay()
+	west.takeOver()
+	west.pay()
+	east.undoFor(west)
+	east.takeOverIn(3)
+	west.rejoin(east)
+	placed := east.ledger()[0]
+	east.wantInOrder(placed, pb.Code_CODE_UNAVAILABLE)
+	east.matchAll()
+	east.wantInOrder(placed, pb.Code_CODE_PRECONDITION_FAILED)
+	east.mustHold("order", `"paid"`)
+}
+
 // The stranded replay of a=1 has a later epoch than a=2, and is the older write.
 func TestAStrandedReplayHasThePlaceOfItsOriginalInTheOrder(t *testing.T) {
 	east, west := peerShards(t)
@@ -46,9 +89,7 @@ func TestAStrandedReplayHasThePlaceOfItsOriginalInTheOrder(t *testing.T) {
 	items := west.ledger()
 	west.forceInOrder(items[0])
 	east.takeOver()
-	if code := east.forceInOrder(items[1]); code != 0 {
-		t.Fatalf("the replay of a=2 was answered %v", code)
-	}
+	east.resolve(&pb.ResolveRequest{Id: items[1].Id, Force: true})
 	west.rejoin(east)
 	items = east.ledger()
 	if len(items) != 3 {
@@ -208,6 +249,7 @@ func TestACreationIsForcedOnItsNamesakeOnlyAlone(t *testing.T) {
 		}
 	}
 	west.resolve(&pb.ResolveRequest{Id: creation.Id, Force: true})
+	west.matchAll()
 	if code := west.forceInOrder(write); code != 0 {
 		t.Fatalf("once the creation was forced, the write was answered %v", code)
 	}

@@ -187,11 +187,8 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 		}
 	}
 	if r.Request.InOrder {
-		c.MetHidden = false
-		if key, overtaken := c.overtaken(item, before); overtaken {
-			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q holds a later stranded write or delete, or one that may be, which was made again first; compare the two, and then discard this one or force it alone", key)
-		} else if c.MetHidden {
-			return errRestsOnHidden()
+		if e := c.outOfOrder(item, before); e != nil {
+			return e
 		}
 	}
 	if w.Asked != nil {
@@ -230,6 +227,26 @@ func (rs *resolver) supersedeByPieces(c *change, item, lastPiece *shardpb.Item, 
 		}
 	}
 	rs.close(c, resolutions...)
+}
+
+// outOfOrder refuses a replay that might undo a later item, given its operations' stored records.
+func (c *change) outOfOrder(item *shardpb.Item, records [][]byte) *pb.Error {
+	c.MetHidden = false
+	key, overtaken := c.overtaken(item, records)
+	// A retry looks like any other write until its item has been filed, and matched with it.
+	retriesKnown := c.shardState.LedgerComplete() && c.state.MatchFrom == nil
+	switch {
+	case overtaken:
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q holds a later stranded write or delete, or one "+
+			"that may be, which was made again first; compare the two, and then discard this one or force it alone", key)
+	case c.MetHidden:
+		return errRestsOnHidden()
+	case !retriesKnown && !c.beforeThirdRelease:
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a record may hold the retry of a later stranded write, which the "+
+			"ledger cannot tell yet; try again once the ledger is complete, or compare this write and force it alone")
+	default:
+		return nil
+	}
 }
 
 // overtaken names a record of an item whose state may be that of a later item, given its operations' stored records.
