@@ -73,3 +73,44 @@ func TestAnOldBackupOverwritesNoTenantWhoseBeginningIsForgotten(t *testing.T) {
 		t.Errorf("somebody else has the name, and the plan is %+v", plan)
 	}
 }
+
+// Both tenants of "shop" have one creation. The last saved write of "kept" is stranded, and it is the same tenant.
+func TestARestoreSparesTheSuccessorOfAStrandedDeletion(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{Shards: 1})
+	tools := toolsFor(c)
+	create := func(region pb.Region) {
+		request := &pb.CreateTenantRequest{Tenant: "shop", Home: pb.East, IdempotencyKey: "create-shop"}
+		body := &pb.Request_CreateTenant{CreateTenant: request}
+		_, err := toolsFor(c).Client.In(region).Do(t.Context(), &pb.Request{Body: body})
+		c.Must(err)
+	}
+	homeport(t, c, "tenant", "create", "kept", "--home", "east")
+	homeport(t, c, "put", "kept", "k", "1", "--both")
+	c.Must(c.Cut())
+	homeport(t, c, "put", "kept", "k", "2")
+	create(pb.East)
+	backup, err := archive.Check(bytes.NewReader(homeport(t, c, "backup", "-")))
+	c.Must(err)
+	inEast := tools
+	inEast.Client = tools.Client.In(pb.East)
+	early, err := inEast.PlanAll(t.Context(), backup)
+	c.Must(err)
+	_, err = inEast.Client.DeleteTenant(t.Context(), "shop")
+	c.Must(err)
+	c.Must(c.Kill("east"))
+	homeport(t, c, "failover", "--from", "east", "--yes")
+	create(pb.West)
+	homeport(t, c, "put", "shop", "k", "3")
+
+	tools = toolsFor(c)
+	late, err := tools.PlanAll(t.Context(), backup)
+	c.Must(err)
+	for plan, want := range map[*archive.Plan]error{early: archive.ErrGone, late: archive.ErrAnother} {
+		totals, err := tools.Restore(t.Context(), backup, plan)
+		err = errors.Join(append(plan.Refused, err)...)
+		if totals.Tenants != 1 || totals.Deleted != 0 || !errors.Is(err, want) {
+			t.Errorf("the restore returned %+v and %v, and not %v", totals, err, want)
+		}
+	}
+}

@@ -167,7 +167,7 @@ func expectTargets(t *testing.T, tools archive.Cluster, backup *archive.Backup, 
 // Both clusters give their second shop the same creation and epoch.
 func TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade(t *testing.T) {
 	t.Parallel()
-	var backup *archive.Backup
+	var backup, ofFirstTenant *archive.Backup
 	for name, skipped := range []int{0, 1, 1} {
 		t.Run(fmt.Sprint("cluster ", name), func(t *testing.T) {
 			c := harness.Start(t, local.Options{Shards: 1})
@@ -180,9 +180,18 @@ func TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade(t *testing.T)
 			create()
 			if name == 1 { // An application may create its tenants before a restore, but they must be unused.
 				expectTargets(t, tools, backup, 1)
+				early, err := tools.PlanAll(t.Context(), backup)
+				c.Must(err)
 				homeport(t, c, "put", "shop", "k", "1")
 				expectTargets(t, tools, backup, 0)
+				expectTargets(t, tools, ofFirstTenant, 0)
+				if _, err := tools.Restore(t.Context(), backup, early); !errors.Is(err, archive.ErrAnother) {
+					t.Errorf("it was written after the plan, and the restore returned %v", err)
+				}
 			}
+			first, err := archive.Check(bytes.NewReader(homeport(t, c, "backup", "-")))
+			c.Must(err)
+			ofFirstTenant = cmp.Or(ofFirstTenant, first)
 			homeport(t, c, "tenant", "delete", "shop", "--yes")
 			create()
 			if name == 0 { // Its log is then longer than the others'.

@@ -19,7 +19,7 @@ var archiveMutants = []mutant{
 	},
 	{
 		"archive: know a tenant by its creation alone",
-		[]edit{{"../operate/archive/identity.go", "saved.Token == \"\"", "true"}},
+		[]edit{{"../operate/archive/identity.go", "saved.sharesLandmark(t):", "true:"}},
 		catcher{"test/commands", "TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade"},
 	},
 	{
@@ -34,13 +34,23 @@ var archiveMutants = []mutant{
 	},
 	{
 		"archive: overwrite whoever has a saved name",
-		[]edit{{"../operate/archive/plan.go", "saved.sharesCreation(t) ||", "true ||"}},
+		[]edit{{"../operate/archive/plan.go", "saved.isRestoredAs(listed)", "true"}},
 		catcher{"test/commands", "TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce"},
 	},
 	{
 		"archive: overwrite a tenant that an old backup may not be of",
-		[]edit{{"../operate/archive/plan.go", "same && sure ||", "same && (sure || true) ||"}},
+		[]edit{{"../operate/archive/identity.go", "case !sure:", "case !sure && false:"}},
 		catcher{"test/commands", "TestAnOldBackupOverwritesNoTenantWhoseBeginningIsForgotten"},
+	},
+	{
+		"archive: take a creation that was repeated for the tenant that was planned",
+		[]edit{{"../operate/archive/identity.go", " && a.FirstEpoch == b.FirstEpoch", ""}},
+		catcher{"test/commands", "TestARestoreSparesTheSuccessorOfAStrandedDeletion"},
+	},
+	{
+		"archive: fill a tenant that was written after the plan",
+		[]edit{{"../operate/archive/restoration.go", "now.Seq > 0", "false"}},
+		catcher{"test/commands", "TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade"},
 	},
 	{
 		"archive: take a takeover between two listings for a move",

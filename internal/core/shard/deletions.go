@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
@@ -48,14 +49,21 @@ func condemnationOf(order *pb.DeletionStep) keyspace.Condemnation {
 // hasCondemned reports whether any tenant of a name is condemned.
 func (s *source) hasCondemned(name string) bool { return s.Get(s.Named(schema.Condemned, name)) != nil }
 
-// deletionsFrom visits the last deletion under each name, in order, until visit returns false.
-func (s *source) deletionsFrom(first string, visit func(name string, d *shardpb.Deletion) bool) {
-	_, end := s.Table(schema.Deletions)
-	s.Scan(s.Named(schema.Deletions, first), end, func(key, value []byte) bool {
-		d := &shardpb.Deletion{}
-		s.Check(d.UnmarshalVT(value))
-		return s.Err == nil && visit(string(s.Rest(key)), d)
+// lastDeleted returns the last epoch of the last tenant that was deleted under a name. One whose creation was undone
+// needed no deletion, and has left only its condemnation.
+func (r *reading) lastDeleted(name string) (epoch uint64, found bool) {
+	epoch = r.DeletionOf(name).GetEpoch()
+	found = epoch > 0
+	t, start := r.storedRow(name), r.CondemnedBy(name, 0)
+	r.Scan(start, keyspace.Past(start), func(key, value []byte) bool {
+		d := keyspace.ParseCondemnation(key[len(start):]).WithValue(value)
+		if !t.Live() || t.Identity() != d.Tenant || !d.Reaches(t.OriginalEpoch()) {
+			epoch = max(epoch, d.FirstEpoch)
+			found = true
+		}
+		return true
 	})
+	return epoch, found
 }
 
 // orderDeletion condemns a tenant, whether or not it is in force here, and deletes it at once if this region owns it.
@@ -239,9 +247,18 @@ func (r *reading) isErased(p ownership.Position, e *shardpb.Entry, stranded bool
 
 func (r *reading) listDeleted(q *pb.ListTenantsRequest) *pb.Response {
 	list, room := &pb.ListTenantsResponse{}, newPage(q.Limit)
-	r.deletionsFrom(q.Cursor, func(name string, d *shardpb.Deletion) bool {
+	_, end := r.Table(schema.Condemned)
+	r.Scan(r.Named(schema.Condemned, q.Cursor), end, func(key, _ []byte) bool {
+		if slices.Contains(r.Rest(key), 0) { // A name's own key comes before its condemnations.
+			return true
+		}
+		name := string(r.Rest(key))
+		epoch, found := r.lastDeleted(name)
+		if !found || r.Err != nil {
+			return r.Err == nil
+		}
 		if room.take(0) {
-			list.Items = append(list.Items, &pb.Tenant{Name: name, Epoch: d.Epoch, Shard: r.shard.ID})
+			list.Items = append(list.Items, &pb.Tenant{Name: name, Epoch: epoch, Shard: r.shard.ID})
 		} else {
 			list.Next = name
 		}

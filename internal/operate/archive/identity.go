@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,9 @@ import (
 )
 
 // A name is not an identity. It may have gone to somebody else after a deletion, after a takeover or a loss of disks
-// undid its creation, or in another cluster.
+// undid its creation, or in another cluster. Nor is a creation one, since it comes from the name and an idempotency key,
+// which an application may use again. So a restore takes a tenant for the saved one only if it has something that no
+// request can make twice: a dated change of epoch that was saved, or the write that was saved. Only prove decides that.
 
 // ErrGone means that a tenant was deleted during its restore or import, or that its creation was undone.
 var ErrGone = errors.New("it has been deleted or undone since the command began")
@@ -20,7 +23,32 @@ var ErrGone = errors.New("it has been deleted or undone since the command began"
 // ErrAnother means that a restore has left alone the tenant that has a name, since it may be somebody else's.
 var ErrAnother = errors.New("the tenant of this name may not be the backup's; --tenant overwrites it all the same")
 
-func sameTenant(a, b *pb.Tenant) bool { return a.Creation == b.Creation && a.FirstHome == b.FirstHome }
+// errLacksSaved is ErrAnother for a tenant that was seen to lack what the saved one had.
+var errLacksSaved = fmt.Errorf("%w", ErrAnother)
+
+// sameTenant is for two answers of one cluster.
+func sameTenant(a, b *pb.Tenant) bool {
+	return a.Creation == b.Creation && a.FirstHome == b.FirstHome && a.FirstEpoch == b.FirstEpoch
+}
+
+// landmarkAge is half of what a history keeps. A change of that age outlasts as many more, and the undoing of as many.
+const landmarkAge = 16
+
+// landmarkOf returns the change of epoch by which a backup knows a tenant, or nothing if the tenant shows none.
+func landmarkOf(t *pb.Tenant) string {
+	if len(t.History) == 0 {
+		return ""
+	}
+	return spellChange(t.History[max(0, len(t.History)-landmarkAge)])
+}
+
+func spellChange(change *pb.EpochChange) string {
+	return fmt.Sprintf("%d@%d", change.Epoch, change.UnixMs)
+}
+
+func (saved *line) sharesLandmark(t *pb.Tenant) bool {
+	return slices.ContainsFunc(t.History, func(c *pb.EpochChange) bool { return spellChange(c) == saved.Landmark })
+}
 
 // again returns a tenant as its owner has it now, and never another of its name.
 func (c Cluster) again(ctx context.Context, was *pb.Tenant) (*pb.Tenant, error) {
@@ -36,7 +64,7 @@ func (saved *line) restoreKey() string {
 	if saved.Creation == nil {
 		return fmt.Sprintf("restore-%d-%d", saved.Epoch, saved.Seq)
 	}
-	return fmt.Sprintf("restore-%s-%d", saved.FirstHome, *saved.Creation)
+	return fmt.Sprintf("restore-%s-%d-%s", saved.FirstHome, *saved.Creation, cmp.Or(saved.Landmark, saved.Token))
 }
 
 // isRestoredAs reports whether a restore of the saved tenant created this one.
@@ -49,9 +77,30 @@ func (saved *line) sharesCreation(t *pb.Tenant) bool {
 	return saved.Creation != nil && *saved.Creation == t.Creation && saved.FirstHome == t.FirstHome.Name()
 }
 
-// isOf says whether the backup is of a tenant, as a quorum read gives it. One from before 0.3.0 names no creation,
+// prove returns nil only if a tenant, with its history, is the one that was saved.
+func (c Cluster) prove(ctx context.Context, b *Backup, t *pb.Tenant) error {
+	saved := b.own[t.Name]
+	switch same, sure := b.mayBeOf(t); {
+	case !same:
+		return errLacksSaved
+	case !sure:
+		return ErrAnother
+	case saved.Creation == nil, saved.sharesLandmark(t):
+		return nil
+	case saved.Token == "":
+		return ErrAnother
+	}
+	holder, err := c.atOwner(ctx, t.Name, saved.Token)
+	// A survivor calls another cluster's token stranded too.
+	if isUndone(err) || errors.Is(err, client.ErrTenantNotFound) || err == nil && !sameTenant(holder, t) {
+		return errLacksSaved
+	}
+	return err
+}
+
+// mayBeOf says whether the backup can be of a tenant, by its creation. One from before 0.3.0 names no creation,
 // so the tenant's history must show whether it existed when that backup was taken. A history has only the last epochs.
-func (b *Backup) isOf(t *pb.Tenant) (same, sure bool) {
+func (b *Backup) mayBeOf(t *pb.Tenant) (same, sure bool) {
 	saved := b.own[t.Name]
 	if t.Epoch < saved.Epoch {
 		return false, true
@@ -67,20 +116,6 @@ func (b *Backup) isOf(t *pb.Tenant) (same, sure bool) {
 		return existed, true
 	}
 	return true, false
-}
-
-// hasWrite reports whether the tenant that has a name now has the write that was saved. Creations come from names and
-// idempotency keys, so two clusters may give different tenants the same one.
-func (c Cluster) hasWrite(ctx context.Context, saved *line) (bool, error) {
-	if saved.Token == "" {
-		return true, nil
-	}
-	_, err := c.atOwner(ctx, saved.Tenant, saved.Token)
-	// A survivor calls another cluster's token stranded too.
-	if isUndone(err) || errors.Is(err, client.ErrTenantNotFound) {
-		return false, nil
-	}
-	return err == nil, err
 }
 
 // isUndone reports whether a read was refused because its token's write is no longer in force.

@@ -23,7 +23,7 @@ func TestABackupIsOfOneTenantOfItsName(t *testing.T) {
 	} {
 		b := &Backup{Taken: time.UnixMilli(taken), own: map[string]*line{"acme": {Epoch: 5, Creation: c.savedCreation}}}
 		history := []*pb.EpochChange{{Epoch: c.epoch, UnixMs: c.createdMs, Cause: pb.KindCreation}}
-		got, sure := b.isOf(&pb.Tenant{Name: "acme", Epoch: c.epoch, Creation: 7, History: history})
+		got, sure := b.mayBeOf(&pb.Tenant{Name: "acme", Epoch: c.epoch, Creation: 7, History: history})
 		if got != c.same || !sure {
 			t.Errorf("%s: taken for the backup's tenant: %v", name, got)
 		}
@@ -34,11 +34,11 @@ func TestAHistoryThatHasLostItsBeginningDoesNotDateATenant(t *testing.T) {
 	b := &Backup{Taken: time.UnixMilli(1000), own: map[string]*line{"acme": {Epoch: 5}}}
 	history := []*pb.EpochChange{{Epoch: 45, UnixMs: 2000, Cause: "move"}}
 	moved := &pb.Tenant{Name: "acme", Epoch: 45, FirstEpoch: 5, History: history}
-	if same, sure := b.isOf(moved); !same || sure {
+	if same, sure := b.mayBeOf(moved); !same || sure {
 		t.Errorf("a tenant that has moved often: the same: %v, sure: %v", same, sure)
 	}
 	moved.FirstEpoch = 7
-	if same, sure := b.isOf(moved); same || !sure {
+	if same, sure := b.mayBeOf(moved); same || !sure {
 		t.Errorf("one that began above the saved epoch: the same: %v, sure: %v", same, sure)
 	}
 }

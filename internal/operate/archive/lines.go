@@ -31,11 +31,12 @@ type line struct {
 	Home       string
 	Epoch, Seq uint64
 	MaxBytes   *uint64
-	// Creation and FirstHome tell a backup's tenant from others of its name, and Token from those of other clusters.
+	// These four tell a backup's tenant from others of its name (identity.go).
 	// Exports lack them, as do backups from before 0.3.0.
 	FirstHome string
 	Creation  *uint64
 	Token     string
+	Landmark  string
 	// LeftOut says why a backup lacks the tenant.
 	LeftOut string
 
@@ -66,6 +67,8 @@ func (l *line) member(name string) any {
 		return &l.FirstHome
 	case "token":
 		return &l.Token
+	case "landmark":
+		return &l.Landmark
 	case "left_out":
 		return &l.LeftOut
 	case "key":
@@ -109,6 +112,7 @@ func ownLine(t *pb.Tenant, at snapshot.Point, ofBackup bool) []byte {
 	}
 	if ofBackup {
 		b = fmt.Appendf(b, `,"creation":%d,"first_home":"%s","token":"%s"`, t.Creation, t.FirstHome.Name(), at.Token)
+		b = fmt.Appendf(b, `,"landmark":"%s"`, landmarkOf(t))
 	}
 	return append(b, "}\n"...)
 }
@@ -242,7 +246,7 @@ func parseLine(text []byte) (*line, error) {
 		l.home, err = pb.ParseRegion(l.Home)
 	case l.Home != "" || l.Epoch != 0 || l.Seq != 0 || l.MaxBytes != nil:
 		err = errors.New(`a record takes no "home", "epoch", "seq" or "max_bytes"; give its tenant a line of its own`)
-	case l.Creation != nil || l.FirstHome != "" || l.Token != "":
+	case l.Creation != nil || l.FirstHome != "" || l.Token != "" || l.Landmark != "":
 		err = errors.New(`a record takes no "creation"`)
 	case (l.Value == nil) == (l.Text == ""):
 		err = errors.New(`a record needs one of "value" and "text"`)

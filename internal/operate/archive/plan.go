@@ -28,9 +28,14 @@ type Plan struct {
 
 	// present has the tenants that were seen, by their names.
 	present map[string]*pb.Tenant
+	// unused has those that are not known to be the backup's, and are to be filled since nobody has written them.
+	unused map[string]bool
 }
 
 var errDeleted = errors.New("it was deleted after the backup")
+
+// errUnused is the verdict on a tenant that was made ready for the backup's.
+var errUnused = errors.New("it has never been written")
 
 // PlanNamed plans to restore some tenants, each into the tenant that has its target's name now, or else into a new one.
 func (c Cluster) PlanNamed(ctx context.Context, targets map[string]string) (*Plan, error) {
@@ -65,7 +70,7 @@ func (c Cluster) findUncrossed(ctx context.Context, p *Plan) {
 
 // PlanAll plans to restore a whole backup, but for the tenants that were deleted or whose names others may have.
 func (c Cluster) PlanAll(ctx context.Context, b *Backup) (*Plan, error) {
-	p := &Plan{Targets: map[string]string{}, present: map[string]*pb.Tenant{}}
+	p := &Plan{Targets: map[string]string{}, present: map[string]*pb.Tenant{}, unused: map[string]bool{}}
 	for t, err := range c.Client.Tenants(ctx, pb.Region_REGION_UNSPECIFIED) {
 		if err != nil {
 			return nil, fmt.Errorf("the tenants cannot be listed: %w", err)
@@ -87,7 +92,7 @@ func (c Cluster) PlanAll(ctx context.Context, b *Backup) (*Plan, error) {
 	for i, name := range names {
 		judging.Go(func() error {
 			if deleted[name] != nil {
-				verdicts[i] = c.judgeReused(ctx, b, deleted[name])
+				verdicts[i] = c.judgeReused(ctx, b, deleted[name], p.present[name])
 			} else if t := p.present[name]; t != nil {
 				verdicts[i] = c.judgePresent(ctx, b, t, intact)
 			}
@@ -105,6 +110,9 @@ func (p *Plan) add(name string, verdict error) {
 	switch {
 	case verdict == nil:
 		p.Targets[name] = name
+	case errors.Is(verdict, errUnused):
+		p.Targets[name] = name
+		p.unused[name] = true
 	case errors.Is(verdict, errDeleted):
 		p.Skipped = append(p.Skipped, name)
 	default:
@@ -112,20 +120,24 @@ func (p *Plan) add(name string, verdict error) {
 	}
 }
 
-// judgePresent returns nil if a tenant, whose name has had no deletion, is the backup's or was made ready for it.
-func (c Cluster) judgePresent(ctx context.Context, b *Backup, t *pb.Tenant, intact func() bool) error {
-	if saved := b.own[t.Name]; saved.sharesCreation(t) || saved.isRestoredAs(t) {
+// judgePresent is for a tenant whose name has had no deletion.
+func (c Cluster) judgePresent(ctx context.Context, b *Backup, listed *pb.Tenant, intact func() bool) error {
+	saved := b.own[listed.Name]
+	if saved.isRestoredAs(listed) {
 		return nil
 	}
-	t, err := c.again(ctx, t) // A listing has no history.
+	t, err := c.glance(ctx, listed.Name) // A listing has no history. This waits for no owner, which may be cut off.
+	if err != nil || !sameTenant(t, listed) || !saved.sharesLandmark(t) {
+		t, err = c.again(ctx, listed)
+	}
 	if err != nil {
 		return err
 	}
 	// An application may create its tenants in a new cluster before the restore.
-	if same, sure := b.isOf(t); same && sure || t.Seq == 0 && intact() {
-		return nil
+	if t.Seq == 0 && !saved.sharesLandmark(t) && intact() {
+		return errUnused
 	}
-	return ErrAnother
+	return c.prove(ctx, b, t)
 }
 
 // hasUndoneNothing reports whether the cluster is known to have had no takeover and no loss.
@@ -140,9 +152,9 @@ func (c Cluster) hasUndoneNothing(ctx context.Context) bool {
 
 // judgeReused returns nil if the last deletion under a name came before the backup, which is of the tenant that has
 // the name now. Epochs alone cannot tell, since the backup may be another cluster's.
-func (c Cluster) judgeReused(ctx context.Context, b *Backup, deleted *pb.Tenant) error {
+func (c Cluster) judgeReused(ctx context.Context, b *Backup, deleted, present *pb.Tenant) error {
 	saved := b.own[deleted.Name]
-	if saved.Epoch <= deleted.Epoch {
+	if saved.Epoch <= deleted.Epoch && (present == nil || !saved.sharesCreation(present)) {
 		return errDeleted
 	}
 	t, err := c.atOwner(ctx, deleted.Name, "")
@@ -152,14 +164,8 @@ func (c Cluster) judgeReused(ctx context.Context, b *Backup, deleted *pb.Tenant)
 	if err != nil {
 		return err
 	}
-	switch same, sure := b.isOf(t); {
-	case !same:
-		return errDeleted
-	case !sure:
-		return ErrAnother
-	}
-	has, err := c.hasWrite(ctx, saved)
-	if err == nil && !has {
+	err = c.prove(ctx, b, t)
+	if errors.Is(err, errLacksSaved) {
 		return errDeleted
 	}
 	return err

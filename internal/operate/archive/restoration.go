@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,7 +102,11 @@ func (t *restoration) begin(ctx context.Context) error {
 
 func (t *restoration) findOrCreate(ctx context.Context) (*pb.Tenant, error) {
 	if was := t.plan.present[t.own.Tenant]; was != nil {
-		return t.again(ctx, was)
+		now, err := t.again(ctx, was)
+		if err == nil && t.plan.unused[was.Name] && now.Seq > 0 {
+			return nil, ErrAnother
+		}
+		return now, err
 	}
 	found, created, err := t.ensure(ctx, &t.own, &pb.CreateTenantRequest{
 		IdempotencyKey: t.own.restoreKey(), Restores: true,
@@ -117,13 +120,7 @@ func (t *restoration) findOrCreate(ctx context.Context) (*pb.Tenant, error) {
 	case t.plan.Named:
 		return nil, errors.New("it was created after the restore was planned; run that again to overwrite it")
 	}
-	if same, sure := t.backup.isOf(found); !same || !sure {
-		return nil, ErrAnother
-	}
-	if has, err := t.hasWrite(ctx, &t.own); !has {
-		return nil, cmp.Or(err, ErrAnother)
-	}
-	return found, nil
+	return found, t.prove(ctx, t.backup, found)
 }
 
 // pastDamage repeats a read of the records that are to become the wanted ones, and replaces those that fail it. A

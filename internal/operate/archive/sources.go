@@ -52,6 +52,17 @@ func (s *source) begin(ctx context.Context) (*snapshot.Snapshot, error) {
 	return s.reader.Including(ctx, s.tenant)
 }
 
+// addHistory completes a tenant from a listing. One whose history cannot be read is still worth saving, and is then
+// known by its last write alone.
+func (s *source) addHistory(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, regionWait)
+	defer cancel()
+	response, err := s.region.Do(ctx, latestTenant(s.tenant.Name, ""))
+	if err == nil && sameTenant(s.tenant, response.GetTenant()) {
+		s.tenant.History = response.GetTenant().History
+	}
+}
+
 // weighRival tells a move between the two listings from a takeover, whose higher epoch may lack the other's writes.
 func (s *source) weighRival(ctx context.Context) error {
 	if s.rival == nil {

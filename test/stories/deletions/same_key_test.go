@@ -140,3 +140,16 @@ func TestNoWriteIsReplayedByNameIntoATenantWhoseDeletionMayBeStranded(t *testing
 	c.Converge()
 	c.ReadsTenant("shop", "anns", "1")
 }
+
+func TestATenantWhoseCreationAndDeletionWereStrandedIsListedAsDeleted(t *testing.T) {
+	c, _ := withShopCreatedAgain(t)
+	c.BringBack(East)
+	for _, region := range []pb.Region{East, West} {
+		request := &pb.Request{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{Deleted: true}}}
+		listed := ""
+		for _, tenant := range c.Must(region, request).GetListTenants().Items {
+			listed += fmt.Sprint(tenant.Name, " at ", tenant.Epoch)
+		}
+		Equal(c, "the deleted tenants", listed, "shop at 1")
+	}
+}
