@@ -67,7 +67,7 @@ func (c *clients) sendNode(p *process, request *pb.Request, done func(*history.C
 		word.UnixMs = c.r.date().UnixMilli()
 	}
 	if request.GetVouch().GetFor() == "disks" {
-		p.sinceRest.vouched = true
+		c.r.noteWordForDisks(p)
 	}
 	call := &history.Call{Start: c.r.world.Now(), End: c.r.world.Now(), Region: p.region(), Node: p.label, Request: request}
 	if request.GetStatus() != nil {

@@ -34,6 +34,9 @@ type cluster struct {
 	witness *process
 	// rifts has the nodes that run twice. processes has both sides, and nodes only the copies.
 	rifts []*rift
+	// restedAt is when the last ordeal was judged, and faultsAtRest how many faults there had been.
+	restedAt     time.Duration
+	faultsAtRest int
 }
 
 // process is a node or the witness, through all its boots.
@@ -157,10 +160,7 @@ func (r *run) start(p *process) {
 	m := r.world.Start(p.name, p.peer, mostDrift*pick(r.world.Rand, -1, 1, r.world.Rand.Float64()-0.5))
 	p.machine = m
 	if p.boots > 0 {
-		p.sinceRest.restarted = true
-		p.sinceRest.missedAMachine = p.sinceRest.missedAMachine || r.missesAnotherMachine(p)
-		p.sinceRest.restartedInPairCut = p.sinceRest.restartedInPairCut || p.pairCutUntil > r.world.Now()
-		p.sinceRest.unproved = p.sinceRest.unproved || [8]byte(p.watermark[:]) == [8]byte{}
+		r.noteRestart(p)
 	}
 	p.boots++
 	if r.charged && p != r.witness {

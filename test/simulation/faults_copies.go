@@ -70,16 +70,28 @@ func (r *run) replaceDestroyed(region pb.Region) {
 	}
 }
 
-// correctAddresses restarts the nodes that are out of touch, and have a stale address in their settings.
+// correctAddresses restarts the nodes that are out of touch, and that no settings bring together with some other node.
+// A node that can call another, or be called by it, must find it unaided.
 func (r *run) correctAddresses(region pb.Region) {
 	for _, p := range r.running(region) {
 		inTouch := p.core.Ready() && p.standing().LinkUp && p.core.Vitals().HoldsLease
-		if !inTouch && !slices.Equal(p.startedWith, addressesIn(r.config(p))) {
+		stale := !slices.Equal(p.startedWith, addressesIn(r.config(p)))
+		unknown := func(other *process) bool { return other != p && !r.canCall(p, other) && !r.canCall(other, p) }
+		if !inTouch && stale && slices.ContainsFunc(slices.Concat(r.running(pb.East), r.running(pb.West)), unknown) {
 			r.log.Warn("STEP", "does", "correct the addresses of "+p.label)
 			r.kill(p, false)
 			r.revive(p)
 		}
 	}
+}
+
+// canCall reports whether a node's settings have another's address. Any running node of the other region will do for all.
+func (r *run) canCall(caller, p *process) bool {
+	known := func(p *process) bool { return slices.Contains(caller.startedWith, p.peer.Address) }
+	if p.region() != caller.region() {
+		return slices.ContainsFunc(r.running(p.region()), known)
+	}
+	return slices.Contains(caller.startedWith, p.name+"="+p.peer.Address)
 }
 
 // startCopies opens a rift in the region, or in both, and later powers one side of it off.

@@ -293,6 +293,7 @@ func (f *fault) damageLog() {
 		if slices.Sort(bodies); len(bodies) > 0 {
 			body := pick(f.rand, bodies...)
 			h.entries[body] = true
+			p.sinceRest.logDamaged = true
 			f.spoil(p, records[body].path, func(data []byte) { data[records[body].offset+f.rand.IntN(len(body))] ^= 1 << f.rand.IntN(8) })
 		}
 	}

@@ -96,6 +96,7 @@ func (r *run) watch() {
 			r.entered[t] = cmp.Or(r.entered[t], r.world.Now())
 		}
 		v, other := p.core.Vitals(), p.region().Other()
+		r.noteReplicas(p, v.Replicas)
 		p.sinceRest.ruled = p.sinceRest.ruled || v.Standing.Deposed == other
 		if t := (takeover{other, v.Standing.Term}); v.Standing.OldLeaseExpired && r.oldLeaseExpired[t] == 0 {
 			r.oldLeaseExpired[t], r.latest[p.region()] = r.world.Now(), max(r.latest[p.region()], t.term)

@@ -14,6 +14,8 @@ type network struct {
 	impairments []impairment
 	// quiet is when the last message that was delayed arrives, and linkQuiet the last between the regions.
 	quiet, linkQuiet time.Duration
+	// impairedSinceRest says that there has been an impairment since the cluster was last at rest.
+	impairedSinceRest bool
 	// sending is the topic of the message whose fate is being decided.
 	sending machine.Topic
 	// tap, if set, sees every message as it is sent.
@@ -43,6 +45,7 @@ func newNetwork(w *sim.World) *network {
 }
 
 func (n *network) impair(i impairment) {
+	n.impairedSinceRest = true
 	over := func(i impairment) bool { return i.until <= n.world.Now() }
 	n.impairments = append(slices.DeleteFunc(n.impairments, over), i)
 }

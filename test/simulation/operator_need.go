@@ -2,50 +2,15 @@ package simulation
 
 import (
 	"slices"
+	"strings"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // This file says which faults may call for an operator. After any others the cluster gets no word, and must recover.
-
-// upsets is what has befallen a process since the cluster was last at rest.
-type upsets struct {
-	restarted bool
-	// unproved says that it has restarted without the watermark's proof, or on another disk.
-	unproved bool
-	// swapped says that it was put on an old or an empty disk.
-	swapped bool
-	// ruined says that any of its files may have been damaged, so it may have lost entries that it had acknowledged.
-	ruined bool
-	// vouched says that its group may have gone on without a voter that was only slow.
-	vouched bool
-	// missedAMachine says that it has restarted while another machine of its region was cut off or paused.
-	missedAMachine bool
-	// restartedInPairCut says that it has restarted while it was parted from one machine of its region.
-	restartedInPairCut bool
-	// ruled says that it has known its region to be the survivor.
-	ruled bool
-}
-
-func (u *upsets) swapDisk() {
-	u.restarted = true
-	u.unproved = true
-	u.swapped = true
-}
-
-func (r *run) forgetUpsets() {
-	for _, p := range r.processes {
-		p.sinceRest = upsets{}
-	}
-}
-
-func (r *run) missesAnotherMachine(p *process) bool {
-	missing := func(other *process) bool {
-		return other != p && (other.cutOffUntil > r.world.Now() || other.pauses > 0)
-	}
-	return slices.ContainsFunc(r.nodes[p.region()], missing)
-}
 
 // noteVote sees what the witness tells a region of its lease.
 func (r *run) noteVote(region pb.Region, body []byte) {
@@ -74,20 +39,61 @@ func (r *run) mayMissVoter(region pb.Region) bool {
 
 // mayHaveNewHistory reports whether the region has had more than a fault of one machine, or restarts of processes.
 func (r *run) mayHaveNewHistory(region pb.Region) bool {
-	upset, unproved := 0, r.damaging // a damaged log proves nothing
+	upset, unproved, restarted, vouched, overlapped := 0, 0, false, false, false
 	for _, p := range r.nodes[region] {
-		onStandingWord := r.vouchAfter != 0 && p.sinceRest.unproved && p.sinceRest.missedAMachine
-		if p.sinceRest.vouched || onStandingWord {
+		u := p.sinceRest
+		if r.vouchAfter != 0 && u.unproved && u.missedAMachine {
 			return true
 		}
-		if p.sinceRest.restarted || p == r.destroyed[region] {
+		if u.restarted || p == r.destroyed[region] {
 			upset++
 		}
-		// Only the missing machine or the witness could tell that the others have not run elsewhere meanwhile.
-		oneMissing := p == r.destroyed[region] || p.sinceRest.missedAMachine
-		unproved = unproved || p.sinceRest.unproved || r.twoSites && oneMissing
+		if u.unproved || p == r.destroyed[region] {
+			unproved++
+		}
+		restarted = restarted || u.restarted
+		vouched = vouched || u.vouched
+		overlapped = overlapped || u.overlapped
 	}
-	return upset > 1 && unproved
+	switch {
+	case vouched && restarted: // The word means nothing to a replica that has stayed up.
+		return true
+	case upset <= 1, unproved <= 1 && r.twoSites && r.onlyRestartedBriefly(region):
+		return false
+	default:
+		return overlapped || r.twoSites && r.restartedBesideADeadVoter(region)
+	}
+}
+
+// restartedBesideADeadVoter reports whether a voter of the directory has restarted, and another is gone. Only that one
+// or the witness could tell that the first has not run elsewhere meanwhile.
+func (r *run) restartedBesideADeadVoter(region pb.Region) bool {
+	gone := r.destroyed[region]
+	restarted := func(p *process) bool { return p != gone && p.sinceRest.restarted && p.sinceRest.seated }
+	return gone != nil && gone.sinceRest.seated && slices.ContainsFunc(r.nodes[region], restarted)
+}
+
+// briefRestart is the documented 5 s, less the time by which the other region may have last heard this one earlier.
+const briefRestart = 4 * time.Second
+
+// onlyRestartedBriefly reports whether the other region can tell that instead: all the region's processes were back in
+// time, and nothing else has happened.
+func (r *run) onlyRestartedBriefly(region pb.Region) bool {
+	faults := r.history.Faults[r.faultsAtRest:]
+	for _, f := range faults {
+		stops := slices.Contains([]string{history.Crash, "blackout", "destroy_node", "kill_node", "kill_region"}, f.Kind)
+		if !stops || !strings.HasPrefix(f.Target, region.Name()) {
+			return false
+		}
+	}
+	late := func(p *process) bool {
+		back := p.sinceRest.startedAt
+		if p.machine == nil {
+			back = r.world.Now()
+		}
+		return p != r.destroyed[region] && back > faults[0].Start+briefRestart
+	}
+	return len(faults) > 0 && !r.network.impairedSinceRest && !slices.ContainsFunc(r.nodes[region], late)
 }
 
 // needsNobodyToReturn reports whether the other region remembers, and this one's predecessor can be waited out.

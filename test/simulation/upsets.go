@@ -1,0 +1,120 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// This file keeps the record by which operator_need.go judges.
+
+// upsets is what has befallen a process since the cluster was last at rest.
+type upsets struct {
+	restarted bool
+	// startedAt is the time of its last restart.
+	startedAt time.Duration
+	// unproved says that it has restarted without the watermark's proof, on a damaged log, or on another disk.
+	unproved bool
+	// recovering says that it has restarted, and has yet to catch up and regain its proof. doubted says the same of a
+	// restart that was unproved.
+	recovering, doubted bool
+	// overlapped says that it was doubted while another machine of its region was down or recovering.
+	overlapped bool
+	// swapped says that it was put on an old or an empty disk.
+	swapped bool
+	// ruined says that any of its files may have been damaged, so it may have lost entries that it had acknowledged.
+	ruined bool
+	// logDamaged says that a record of its Raft log was damaged.
+	logDamaged bool
+	// vouchedUntil is when the last word for the disks that it was sent ends.
+	vouchedUntil time.Duration
+	// vouched says that a machine was missing while such a word held, so that a group may have gone on without it.
+	vouched bool
+	// missedAMachine says that it has restarted while another machine of its region was cut off or paused.
+	missedAMachine bool
+	// restartedInPairCut says that it has restarted while it was parted from one machine of its region.
+	restartedInPairCut bool
+	// seated says that it has been a voter of the directory.
+	seated bool
+	// ruled says that it has known its region to be the survivor.
+	ruled bool
+}
+
+// disksWordLasts is the 30 s for which a node keeps it, and the time that the word may take to arrive.
+const disksWordLasts = 40 * time.Second
+
+func (u *upsets) swapDisk() {
+	u.swapped = true
+	u.noteRestart(true)
+}
+
+func (u *upsets) noteRestart(unproved bool) {
+	u.restarted = true
+	u.recovering = true
+	u.unproved = u.unproved || unproved
+	u.doubted = u.doubted || unproved
+}
+
+func (p *process) hasProof() bool { return [8]byte(p.watermark[:]) != [8]byte{} }
+
+func (r *run) noteRestart(p *process) {
+	u := &p.sinceRest
+	u.noteRestart(!p.hasProof() || u.logDamaged || u.ruined)
+	u.startedAt = r.world.Now()
+	u.missedAMachine = u.missedAMachine || r.missesAnotherMachine(p)
+	u.restartedInPairCut = u.restartedInPairCut || p.pairCutUntil > r.world.Now()
+	r.noteOverlaps(p.region())
+}
+
+func (r *run) missesAnotherMachine(p *process) bool {
+	missing := func(other *process) bool {
+		return other != p && (other.cutOffUntil > r.world.Now() || other.pauses > 0)
+	}
+	return slices.ContainsFunc(r.nodes[p.region()], missing)
+}
+
+// noteReplicas runs at each watch, for a node that runs.
+func (r *run) noteReplicas(p *process, replicas []replica.ReplicaReport) {
+	u := &p.sinceRest
+	caughtUp := p.core.Ready() && p.hasProof()
+	for _, report := range replicas {
+		caughtUp = caughtUp && report.Status.Ready
+		for _, node := range r.nodes[p.region()] {
+			if report.ID == replica.DirectoryGroup && slices.Contains(report.Voters, node.name) {
+				node.sinceRest.seated = true
+			}
+		}
+	}
+	r.noteOverlaps(p.region())
+	// A node that runs twice may be told at any time that its disk is an old one.
+	if caughtUp && len(r.formerMachines(p.region())) == 0 {
+		u.recovering = false
+		u.doubted = false
+	}
+	u.vouched = u.vouched || r.world.Now() < u.vouchedUntil && !r.allPresent(p.region())
+}
+
+func (r *run) noteWordForDisks(p *process) {
+	p.sinceRest.vouchedUntil = r.world.Now() + disksWordLasts
+	p.sinceRest.vouched = p.sinceRest.vouched || !r.allPresent(p.region())
+}
+
+func (r *run) noteOverlaps(region pb.Region) {
+	for _, p := range r.nodes[region] {
+		unsettled := func(other *process) bool { return other != p && (other.core == nil || other.sinceRest.recovering) }
+		if p.sinceRest.doubted && slices.ContainsFunc(r.nodes[region], unsettled) {
+			p.sinceRest.overlapped = true
+		}
+	}
+}
+
+func (r *run) forgetUpsets() {
+	r.network.impairedSinceRest = false
+	r.restedAt = r.world.Now()
+	r.faultsAtRest = len(r.history.Faults)
+	for _, p := range r.processes {
+		p.sinceRest = upsets{}
+	}
+}
