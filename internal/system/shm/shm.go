@@ -73,6 +73,19 @@ func lock(fd int) (err error) {
 	return err
 }
 
+// Peek returns a copy of a folder's memory, or nil if it has none.
+func Peek(folder string) ([]byte, error) {
+	prefix, err := locate(folder)
+	if err != nil {
+		return nil, err
+	}
+	files, _ := filepath.Glob(prefix + "-" + strings.Repeat("?", len(nodeSuffix(""))-1)) // the pattern is well formed
+	if len(files) == 0 {
+		return nil, nil
+	}
+	return os.ReadFile(files[0])
+}
+
 // Forget drops a folder's memory, as a boot would.
 func Forget(folder string) error {
 	prefix, err := locate(folder)
