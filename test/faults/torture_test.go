@@ -70,6 +70,7 @@ func tortureRound(t *testing.T, mode string, seed uint64) {
 		}
 		load := recorder.Load{Seed: seed, Reconcile: true, Stock: seed >= firstStockSeed}
 		r := &torture{run: startWith(t, options, load), twoSites: options.NoWitness}
+		r.restarts = map[pb.Region]*restarts{east: {}, west: {}}
 		defer func() {
 			if t.Failed() {
 				t.Logf("to repeat it: make torture MODE=%s SEED=%d DURATION=%v", mode, seed, roundLength)
@@ -90,7 +91,10 @@ func tortureRound(t *testing.T, mode string, seed uint64) {
 			})
 		}
 		running.Wait()
-		attend(t, r.cluster) // a directory may have lost one disk as another of its nodes restarted
+		t.Logf("that the faults may call for an operator is %v", r.mayNeedWord())
+		if r.mayNeedWord() {
+			attend(t, r.cluster)
+		}
 		if report := r.finish(); report.Lost > 0 {
 			t.Errorf("no majority of disks was lost: %v", report)
 		}
@@ -124,6 +128,7 @@ func (l *lane) region() pb.Region { return regions[l.IntN(2)] }
 type torture struct {
 	*run
 	twoSites bool
+	restarts map[pb.Region]*restarts
 	// disaster is held while a whole region is down, so that an operator's word about it stays true.
 	disaster sync.Mutex
 }
@@ -194,6 +199,10 @@ func (r *torture) machines(region pb.Region, seed uint64, aimed bool) func(*lane
 	nodes := r.nodes(region.Name())
 	fragile := nodes[seed%uint64(len(nodes))]
 	r.saveDisks(fragile)
+	r.watchRestarts(region)
+	kill := r.noted(region, false, r.kill)
+	wipe := r.noted(region, true, r.wipe)
+	rollBack := r.noted(region, true, r.rollBack)
 	return func(l *lane) {
 		l.wait(2, 10)
 		node := nodes[l.IntN(len(nodes))]
@@ -202,19 +211,19 @@ func (r *torture) machines(region pb.Region, seed uint64, aimed bool) func(*lane
 		}
 		switch n := l.IntN(20); {
 		case n < 5:
-			l.hold(r.kill(node))
+			l.hold(kill(node))
 		case n < 9:
 			l.hold(r.pause(node))
 		case n < 11:
-			l.hold(r.wipe(fragile))
+			l.hold(wipe(fragile))
 		case n < 14:
-			l.hold(r.rollBack(fragile))
+			l.hold(rollBack(fragile))
 		case n < 15:
 			r.saveDisks(fragile)
 		case n < 16:
-			l.hold(together(r.kill(nodes[0]), r.kill(nodes[1+l.IntN(2)])))
+			l.hold(together(kill(nodes[0]), kill(nodes[1+l.IntN(2)])))
 		case n < 18:
-			r.loseRegion(l, region, r.kill)
+			r.loseRegion(l, region, kill)
 		default:
 			r.loseRegion(l, region, r.pause)
 		}
