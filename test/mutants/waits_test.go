@@ -17,6 +17,21 @@ var waitMutants = []mutant{
 		[]edit{{"raft/replica/membership_change.go", " || !mk.sharesHistory(r)", ""}},
 		catcher{"internal/core/raft/replica", "TestOnlyTheSameEntryOfTheSameHistoryShowsACommit"},
 	},
+	{
+		"waits: begin a history after a brief restart between two sites",
+		[]edit{{"region/lease/brief_restart.go", "s.view.link.startedInTime || ", ""}},
+		catcher{"test/simulation", "TestTheOperatorOfTwoSitesSpeaksOnlyForAReason"},
+	},
+	{
+		"waits: begin a history whenever all the processes restart",
+		[]edit{{"raft/replica/compare.go", "lossy := vf.mayHaveLost(", "lossy := sound == 0 || vf.mayHaveLost("}},
+		catcher{"test/simulation", "TestTheOperatorOfTwoSitesSpeaksOnlyForAReason"},
+	},
+	{
+		"waits: never call back a directory at a new address",
+		[]edit{{"region/directory/link.go", "if st.link.source != from.Peer {", "if false {"}},
+		catcher{"test/simulation", "TestNobodyCorrectsAnAddressThatANodeCanLearn"},
+	},
 }
 
 func init() { mutants = append(mutants, waitMutants...) }
