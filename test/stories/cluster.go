@@ -33,6 +33,7 @@ type Cluster struct {
 	// Started has the machine of every node that may be running, and attended says that an operator is. See attend.
 	Started  []*sim.Machine
 	attended bool
+	upsets
 	// witnessDisk is nil while the witness has no folder.
 	witnessDisk *memfs.FS
 	// stoppedDate, unless zero, is what the operator's calendar always says.
@@ -51,6 +52,7 @@ type Node struct {
 	// fault, if set at a start, sees each operation on the disk, and may fail it.
 	Fault func(errorfs.Op) error
 	Core  *core.Core
+	past
 }
 
 func NewCluster(t *testing.T, configure ...func(*core.Config)) *Cluster {
@@ -104,6 +106,7 @@ func (c *Cluster) StartRegion(region pb.Region) {
 }
 
 func (c *Cluster) StartNode(region pb.Region, n *Node, disk *memfs.FS) {
+	c.noteStart(n, disk)
 	config := c.Config
 	for i, n := range c.Nodes[region] {
 		config.Founders = append(config.Founders, n.Name+"="+n.Peer.Address)
@@ -140,8 +143,10 @@ func (n *Node) Kill() {
 // Crash ends the process, and leaves the machine running.
 func (n *Node) Crash() {
 	if !n.Machine.Dead() {
+		n.noteRule()
 		n.Machine.Kill()
 		n.Disk = n.Synced()
+		n.left = n.Disk
 		_ = n.Core.Close()
 	}
 }

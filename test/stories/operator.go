@@ -15,6 +15,7 @@ import (
 // Attend has an operator look at both regions' status every second, for the rest of the story. The operator gives a
 // recovery where both have forgotten, and says that former machines are off if that is asked for and true. Each word
 // names the histories that were seen to wait. Nothing else is said: no vouch, no failover and no choice of a fork.
+// Nothing at all is said unless the faults so far call for a word (operator_need.go).
 func (c *Cluster) Attend() {
 	if !c.attended {
 		c.attended = true
@@ -34,7 +35,7 @@ func (c *Cluster) attendEverySecond() {
 		}
 		asked := running[int(c.Now()/time.Second)%len(running)].Core
 		asked.Submit("test", []*pb.Request{ask}, func(r *pb.Response) {
-			if word := c.wordFor(r.GetStatus()); word != nil && !c.FormerMachineRuns(region) {
+			if word := c.wordFor(r.GetStatus()); word != nil && !c.FormerMachineRuns(region) && c.mayNeedWord() {
 				asked.Submit("test", []*pb.Request{{Body: &pb.Request_Vouch{Vouch: word}}}, func(*pb.Response) {})
 			}
 		})
