@@ -64,8 +64,8 @@ func (s *restarts) forgetIf(whole func() bool) {
 func (r *torture) noted(region pb.Region, losesDisk bool, stop func(string) func()) func(string) func() {
 	record := r.restarts[region]
 	return func(target string) func() {
-		start := stop(target)
 		record.noteStop(r.nodes(target), losesDisk || slices.ContainsFunc(r.nodes(region.Name()), r.lacksProof))
+		start := stop(target)
 		return func() {
 			start()
 			record.noteStart()
