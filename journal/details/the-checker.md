@@ -49,15 +49,15 @@ Or it first makes the word true: it powers former machines off, keeps a region d
 The operator looks in at random moments during the faults. Afterwards it runs the command, and within 90 s every tenant must be writable and the regions equal.
 
 It says nothing if the faults call for nobody: a fault of one machine, cuts, restarts of processes, or a region's return on any disks while the other region and the witness remember.
-The cluster must then recover by itself. That rule counts the machines that have restarted since the cluster was last at rest, and not whether their faults overlapped.
-So the simulator would not notice a needless wait after reboots in turn, or after restarts on damaged disks.
+The cluster must then recover by itself. So it must after reboots in turn, and after a brief restart between two sites.
+[Strict checks of waits](../findings/strict-checks-of-waits.md) has the rule.
 
 ## Copies
 
 Some nodes are started again while the originals run: one, two or all of a group or a region, in one region or both, up to three times in a run.
 The copies have current, old or empty disks, and the same or new addresses. The witness and each other node reach the originals, the copies or both, and that changes as the run goes on.
 Clients keep writing through the originals, which may also hang or restart. Later one side is powered off, in three runs of ten the copies.
-Before the command, the operator replaces a machine that was destroyed, and restarts any node that is out of touch and has stale addresses in its settings.
+Before the command, the operator replaces a machine that was destroyed, and restarts any node that is out of touch, if no settings bring it together with some other node.
 
 ## Stories
 

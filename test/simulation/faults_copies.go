@@ -85,7 +85,7 @@ func (r *run) correctAddresses(region pb.Region) {
 	}
 }
 
-// canCall reports whether a node's settings have another's address. Any running node of the other region will do for all.
+// canCall reports whether a node's settings have another's address. Across the link, any running node will do.
 func (r *run) canCall(caller, p *process) bool {
 	known := func(p *process) bool { return slices.Contains(caller.startedWith, p.peer.Address) }
 	if p.region() != caller.region() {

@@ -33,11 +33,13 @@ func (r *run) standBy(plan *rand.Rand, t temper) {
 	longestGap := pick(plan, time.Second, 3*time.Second, 15*time.Second, time.Minute)
 	// A takeover counts as a fault, so the clients would work for as long as the operator found one to order.
 	leaves := r.world.Now() + r.duration + 20*time.Second
+	// The next ordeal may demand that nobody speaks, or that a region stays down.
+	ordealBegan := r.restedAt
 	var lookIn func()
 	again := func() { r.world.After(between(plan, 0, longestGap), lookIn) }
 	lookIn = func() {
 		switch {
-		case !r.clients.working || r.world.Now() > leaves:
+		case !r.clients.working || r.world.Now() > leaves || r.restedAt != ordealBegan:
 		case t == patient && !r.mayNeedWord():
 			again()
 		default:
