@@ -11,4 +11,3 @@ On `cfb5ca22`, 3 of 800 fresh seeds failed with regions of one cell, and 6 of 20
 | 160671000058, 160671000171, 160671000186 | A survivor keeps every log past its budget | Fail |
 | 160671000131, 160671000152 | The same | Pass, perhaps by chance |
 | 153670910045 | Lag is understated by a status that spans a freeze | Not run; fails on `1ff7b263` |
-

@@ -18,6 +18,9 @@ has its true reason. The planted bugs are in [waits_test.go](../../test/mutants/
 It catches a system that begins a history after a brief restart (bugs 208 and 244), and one that does so whenever all
 processes restart.
 
+The operator of one ordeal could also stay on into the next, and speak where that demands that nobody does. In seed
+150671000170 it revived a region whose takeover the ordeal then awaited. It now leaves with its ordeal.
+
 ## Corrected addresses
 
 After copies, the operator restarted every node that was out of touch and had any stale address. It now does so only if there is
@@ -25,3 +28,24 @@ a node that it cannot call, and that cannot call it. Across the link, any runnin
 
 `TestNobodyCorrectsAnAddressThatANodeCanLearn` catches a directory that never calls back a peer at a new address.
 [Bug 1080](../bugs/1080-nodes-never-found-a-leader-that-they-followed.md) was of this kind.
+
+## Torture
+
+Every round ended with an operator who gave `recovery` and `former_machines_off` whenever asked. Now one comes only if two nodes
+of a region restarted while one of its nodes lacked the proof of its disk, and the region was not seen whole in between
+([restarts_test.go](../../test/faults/restarts_test.go)). Whole means that every node is ready, and has its watermark.
+The rule uses no length of time. A slow machine sees a region whole less often, and so excuses more.
+
+`TestTorture` catches a system that takes two restarted processes for a loss of memory.
+
+## Stories
+
+`Attend` gave the same words after any fault. It now says nothing unless a region has had an unproved restart and a fault of a
+second machine. Even then it is silent if the witness and the other region remember, and the region has never taken over.
+No story needed a word beyond that.
+
+## What is still wider than its reason
+
+- Torture allows a word even where the witness and the other region could confirm the restart. It cannot see whether the witness holds a vote.
+- The stories' rule counts all the restarts of a story, whether or not they overlapped.
+- All three take a blank watermark for an unproved disk, so they would excuse a node that is slow to regain its proof.

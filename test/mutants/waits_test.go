@@ -32,6 +32,11 @@ var waitMutants = []mutant{
 		[]edit{{"region/directory/link.go", "if st.link.source != from.Peer {", "if false {"}},
 		catcher{"test/simulation", "TestNobodyCorrectsAnAddressThatANodeCanLearn"},
 	},
+	{
+		"waits: take two restarted processes for a loss of memory",
+		[]edit{{"raft/replica/compare.go", "lossy := vf.mayHaveLost(", "lossy := sound < len(others) || vf.mayHaveLost("}},
+		catcher{"test/faults", "TestTorture"},
+	},
 }
 
 func init() { mutants = append(mutants, waitMutants...) }
