@@ -24,7 +24,7 @@ The operator of one ordeal could also stay on into the next, and speak where tha
 ## Corrected addresses
 
 After copies, the operator restarted every node that was out of touch and had any stale address. It now does so only if there is
-a node that it cannot call, and that cannot call it. Across the link, any running node of the other region will do.
+a node that it cannot call, and that cannot call it. Across the link, any running node of the other region will do. Nobody need call a node that holds no replica.
 
 `TestNobodyCorrectsAnAddressThatANodeCanLearn` catches a directory that never calls back a peer at a new address.
 [Bug 1080](../bugs/1080-nodes-never-found-a-leader-that-they-followed.md) was of this kind.

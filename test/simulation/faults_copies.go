@@ -76,7 +76,10 @@ func (r *run) correctAddresses(region pb.Region) {
 	for _, p := range r.running(region) {
 		inTouch := p.core.Ready() && p.standing().LinkUp && p.core.Vitals().HoldsLease
 		stale := !slices.Equal(p.startedWith, addressesIn(r.config(p)))
-		unknown := func(other *process) bool { return other != p && !r.canCall(p, other) && !r.canCall(other, p) }
+		idle := len(p.core.Vitals().Replicas) == 0 // It may be no member, and then nobody has a reason to call it.
+		unknown := func(other *process) bool {
+			return other != p && !r.canCall(p, other) && (idle || !r.canCall(other, p))
+		}
 		if !inTouch && stale && slices.ContainsFunc(slices.Concat(r.running(pb.East), r.running(pb.West)), unknown) {
 			r.log.Warn("STEP", "does", "correct the addresses of "+p.label)
 			r.kill(p, false)
