@@ -27,11 +27,11 @@ A repeat changes nothing, and is answered with the tenant as it then is.
 **The fix of the class.** Each path had judged one change against one other. Now a decision carries the changes that led to it, while their keys last (`shard/quota_history.go`), whether it is stranded, comes from a returning disk or awaits a creation.
 Where two histories meet, the retries in either are set aside before they are compared, and the owner keeps the keys of both. The tests are in `stranded_quota_test.go`.
 
-As with any write, a retry is a new change in a region that has yet to hear of the first attempt. So if the survivor also made a change that is no retry, its whole history stands, in the order in which it was answered.
-It also stands if more than 32 changes of one tenant were retried. And of two histories that both await one creation, which takes two takeovers that each undo it, the later term's is kept.
+As with any write, a retry is a new change in a region that has yet to hear of the first attempt. A change of the survivor's own that it undoes is put back at the rejoin ([1141](1141-a-stranded-quotas-retry-undid-a-later-change.md)).
+The retries stand if more than 32 changes of one tenant were retried. And of two histories that both await one creation, which takes two takeovers that each undo it, the later term's is kept.
 
-None of those three breaks a promise. The quota that stands is the one that was answered last, and the repeat of a change that is not in force is a new change ([B15](../../docs/promise-list.md#b-writes)).
-Each change is in force once at most, and the takeover counts those that it stranded in `undone_quotas` (L2). To set retries aside goes beyond that, for the cases in which they are all that has happened.
+Neither of those breaks a promise. The quota that stands is the one that was answered last, and the repeat of a change that is not in force is a new change ([B15](../../docs/promise-list.md#b-writes)).
+Each change is in force once at most, and the takeover counts those that it stranded in `undone_quotas` (L2). To set retries aside goes beyond that.
 
 **What that cost.** An entry lists up to 33 earlier changes, twice. Decisions and the shard's state have new fields.
 

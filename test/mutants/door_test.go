@@ -193,6 +193,26 @@ var doorMutants = []mutant{
 		catcher{"internal/core/shard", "TestAReplacedQuotaKeepsItsKeyThroughASecondTakeover"},
 	},
 	{
+		"quota: leave a change undone by the retry of a stranded one",
+		[]edit{{"shard/decisions.go", "later != nil && ", "later != nil && false && "}},
+		catcher{"test/stories/ledger", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},
+	},
+	{
+		"quota: leave a change undone by the retry of a lost one",
+		[]edit{{"shard/lost_decisions.go", "return s.undoRetries(now, lost)", "return nil"}},
+		catcher{"test/stories/ledger", "TestAQuotaThatTheRetryOfALostOneUndidIsPutBack"},
+	},
+	{
+		"quota: make a lost retry again, and not the change beneath it",
+		[]edit{{"shard/lost_decisions.go", "cmp.Or(s.undoRetries(lost, now), lost)", "lost"}},
+		catcher{"test/stories/ledger", "TestALostRetryDoesNotHideTheLostQuotaBeneathIt"},
+	},
+	{
+		"quota: forget the changes that a stranded one replaces",
+		[]edit{{"shard/lost_decisions.go", "noteOutranked(s.Decision, s.Was)", ""}},
+		catcher{"internal/core/shard", "TestARetryUndoesNoLaterQuotaHoweverTheRejoinGoes"},
+	},
+	{
 		"door: let the lost retry of a quota undo a later change",
 		[]edit{{"shard/lost_decisions.go", " || onlyRetries(lost, now)", ""}},
 		catcher{"test/stories/ledger", "TestALostRetryDoesNotUndoTheQuotaThatFollowedItsFirstAttempt"},

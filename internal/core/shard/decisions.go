@@ -147,6 +147,9 @@ func (rs *resolver) restoreQuota(c *change, stranded *shardpb.Entry) {
 	}
 	if c.current(tenant).Identity() == (keyspace.Identity{FirstHome: d.GetFirstHome(), Creation: d.GetCreation()}) {
 		rs.outbox.keepKeys(c, tenant, keys...)
+		if later := c.undoRetries(now, d); later != nil && c.current(tenant).Owner == c.here {
+			rs.outbox.makeAgain(c, &shardpb.Setting{Tenant: tenant, Kind: stranded.Kind, Decision: later})
+		}
 	}
 }
 

@@ -84,6 +84,9 @@ func (c *change) nameSettings(e *shardpb.Entry) {
 		s.Was = c.DecisionOn(s)
 		if s.Decision != nil {
 			s.Decision.Again, e.QuotaRequest = this, c.unlessRemembered(tenant, s.Decision.QuotaRequest)
+			if e.Kind == shardpb.Kind_KIND_QUOTA && !c.beforeThirdRelease {
+				noteOutranked(s.Decision, s.Was)
+			}
 		} else {
 			t := c.current(tenant)
 			this.QuotaRequest = e.QuotaRequest
@@ -123,12 +126,24 @@ func (s *source) isStillToMake(decision *shardpb.Item, t *keyspace.Row, group *o
 		item := &shardpb.Item{}
 		return s.Load(s.Item(w.Resolutions[0].Item), item) && item.State == ledger.Open
 	}
-	setting, known := decision.Write.Settings[0], decision.Known
-	lost, now := setting.Decision, s.DecisionOn(setting)
-	if !isForTenant(decision, t) || onlyRetries(lost, now) {
-		return false
+	return s.dueAfter(decision, t, group) != nil
+}
+
+// dueAfter returns the decision that a replica's setting calls for, or nil if the one in force stands.
+func (s *source) dueAfter(setting *shardpb.Item, t *keyspace.Row, group *ownership.ShardState) *shardpb.Decision {
+	lost, now := decisionOf(setting), s.DecisionOn(setting.Write.Settings[0])
+	switch {
+	case !isForTenant(setting, t) || onlyRetries(lost, now):
+		return nil
+	case replaces(lost, beneathRetries(now, lost), setting.Known, group):
+		return cmp.Or(s.undoRetries(lost, now), lost)
+	default:
+		return s.undoRetries(now, lost)
 	}
-	now = beneathRetries(now, lost)
+}
+
+// replaces reports whether a replica's decision came after the group's, given the logs that each has.
+func replaces(lost, now *shardpb.Decision, known, group *ownership.ShardState) bool {
 	if now == nil {
 		return true
 	}
@@ -253,10 +268,15 @@ func (w *handoverWriter) setAgain(c *change, setting *shardpb.Item) {
 		return
 	}
 	w.outbox.keepKeys(c, lost.Tenant, c.missingKeys(lost.Tenant, decisionOf(setting), c.findIdempotencyRecord)...)
-	if !c.isStillToMake(setting, t, c.shardState) {
-		return
+	if due := c.dueAfter(setting, t, c.shardState); due != nil {
+		w.outbox.makeAgain(c, &shardpb.Setting{Tenant: lost.Tenant, Kind: lost.Kind, Decision: due})
 	}
-	e := c.kindOfSetting(lost.Kind).again(lost, t)
-	e.Restored, e.Settings = true, lost.Settings
-	w.outbox.append(c, e)
+}
+
+func (o *outboxWriter) makeAgain(c *change, s *shardpb.Setting) {
+	k, spelledOut := c.kindOfSetting(s.Kind), &shardpb.Entry{Tenant: s.Tenant}
+	k.spellOut(spelledOut, s.Decision)
+	e := k.again(spelledOut, c.current(s.Tenant))
+	e.Restored, e.Settings = true, []*shardpb.Setting{s}
+	o.append(c, e)
 }

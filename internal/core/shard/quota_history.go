@@ -19,7 +19,8 @@ import (
 //  3. East's changes arrive. A's retry is newer than B, and yet B must end in force.
 //
 // So a decision carries those that led to it, wherever it goes. When two such histories meet, their retries are set
-// aside before they are compared, and the tenant's owner keeps the keys of both, whichever stands.
+// aside before they are compared, and the tenant's owner keeps the keys of both, whichever stands. If B was West's own
+// change, and A's retry has replaced it, B is put back.
 
 // mostEarlierQuotas bounds a history. If more changes than this are retried, the retries stand.
 const mostEarlierQuotas = 32
@@ -80,6 +81,44 @@ func beneathRetries(d, rival *shardpb.Decision) *shardpb.Decision {
 func onlyRetries(d, now *shardpb.Decision) bool {
 	beneath := beneathRetries(d, now)
 	return beneath != d && (beneath == nil || hasDecision(history(now), beneath))
+}
+
+// undoRetries returns nil unless a history ends in retries that replaced a change which came after the rival history.
+// It then returns a decision that follows those retries, and repeats that change. The change may turn out to be a retry
+// too, so the decision has its key.
+func (s *source) undoRetries(d, rival *shardpb.Decision) *shardpb.Decision {
+	replaced := beneathRetries(d, rival)
+	if s.beforeThirdRelease || replaced == nil || replaced == d || compareTermsAndBumps(replaced, rival) <= 0 {
+		return nil
+	}
+	repeat := d.CloneVT()
+	repeat.Serial++
+	repeat.MaxBytes = replaced.MaxBytes
+	repeat.QuotaRequest = replaced.QuotaRequest
+	repeat.MayBeRetry = replaced.MayBeRetry
+	repeat.Earlier = nil
+	extendHistory(repeat, history(d))
+	return repeat
+}
+
+// noteOutranked is for a decision that is made again. It gets the older changes that it replaces and never knew of,
+// since their retries may follow it.
+func noteOutranked(d, was *shardpb.Decision) {
+	own := history(d)
+	extendHistory(d, slices.DeleteFunc(history(was), func(other *shardpb.Decision) bool {
+		return hasDecision(own, other) || compareTermsAndBumps(other, d) >= 0
+	}))
+}
+
+func extendHistory(d *shardpb.Decision, older []*shardpb.Decision) {
+	for _, earlier := range older {
+		if len(d.Earlier) > mostEarlierQuotas {
+			return
+		}
+		earlier = earlier.CloneVT()
+		earlier.Earlier = nil
+		d.Earlier = append(d.Earlier, earlier)
+	}
 }
 
 // compareGenerations orders the decisions of rival histories. Whoever goes on after a loss has a generation that nobody

@@ -33,7 +33,7 @@ func TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt(t *testing.T) {
 		"the first is retried":      {0, []*pb.Request{first}, 1000},
 		"the second is retried":     {0, []*pb.Request{second}, 1000},
 		"another follows the retry": {0, []*pb.Request{first, other}, 7},
-		"another comes before it":   {0, []*pb.Request{other, first}, 100},
+		"another comes before it":   {0, []*pb.Request{other, first}, 7},
 		"the key has expired":       {80 * time.Minute, []*pb.Request{first}, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -92,8 +92,8 @@ func TestRetriesOfQuotasKeepThePlacesOfTheirFirstAttempts(t *testing.T) {
 	}
 }
 
-// East has both changes in force, and it is the retry that comes back from a lost disk.
-func TestALostRetryDoesNotUndoTheQuotaThatFollowedItsFirstAttempt(t *testing.T) {
+// loseWestsQuotas leaves two changes in force in East. West's, which came later, return on a lost disk.
+func loseWestsQuotas(t *testing.T, inWest ...*pb.Request) *Cluster {
 	c := Stocked(t)
 	old := c.Disks(West)
 	c.Cut()
@@ -101,7 +101,9 @@ func TestALostRetryDoesNotUndoTheQuotaThatFollowedItsFirstAttempt(t *testing.T) 
 	c.Must(East, KeyedQuota("second", 2<<30))
 	c.Kill(East)
 	c.AwaitOwner("acme", West)
-	c.Must(West, KeyedQuota("first", 1<<30))
+	for _, change := range inWest {
+		c.Must(West, change)
+	}
 	later := c.Disks(West)
 	c.RestartWith(West, old)
 	c.Heal()
@@ -114,7 +116,20 @@ func TestALostRetryDoesNotUndoTheQuotaThatFollowedItsFirstAttempt(t *testing.T) 
 	c.StartNode(West, n, later[0])
 	c.Run(30 * time.Second)
 	c.Converge()
-	c.WantQuota("acme", 2<<30)
+	return c
+}
+
+func TestALostRetryDoesNotUndoTheQuotaThatFollowedItsFirstAttempt(t *testing.T) {
+	loseWestsQuotas(t, KeyedQuota("first", 1<<30)).WantQuota("acme", 2<<30)
+}
+
+func TestALostRetryDoesNotHideTheLostQuotaBeneathIt(t *testing.T) {
+	loseWestsQuotas(t, KeyedQuota("since", 3<<30), KeyedQuota("first", 1<<30)).WantQuota("acme", 3<<30)
+}
+
+func TestAQuotaThatTheRetryOfALostOneUndidIsPutBack(t *testing.T) {
+	c := loseTwoQuotas(t, KeyedQuota("since", 3<<30), KeyedQuota("second", 2<<30), KeyedQuota("first", 1<<30))
+	c.WantQuota("acme", 3<<30)
 }
 
 func TestAStrandedQuotaKeepsItsKey(t *testing.T) {
@@ -167,14 +182,16 @@ func TestAnEarlierQuotaKeepsItsKeyThoughItsTenantsCreationWasStranded(t *testing
 	Equal(c, "the quota after a repeat", c.Must(West, KeyedQuota("first", 100)).GetTenant().GetMaxBytes(), 1000)
 }
 
-// loseTwoQuotas has East make two changes in a cut and lose its disks, and West make one. One of those disks then returns.
-func loseTwoQuotas(t *testing.T, inWest *pb.Request) *Cluster {
+// loseTwoQuotas has East make two changes in a cut and lose its disks, and West make some. One of those disks then returns.
+func loseTwoQuotas(t *testing.T, inWest ...*pb.Request) *Cluster {
 	c := Stocked(t)
 	disks := c.LoseInACut(func() {
 		c.Must(East, KeyedQuota("first", 1<<30))
 		c.Must(East, KeyedQuota("second", 2<<30))
 	})
-	c.Must(West, inWest)
+	for _, change := range inWest {
+		c.Must(West, change)
+	}
 	c.HandOver(0, disks[0])
 	return c
 }

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"testing"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// arrangements returns every order of every choice among some letters.
+func arrangements(letters string) []string {
+	all := []string{""}
+	for i := range letters {
+		for _, rest := range arrangements(letters[:i] + letters[i+1:]) {
+			all = append(all, letters[i:i+1]+rest)
+		}
+	}
+	return all
+}
+
+// East's changes a and b are stranded. West takes their retries among changes of its own, and then dies in its turn.
+func TestARetryUndoesNoLaterQuotaHoweverTheRejoinGoes(t *testing.T) {
+	for name, beforeWestDies := range map[string]func(east, west *lone){
+		"East has heard nothing": func(_, _ *lone) {},
+		"East has the retries":   func(east, west *lone) { east.undoFor(west) },
+		"West has put it right":  func(east, west *lone) { east.rejoin(west) },
+		"East has heard of that": func(east, west *lone) {
+			east.rejoin(west)
+			west.deliverAll(east)
+		},
+	} {
+		for _, inWest := range arrangements("abxy") {
+			t.Run(name+" "+inWest, func(t *testing.T) {
+				east, west := peerShards(t)
+				east.decideUnder("a", 'a')
+				east.decideUnder("b", 'b')
+				west.takeOver()
+				want := uint64('b')
+				for _, change := range inWest {
+					west.decideUnder(string(change), uint64(change))
+					if change > 'b' {
+						want = uint64(change)
+					}
+				}
+				beforeWestDies(east, west)
+				east.takeOverIn(3)
+				west.rejoin(east)
+				east.deliverAll(west)
+				west.wantSettings("acme", want, pb.East)
+				for _, change := range "ab" + inWest {
+					east.setQuota(string(change), uint64(change))
+					east.wantSettings("acme", want, pb.East)
+				}
+			})
+		}
+	}
+}
