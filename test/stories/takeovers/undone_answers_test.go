@@ -71,6 +71,21 @@ func TestALedgerIsNotCompleteWhileAShardHasYetToRejoin(t *testing.T) {
 	Equal(c, "that they are in the end", complete(), "true true true true")
 }
 
+func TestALaterTermDoesNotCompleteATakeoverThatAShardHasYetToHearOf(t *testing.T) {
+	c, _, mend := reinstateWithoutAShard(t)
+	c.Freeze(East)
+	c.Eventually("East is deposed again", func() bool { return c.Status(West).Deposed == East })
+	c.Thaw(East)
+	c.Eventually("East has heard of that", func() bool { return c.Status(East).Term == 3 })
+	early := c.Takeovers(East)[0]
+	Equal(c, "the writes that are counted so far", early.StrandedWrites, 0)
+	Equal(c, "that the first takeover is complete", early.Complete, false)
+	mend()
+	final := c.Takeovers(East)[0]
+	Equal(c, "its writes in the end", final.StrandedWrites, 1)
+	Equal(c, "that it is complete then", final.Complete, true)
+}
+
 // rivalsOnTrueWords has East write, and stop. West takes over, is given to act, and stops. East wakes, and is told to take over in its turn.
 func rivalsOnTrueWords(t *testing.T, inWest func(c *Cluster, first *pb.CommitResponse)) (c *Cluster, first *pb.CommitResponse) {
 	c = TwoSitesWithATenantEach(t)

@@ -92,6 +92,7 @@ func (g *gatherer) listTakeovers(actor string, request *pb.Request, reply func(*
 	compare := func(a, b *pb.Takeover) int {
 		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.From, b.From), cmp.Compare(a.Reason, b.Reason))
 	}
+	wasDeposed := g.lease.Standing().Deposed.Valid() // The rejoin may end between two shards' answers.
 	g.gather(actor, request, reply, func(responses []*pb.Response) {
 		var all []*pb.Takeover
 		listedBy := map[*pb.Takeover]int{}
@@ -115,10 +116,11 @@ func (g *gatherer) listTakeovers(actor string, request *pb.Request, reply func(*
 				sum.UnixMs = min(sum.UnixMs, t.UnixMs)
 			}
 		}
-		standing := g.lease.Standing()
+		unsettled := wasDeposed || g.lease.Standing().Deposed.Valid() || anyUnconfirmed(responses)
 		for _, t := range all {
 			// A shard that has yet to hear of a takeover lists nothing, and so cannot say that it is incomplete.
-			if (standing.Deposed.Valid() || anyUnconfirmed(responses)) && t.Term >= standing.Term && listedBy[t] < len(g.local.shards) {
+			// It may be several terms behind.
+			if unsettled && listedBy[t] < len(g.local.shards) {
 				t.Complete = false
 			}
 		}
