@@ -271,7 +271,7 @@ func (k *call) dispatch() {
 	if second != nil && k.attempts == 0 && !first.suits(k) && second.suits(k) {
 		first, second = second, first
 	}
-	for _, worst := range [...]health{answering, silent} {
+	for _, worst := range [...]health{answering, isolated, silent} {
 		for _, r := range [...]*region{first, second} {
 			if r == nil {
 				continue

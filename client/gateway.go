@@ -103,7 +103,7 @@ func (k *call) futile(refusal *pb.Error) bool {
 func (c *Client) Answering(region pb.Region) (nodes int) {
 	if r := c.region(region); r != nil {
 		for _, n := range r.routes.Load().nodes {
-			if n.greeted.Load() && n.health() == answering {
+			if n.greeted.Load() && n.health() <= isolated {
 				nodes++
 			}
 		}

@@ -25,7 +25,8 @@ type health int32
 
 const (
 	answering health = iota // or not yet tried
-	silent                  // it has owed an answer for ticksToAvoid, or is a gateway whose nodes all have
+	isolated                // it answers, but says that it has lost the other nodes
+	silent                  // it has owed an answer for ticksToAvoid
 	broken                  // there is no connection to it
 )
 
@@ -33,8 +34,10 @@ func (n *node) health() health {
 	switch {
 	case n.broke.Load() != nil:
 		return broken
-	case n.quiet.Load() >= ticksToAvoid || n.noNodes.Load():
+	case n.quiet.Load() >= ticksToAvoid:
 		return silent
+	case n.noNodes.Load():
+		return isolated
 	}
 	return answering
 }
@@ -85,7 +88,7 @@ func (n *node) sweep(now time.Time) {
 		if now.After(k.deadline) || !sent && now.After(k.expiry) || k.abandoned() {
 			return true
 		}
-		if n.noNodes.Load() && (!sent || !k.once && k.traits.repeatable) && k.betterOffElsewhere(n) {
+		if (!sent || !k.once && k.traits.repeatable) && n.isDeadEndFor(k) {
 			return true
 		}
 		if !sent {
@@ -123,3 +126,6 @@ func (k *call) betterOffElsewhere(n *node) bool {
 	other := k.elsewhere()
 	return lessBusy(k.region.routes.Load().nodes, n, answering) != nil || other != nil && other.choose(k, answering) != nil
 }
+
+// isDeadEndFor reports whether the node is cut off, and the call has a better one to go to.
+func (n *node) isDeadEndFor(k *call) bool { return n.noNodes.Load() && k.betterOffElsewhere(n) }

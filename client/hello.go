@@ -21,6 +21,8 @@ func (n *node) objection(k *call) *pb.Error {
 	switch hello := n.hello.Load(); {
 	case n.wrongFor(k):
 		return n.errMislabelled()
+	case n.isDeadEndFor(k):
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s is cut off from the cluster", n.address)
 	case hello != nil && hello.Level == 0:
 		return n.objectionToOldRelease(k)
 	}

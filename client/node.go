@@ -35,7 +35,7 @@ type node struct {
 	reads      timetable                // also for the other replicas of its shards, if it has the lowest address of them
 	quiet      atomic.Int32             // ticks since it was heard, while it owed something
 	broke      atomic.Pointer[pb.Error] // why there is no connection, until there is one again
-	noNodes    atomic.Bool              // it is a gateway, and last said that it reaches no node
+	noNodes    atomic.Bool              // it last said that it is cut off
 	greeted    atomic.Bool              // there has been a connection
 
 	hello atomic.Pointer[pb.ResponseBatch] // what it last said of itself, or nil

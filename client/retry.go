@@ -120,7 +120,7 @@ func (k *call) mayAppeal(refusal *pb.Error) bool {
 		return false
 	}
 	local := k.elsewhere()
-	return local != nil && local.choose(k, answering) != nil
+	return local != nil && local.choose(k, isolated) != nil
 }
 
 // mustWait reports whether a fence or a cut has stopped the call, and the other region is no way

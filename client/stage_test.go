@@ -26,6 +26,7 @@ type actor struct {
 	stop      func()
 	routes    *pb.RoutesResponse
 	frozen    atomic.Bool // nothing that it writes arrives
+	cutOff    atomic.Bool // from the other nodes
 	rehearses atomic.Bool // it is of another cluster
 	// What its answers about routes say of its region.
 	catchingUp, leaseless atomic.Bool
@@ -66,6 +67,7 @@ func stage(t testing.TB, script func(*pb.Request) *pb.Response) []*actor {
 func (a *actor) Soon(f func())                              { go f() }
 func (a *actor) Ready() bool                                { return true }
 func (a *actor) Avoided() bool                              { return false }
+func (a *actor) CutOff() bool                               { return a.cutOff.Load() }
 func (a *actor) Credential([32]byte) (*pb.Credential, bool) { return nil, true }
 
 func (a *actor) cluster() string {

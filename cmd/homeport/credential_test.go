@@ -25,6 +25,7 @@ type oneAnswer struct {
 }
 
 func (oneAnswer) Soon(f func())    { go f() }
+func (oneAnswer) CutOff() bool     { return false }
 func (oneAnswer) Behind() []uint32 { return nil }
 
 func (n oneAnswer) Submit(_ string, requests []*pb.Request, reply func(*pb.Response)) {

@@ -205,6 +205,9 @@ func (c *Core) TookLargeWrite() bool { return c.router.TookLargeWrite() }
 // Avoided reports whether clients would do better in the other region. Safe from any goroutine.
 func (c *Core) Avoided() bool { return c.router.Avoided() }
 
+// CutOff reports whether this node has lost touch with its region's directory. Safe from any goroutine.
+func (c *Core) CutOff() bool { return c.router.CutOff() }
+
 // Behind returns the shards whose reads are better sent to another of their replicas. Safe from any goroutine.
 func (c *Core) Behind() []uint32 { return c.router.Behind() }
 

@@ -147,6 +147,8 @@ func (u *upstream) Ready() bool { return u.nodes.Answering(pb.East)+u.nodes.Answ
 
 func (u *upstream) Avoided() bool { return false }
 
+func (u *upstream) CutOff() bool { return !u.Ready() }
+
 func (u *upstream) Behind() []uint32 { return nil }
 
 func (u *upstream) Soon(f func()) { go f() }

@@ -90,7 +90,7 @@ type ResponseBatch struct {
 	Level uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
 	// It is a gateway. This too stands beside the region.
 	Gateway bool `protobuf:"varint,10,opt,name=gateway,proto3" json:"gateway,omitempty"`
-	// It is a gateway that reaches no node just now. Any batch may say so.
+	// It is a gateway that reaches no node just now, or a node that has lost its directory. Any batch may say so.
 	NoNodes       bool `protobuf:"varint,11,opt,name=no_nodes,json=noNodes,proto3" json:"no_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

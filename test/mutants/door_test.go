@@ -3,6 +3,21 @@ package mutants
 // doorMutants each let one caller harm the others.
 var doorMutants = []mutant{
 	{
+		"door: call a region fenced at a node that does not hear it",
+		[]edit{{"frontdoor/router/status.go", "stopped && r.missesDirectory(status)", "false"}},
+		catcher{"test/stories/requests", "TestANodeThatOnlyClientsReachSpeaksForNobodyElse"},
+	},
+	{
+		"door: pass an order to a leader that has fallen silent",
+		[]edit{{"frontdoor/router/pass.go", "!r.directory.HearsNoLeader()", "true"}},
+		catcher{"test/stories/requests", "TestANodeThatOnlyClientsReachSpeaksForNobodyElse"},
+	},
+	{
+		"door: send a first call to a node that is cut off",
+		[]edit{{"../../client/hello.go", "n.isDeadEndFor(k)", "false"}},
+		catcher{"client", "TestANewClientSendsNothingToANodeThatIsCutOffUnlessNoOtherAnswers"},
+	},
+	{
 		"door: answer a revoked admin's read while its stream lasts",
 		[]edit{{"../node/api/exchange.go", "b.recheck = e.ofAdmin || ", "b.recheck = "}},
 		catcher{"internal/node/api", "TestAnAdminWhoEndsItsOwnTokenIsToldThatAndNothingElse"},

@@ -35,6 +35,7 @@ type script struct {
 
 func (s *script) Soon(f func())    { go f() }
 func (s *script) Ready() bool      { return true }
+func (s *script) CutOff() bool     { return false }
 func (s *script) Behind() []uint32 { return nil }
 func (s *script) Avoided() bool    { return s.avoided.Load() }
 

@@ -60,7 +60,7 @@ func (e *exchange) newParcel() *parcel {
 	if s.writers.fillMachine(s.now()) {
 		p.addNumber(busyField, 1)
 	}
-	if s.config.Upstream != nil && !s.config.Backend.Ready() {
+	if s.config.Backend.CutOff() {
 		p.addNumber(noNodesField, 1)
 	}
 	return p

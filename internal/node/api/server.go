@@ -57,6 +57,8 @@ type Backend interface {
 	Ready() bool
 	// Avoided reports whether clients would do better in the other region.
 	Avoided() bool
+	// CutOff reports whether they would do better at any other address, since it hears too little of the cluster.
+	CutOff() bool
 	// Behind returns the shards, in ascending order, whose reads are better sent to another of their replicas. It must not be changed.
 	Behind() []uint32
 	// Submit calls reply exactly once for each request, with its id, perhaps before it returns.

@@ -40,6 +40,7 @@ type scripted struct {
 func (*scripted) Soon(f func())                              { go f() }
 func (*scripted) Ready() bool                                { return true }
 func (*scripted) Avoided() bool                              { return false }
+func (*scripted) CutOff() bool                               { return false }
 func (*scripted) Behind() []uint32                           { return nil }
 func (*scripted) Credential([32]byte) (*pb.Credential, bool) { return nil, true }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
 	"tidewell.dev/homeport/internal/machine"
@@ -17,17 +18,19 @@ const (
 	recheckPeriod = 500 * time.Millisecond
 )
 
-// advice is whether clients and load balancers should avoid this region.
+// advice is whether clients and load balancers should avoid this region, or only this node.
 type advice struct {
-	m      machine.Machine
-	region pb.Region
-	lease  lease.Holder
-	mirror *mirror.Mirror
+	m         machine.Machine
+	region    pb.Region
+	lease     lease.Holder
+	mirror    *mirror.Mirror
+	directory *directory.Service
 
 	local   *localReplicas
 	surveys *surveys
+	fence   *fence
 
-	avoid atomic.Bool
+	avoid, cutOff atomic.Bool
 	// regionBehind is set when this node is catching up, and stays set until no shard of the region is.
 	// Any node may be sent any tenant's reads, so the first to finish must not call the clients back.
 	regionBehind, rechecking bool
@@ -46,7 +49,12 @@ func (a *advice) reviewAdvice() {
 		})
 	}
 	a.avoid.Store(a.regionBehind && a.mirror.RemoteIsCurrent() || a.showsNothing() || a.withholdsAsDeposed())
+	// The lease outlasts a change of leader, for which no client should leave.
+	a.cutOff.Store(a.directory.HearsNoLeader() && a.fence.unconfirmed())
 }
+
+// CutOff reports whether this node has lost touch with its region's directory. Safe from any goroutine.
+func (r *Router) CutOff() bool { return r.advice.cutOff.Load() }
 
 // showsNothing reports whether this node has replicas and none may be read, as when its region has
 // restarted during a cut.

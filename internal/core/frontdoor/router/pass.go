@@ -156,7 +156,8 @@ func (r *relay) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 		if (hurries(j.GetRequest()) || j.GetRequest().GetFailover() != nil) && r.directory.LeaderIsSilent() {
 			return machine.Peer{}, false // a vouch may be bringing an election about, and the order cannot be sent twice
 		}
-		return r.directory.Leader()
+		leader, known := r.directory.Leader()
+		return leader, known && (j.repeatable() || !r.directory.HearsNoLeader())
 	}
 	if holder := r.holderOf(j); holder != nil {
 		return holder.Peer, true

@@ -182,7 +182,10 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		region: r.region, directory: r.Directory, lease: r.Lease, traffic: r.Traffic,
 		local: &r.local, fence: &r.fence, surveys: &r.surveys,
 	}
-	r.advice = advice{m: m, region: r.region, lease: r.Lease, mirror: r.Mirror, local: &r.local, surveys: &r.surveys}
+	r.advice = advice{
+		m: m, region: r.region, lease: r.Lease, mirror: r.Mirror, directory: r.Directory,
+		local: &r.local, surveys: &r.surveys, fence: &r.fence,
+	}
 	r.behind.start(m, r.Directory, &r.local)
 
 	machine.Every(m, advicePeriod, func() {

@@ -165,6 +165,9 @@ func (s *Service) LeaderIsSilent() bool {
 	return s.controller == nil && s.status.Leader == "" && !s.agent.connected()
 }
 
+// HearsNoLeader reports whether the leader is silent, and no other directory's answers in its place.
+func (s *Service) HearsNoLeader() bool { return s.LeaderIsSilent() && !s.agent.hearsOnlyAnother() }
+
 // Status returns that of this node's replica of the directory. It is zero if the node has none.
 func (s *Service) Status() replica.Status { return s.status }
 

@@ -1,0 +1,34 @@
+package requests
+
+import (
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+func TestANodeThatOnlyClientsReachSpeaksForNobodyElse(t *testing.T) {
+	c := NewSteadyCluster(t)
+	status := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
+	for _, n := range c.Nodes[East] {
+		self := n.Machine.Self().Peer
+		c.World.Blocked = func(from, to machine.Peer) bool { return from == self || to == self }
+		for range 15 {
+			Equal(c, "that it calls the region fenced", c.DoAt(n, status).GetStatus().State == "fenced", false)
+			c.Run(500 * time.Millisecond)
+		}
+		Equal(c, "the state", c.DoAt(n, status).GetStatus().State, "unknown")
+		for _, each := range c.Nodes[East] {
+			Equal(c, "that "+each.Name+" sends clients away", each.Core.CutOff(), each == n)
+		}
+		refusal := c.DoAt(n, Move(West, "east")).GetError()
+		Equal(c, "the refusal of a move", refusal.GetCode(), pb.Code_CODE_UNAVAILABLE)
+		Equal(c, "that its outcome is unknown", refusal.OutcomeUnknown, false)
+
+		c.Heal()
+		c.Run(10 * time.Second)
+		Equal(c, "that it still sends clients away", n.Core.CutOff(), false)
+	}
+}
