@@ -134,7 +134,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, JobBytes: c.HandoverBytes,
 		Resolve: d.Resolve, Handicap: handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
-		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel,
+		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel, NeedsSteadyLead: r.NeedsSteadyLead,
 		RemoteReplicas: link.RemoteReplicas, Recall: rebuild.Recall, Unsent: link.Unsent,
 		Rebuild: rebuild.FromProposals, Scavenge: rebuild.Scavenge, Splice: rebuild.Splice, Adjoins: rebuild.Adjoins,
 		Labelled: salvage.NeedsLabel, ContentBytes: shard.DocumentBytes,
@@ -199,8 +199,8 @@ func (c *Core) Ready() bool { return c.directory.KnowsPlace() && c.host.Ready() 
 // Drain readies the node for a planned stop; see router.Router.Drain. It runs on the loop.
 func (c *Core) Drain(done func()) { c.router.Drain(c.host, done) }
 
-// TookLargeWrite reports whether Drain may need limits.LongestWrite. Safe from any goroutine.
-func (c *Core) TookLargeWrite() bool { return c.router.TookLargeWrite() }
+// MayStopSlowly reports whether Drain may need limits.LongestWrite. Safe from any goroutine.
+func (c *Core) MayStopSlowly() bool { return c.router.MayStopSlowly() }
 
 // Avoided reports whether clients would do better in the other region. Safe from any goroutine.
 func (c *Core) Avoided() bool { return c.router.Avoided() }

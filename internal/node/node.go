@@ -157,7 +157,7 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), limits.LongestWrite())
 	defer cancel()
 	usualEnd := time.AfterFunc(server.Drain(drainWait), func() {
-		if !running.TookLargeWrite() {
+		if !running.MayStopSlowly() {
 			cancel()
 		}
 	})

@@ -3,6 +3,31 @@ package mutants
 // doorMutants each let one caller harm the others.
 var doorMutants = []mutant{
 	{
+		"door: hand over only once the owner has no more large writes to start",
+		[]edit{{"frontdoor/router/drain.go", "r.Mirror.NoteStop()", ""}},
+		catcher{"test/stories/requests", "TestAPlannedStopOfTheReceivingLeaderLeavesNoLargeWriteInDoubt"},
+	},
+	{
+		"door: hand over while a change of credentials spreads",
+		[]edit{{"frontdoor/router/drain.go", "GetBoth() || j.changesCredentials()", "GetBoth()"}},
+		catcher{"test/stories/credentials", "TestAPlannedStopOfTheDirectorysLeaderFailsNoRotation"},
+	},
+	{
+		"door: hand over, and refuse the next rotation",
+		[]edit{{"frontdoor/router/order.go", "o.directory.TakingOffice()", "false"}},
+		catcher{"test/stories/credentials", "TestAPlannedStopOfTheDirectorysLeaderFailsNoRotation"},
+	},
+	{
+		"door: hand over while an entry is arriving",
+		[]edit{{"frontdoor/router/drain.go", "d.m.Now() < arrivedBy", "false"}},
+		catcher{"test/stories/requests", "TestAPlannedStopOfTheReceivingLeaderLeavesNoLargeWriteInDoubt"},
+	},
+	{
+		"door: hand over to a node that is back, whatever is on the link",
+		[]edit{{"raft/replica/succession.go", "b.wait(c) + steadyWait", "b.wait(c)"}},
+		catcher{"test/stories/requests", "TestALeadThatReturnsAfterAPlannedStopLeavesNoLargeWriteInDoubt"},
+	},
+	{
 		"door: call a region fenced at a node that does not hear it",
 		[]edit{{"frontdoor/router/status.go", "stopped && r.missesDirectory(status)", "false"}},
 		catcher{"test/stories/requests", "TestANodeThatOnlyClientsReachSpeaksForNobodyElse"},

@@ -49,7 +49,7 @@ var wordMutants = []mutant{
 	},
 	{
 		"stalls: give a large batch no time to cross",
-		[]edit{{"shard/mirror/mirror.go", "mr.peer(from.Peer).poured = m.Now()", ""}},
+		[]edit{{"shard/mirror/arriving.go", "p.poured = now", ""}},
 		catcher{"test/stories/mirroring", "TestLargeEntriesOnANarrowLinkAreNoStall"},
 	},
 	{
@@ -59,12 +59,12 @@ var wordMutants = []mutant{
 	},
 	{
 		"stalls: hand over while a large write for both regions is on the link",
-		[]edit{{"frontdoor/router/drain.go", "d.holdingLead > 0", "false"}},
+		[]edit{{"frontdoor/router/drain.go", "if d.holdingLead > 0", "if false"}},
 		catcher{"test/stories/requests", "TestAPlannedStopOfEitherLeaderLeavesNoLargeForwardedWriteInDoubt"},
 	},
 	{
 		"stalls: start a large write for both regions just before a handover",
-		[]edit{{"frontdoor/router/write.go", "w.jobs.stopping &&", "false &&"}},
+		[]edit{{"frontdoor/router/write.go", "w.jobs.leavesToNextLeader(j)", "false"}},
 		catcher{"test/stories/requests", "TestALeaderThatIsAboutToStopStartsNoLargeWriteForBothRegions"},
 	},
 	{

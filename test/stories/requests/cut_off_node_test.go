@@ -14,7 +14,7 @@ func TestANodeThatOnlyClientsReachSpeaksForNobodyElse(t *testing.T) {
 	status := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
 	for _, n := range c.Nodes[East] {
 		self := n.Machine.Self().Peer
-		c.World.Blocked = func(from, to machine.Peer) bool { return from == self || to == self }
+		c.Blocked = func(from, to machine.Peer) bool { return from == self || to == self }
 		for range 15 {
 			Equal(c, "that it calls the region fenced", c.DoAt(n, status).GetStatus().State == "fenced", false)
 			c.Run(500 * time.Millisecond)

@@ -13,6 +13,8 @@ import (
 //
 // A new leader, in either region, has an entry that is on the link sent again from its start. A large write for both
 // regions has no time for that. So the node hands over only once it has answered those, and starts no more of them.
+// The same goes for changes of credentials, since only the directory's leader that made one can tell when it has
+// spread. At the link's other end, a node waits for an entry that has long been arriving.
 
 const (
 	drainPeriod = 50 * time.Millisecond
@@ -24,10 +26,20 @@ const (
 
 // Drain calls done once the node could stop without leaving a change unanswered. That may be never.
 func (r *Router) Drain(host *replica.Host, done func()) {
+	r.jobs.stopping = true
+	r.Mirror.NoteStop()
+	r.drain(host, r.m.Now().Add(limits.LongestWrite()/2), done)
+}
+
+// NeedsSteadyLead reports whether a handover just now might leave some change's outcome unknown.
+func (r *Router) NeedsSteadyLead() bool { return r.jobs.holdingLead > 0 || r.Mirror.AwaitsSlowEntry() }
+
+// drain waits for entries only until those that were on the link at first have had all their time. The other region
+// may never stop sending more.
+func (r *Router) drain(host *replica.Host, arrivedBy machine.Instant, done func()) {
 	d := &r.jobs
-	d.stopping = true
-	if d.holdingLead > 0 {
-		d.m.After(drainPeriod, func() { r.Drain(host, done) })
+	if d.holdingLead > 0 || d.m.Now() < arrivedBy && r.Mirror.AwaitsSlowEntry() {
+		d.m.After(drainPeriod, func() { r.drain(host, arrivedBy, done) })
 		return
 	}
 	host.Resign()
@@ -55,8 +67,8 @@ func (d *dispatcher) noteChange(j *job) {
 		d.openChanges++
 		d.lastChange = j.began
 	}
-	if j.isLargeWrite() {
-		d.largeWritesUntil.Store(int64(j.began.Add(limits.LongestWrite())))
+	if j.isLargeWrite() || j.changesCredentials() {
+		d.slowJobsUntil.Store(int64(j.began.Add(limits.LongestWrite())))
 	}
 	if j.needsSteadyLead() && !d.stopping {
 		j.holdsLead = true
@@ -64,12 +76,25 @@ func (d *dispatcher) noteChange(j *job) {
 	}
 }
 
-func (j *job) needsSteadyLead() bool { return j.isLargeWrite() && j.GetRequest().GetCommit().GetBoth() }
+func (j *job) needsSteadyLead() bool {
+	return j.isLargeWrite() && j.GetRequest().GetCommit().GetBoth() || j.changesCredentials()
+}
 
-// TookLargeWrite reports whether one has come within limits.LongestWrite, from a client or from another node.
-// Safe from any goroutine.
-func (r *Router) TookLargeWrite() bool {
-	return r.jobs.m.Now() < machine.Instant(r.jobs.largeWritesUntil.Load())
+func (j *job) changesCredentials() bool {
+	return j.GetRequest().GetPutCredential() != nil || j.GetRequest().GetRevokeCredential() != nil
+}
+
+// leavesToNextLeader reports whether the job has come too late for this node to start it.
+func (d *dispatcher) leavesToNextLeader(j *job) bool {
+	return d.stopping && j.needsSteadyLead() && !j.holdsLead
+}
+
+// MayStopSlowly reports whether a large write or a change of credentials has come within limits.LongestWrite, from a
+// client, from another node or as an entry on the link. Safe from any goroutine.
+func (r *Router) MayStopSlowly() bool {
+	now, arriving := r.m.Now(), r.Mirror.SlowEntryAt()
+	return now < machine.Instant(r.jobs.slowJobsUntil.Load()) ||
+		arriving != 0 && now.Sub(arriving) < limits.LongestWrite()
 }
 
 func (w *leaderWatch) announceStop() {

@@ -167,7 +167,7 @@ type dispatcher struct {
 	// What a planned stop waits for (drain.go).
 	openChanges, holdingLead int
 	lastChange               machine.Instant
-	largeWritesUntil         atomic.Int64 // an Instant
+	slowJobsUntil            atomic.Int64 // an Instant
 	stopping                 bool
 }
 

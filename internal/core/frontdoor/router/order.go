@@ -41,12 +41,20 @@ func (o *orderRunner) order(j *job) {
 		}
 		return
 	}
+	if o.jobs.leavesToNextLeader(j) {
+		if j.source == client {
+			o.jobs.later(j, o.errChangingLeader())
+		} else { // The node that passed it on would take the change of leader for this one's death.
+			o.jobs.decline(j, o.errChangingLeader().Response())
+		}
+		return
+	}
 	// A leader that has been replaced does not know it, and an answer that commits nothing would come from its old state.
 	o.directory.Barrier(func(err error) {
 		switch {
 		case j.answered():
-		case err != nil || o.m.Now().Sub(j.began) > leaderWait:
-			o.jobs.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the directory of %s is changing its leader; try again", o.region.Name()))
+		case err != nil, o.m.Now().Sub(j.began) > leaderWait, j.changesCredentials() && o.directory.TakingOffice():
+			o.jobs.later(j, o.errChangingLeader())
 		default:
 			o.carryOut(j)
 		}
@@ -76,6 +84,10 @@ func (o *orderRunner) carryOut(j *job) {
 	default:
 		o.directory.Do(j.Actor, request, reply)
 	}
+}
+
+func (o *orderRunner) errChangingLeader() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the directory of %s is changing its leader; try again", o.region.Name())
 }
 
 // errCannotRecord tells an operator who is on the last resort what comes before it.

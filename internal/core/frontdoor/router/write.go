@@ -61,7 +61,7 @@ func (w *writer) write(j *job) {
 		w.confirmDelivery(j, s)
 		return
 	}
-	if w.jobs.stopping && j.needsSteadyLead() && !j.holdsLead {
+	if w.jobs.leavesToNextLeader(j) || j.needsSteadyLead() && w.mirror.PeerIsStopping(s.ID) {
 		w.jobs.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the shard's leader is about to stop; try again"))
 		return
 	}

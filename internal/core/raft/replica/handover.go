@@ -137,6 +137,7 @@ func (el *elector) tendHandOver() bool {
 	}
 	next, why := chooseSuccessor(own, el.reviewClaims(own), backoff{
 		failures: l.failures, returns: el.returns, idle: h.turnaround.mean == 0,
+		steady: h.config.NeedsSteadyLead != nil && h.config.NeedsSteadyLead(),
 	})
 	if why == noClaim || h.now < l.handOverAt {
 		return true

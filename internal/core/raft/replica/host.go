@@ -41,6 +41,8 @@ type Config struct {
 	NewStateMachine func(*Group) StateMachine
 	// Handicap, if set, counts this node's troubles in reaching those that a group's leader needs. See succession.go.
 	Handicap func(GroupID) uint32
+	// NeedsSteadyLead, if set, reports whether this is a bad moment for a handover that can wait.
+	NeedsSteadyLead func() bool
 	// RemoteReplicas, if set, returns the nodes of the other region that have a replica of a shard, and can be reached.
 	RemoteReplicas func(shard uint32) []machine.Peer
 	// CanReseed, if set, reports whether the other region is within reach, and has all that a replica with this summary can no longer hand over. See reassemble.go.

@@ -85,6 +85,8 @@ const (
 	// A handover delays nobody in an idle group, and a fitter replica is worth trying for. So those waits stay short.
 	longestShortWait = 8 * shortestWait
 	longestWait      = 512 * shortestWait
+	// steadyWait outlasts the longest write. It is a bound, since such writes may follow each other for ever.
+	steadyWait = 40 * second
 )
 
 // backoff is what a leader remembers of its own handovers.
@@ -92,6 +94,7 @@ type backoff struct {
 	failures int // in a row
 	returns  int // to the first of the placement, lately
 	idle     bool
+	steady   bool // something is under way that a handover would cut short
 }
 
 // wait returns how long a claim must stand. Each try refuses proposals for a while, so the wait doubles with each
@@ -107,6 +110,9 @@ func (b backoff) wait(c claim) ticks {
 		return 0
 	case c == claimFitter:
 		return min(doubled(b.failures), longestShortWait)
+	case b.steady:
+		b.steady = false
+		return b.wait(c) + steadyWait
 	case b.idle:
 		return min(doubled(b.failures+b.returns), longestShortWait)
 	default:

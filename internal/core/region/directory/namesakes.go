@@ -38,6 +38,12 @@ type Foundings struct {
 // SetFoundings names the source of that.
 func (s *Service) SetFoundings(foundings func() Foundings) { s.foundings = foundings }
 
+// TakingOffice reports whether this node has only just begun to lead the directory, and cannot yet speak for it.
+func (s *Service) TakingOffice() bool {
+	st := s.controller
+	return st != nil && s.m.Now().Sub(st.began) < remoteWait && !s.foundings().Speaks
+}
+
 // remoteFounding is what the other region's leader said of itself, with the edition of its cluster map that this
 // controller has.
 type remoteFounding struct {

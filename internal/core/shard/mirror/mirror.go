@@ -13,6 +13,7 @@ package mirror
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/call"
@@ -82,8 +83,10 @@ type Mirror struct {
 	streams        []*stream             // by shard number
 	peers          []*peer
 	readers        readers
-	awaitingLarge  []*stream // see largebatches.go
-	draining       bool      // it waits for a turn of spare capacity
+	awaitingLarge  []*stream    // see largebatches.go
+	slowEntryAt    atomic.Int64 // an Instant; see arriving.go
+	stopping       bool
+	draining       bool // it waits for a turn of spare capacity
 	backlogs       backlogs
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[pairing]machine.Instant
@@ -113,9 +116,9 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 	mr.uploads = call.NewLine(m, machine.TopicRemoteBody, mr.bodies.store)
 	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
 	machine.Receive(m, machine.TopicParcel, mr.receiveParcel)
-	m.Handle(machine.TopicMirror, mr.receive)
+	m.Handle(machine.TopicMirror, mr.receiveEntries)
 	m.Handle(machine.TopicMirrorBeat, mr.receive)
-	m.Handle(machine.TopicArriving, func(from machine.Sender, _ []byte) { mr.peer(from.Peer).poured = m.Now() })
+	m.Handle(machine.TopicArriving, mr.noteArriving)
 	machine.Every(m, heartbeatPeriod, func() {
 		mr.CallRoll()
 		m.After(rollCallLead, mr.heartbeat)

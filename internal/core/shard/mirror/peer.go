@@ -45,10 +45,12 @@ type peer struct {
 	heard     machine.Instant
 	// poured is when a full batch's worth of bytes last came from it, as an envelope or as part of one.
 	poured machine.Instant
+	// arrivingSince is when the envelope that is still coming from it was first noticed, or zero.
+	arrivingSince machine.Instant
 	// seeded is when it last answered a question of a re-seed.
 	seeded machine.Instant
-	// catchingUp is what the node last said of itself.
-	catchingUp bool
+	// catchingUp and stopping are what the node last said of itself.
+	catchingUp, stopping bool
 	// newest is the clock of the newest envelope from it.
 	newest int64
 }

@@ -70,7 +70,13 @@ func (mr *Mirror) probe() {
 }
 
 func (p *peer) probe() {
-	p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probe: true, CatchingUp: p.mirror.CatchingUp()})
+	p.sendWithCondition(&mirrorpb.Envelope{Probe: true})
+}
+
+func (p *peer) sendWithCondition(e *mirrorpb.Envelope) {
+	e.CatchingUp = p.mirror.CatchingUp()
+	e.Stopping = p.mirror.stopping && p.mirror.AwaitsSlowEntry()
+	p.send(machine.TopicMirrorBeat, e)
 }
 
 // reached reports whether the peer has answered a recent probe.
@@ -82,9 +88,10 @@ func (p *peer) reached() bool {
 func (p *peer) hearProbe(e *mirrorpb.Envelope) {
 	if e.Probe || e.Probed != 0 {
 		p.catchingUp = e.CatchingUp
+		p.stopping = e.Stopping
 	}
 	if e.Probe {
-		p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probed: e.Clock, CatchingUp: p.mirror.CatchingUp()})
+		p.sendWithCondition(&mirrorpb.Envelope{Probed: e.Clock})
 	}
 	if e.Probed != 0 && e.YourBootId == p.mirror.m.Self().BootID {
 		p.reachedAt = max(p.reachedAt, machine.Instant(e.Probed))

@@ -40,8 +40,10 @@ type Envelope struct {
 	// The clock of the newest envelope that the sender has had from that boot. It proves a round trip.
 	Echo int64 `protobuf:"varint,20,opt,name=echo,proto3" json:"echo,omitempty"`
 	// With a probe or its answer: some replica on the sender is catching up after an outage.
-	CatchingUp bool        `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
-	Referrals  []*Referral `protobuf:"bytes,10,rep,name=referrals,proto3" json:"referrals,omitempty"`
+	CatchingUp bool `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	// The same: the sender will stop as soon as no entry is arriving.
+	Stopping  bool        `protobuf:"varint,1116,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Referrals []*Referral `protobuf:"bytes,10,rep,name=referrals,proto3" json:"referrals,omitempty"`
 	// Shards of which the sender has found every replica too damaged to go on. They may have no leader to say so.
 	Stuck []uint32 `protobuf:"varint,460,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
 	// Shards of which the sender has writes that are yet to be filed in the ledger. It need not lead them.
@@ -141,6 +143,13 @@ func (x *Envelope) GetEcho() int64 {
 func (x *Envelope) GetCatchingUp() bool {
 	if x != nil {
 		return x.CatchingUp
+	}
+	return false
+}
+
+func (x *Envelope) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
 	}
 	return false
 }
@@ -1327,7 +1336,7 @@ var File_internal_core_shard_mirror_mirrorpb_mirror_proto protoreflect.FileDescr
 
 const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xa9\x03\n" +
+	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xc6\x03\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1340,7 +1349,8 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06probed\x18\a \x01(\x03R\x06probed\x12\x12\n" +
 	"\x04echo\x18\x14 \x01(\x03R\x04echo\x12\x1f\n" +
 	"\vcatching_up\x18\b \x01(\bR\n" +
-	"catchingUp\x127\n" +
+	"catchingUp\x12\x1b\n" +
+	"\bstopping\x18\xdc\b \x01(\bR\bstopping\x127\n" +
 	"\treferrals\x18\n" +
 	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\x12\x15\n" +
 	"\x05stuck\x18\xcc\x03 \x03(\rR\x05stuck\x12\x1b\n" +
