@@ -148,6 +148,7 @@ func (f *fault) vouchForDoubted(doubted []replica.GroupID) bool {
 	case slices.ContainsFunc(waiting, func(id replica.GroupID) bool { return !slices.Contains(doubted, id) }):
 		f.failf("groups %v wait to be confirmed, though only %v lost the power of two machines", waiting, doubted)
 	}
+	f.world.RunUntil(lease.Longest.WaitOut(), func() bool { return !f.anyNode(f.region, waitsOutOldLease) })
 	status := f.clients.ask(f.region, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}})
 	if !strings.Contains(strings.Join(status.Response.GetStatus().GetAlarms(), "\n"), "Or run `homeport recover`") {
 		f.failf("groups %v wait for a word that the status does not ask for: %v", waiting, status)
@@ -162,6 +163,13 @@ func (f *fault) vouchForDoubted(doubted []replica.GroupID) bool {
 		return nil
 	})
 	return !takenOver
+}
+
+// waitsOutOldLease reports whether a survivor has yet to outwait the other region's lease, as each new leader of its
+// directory does again. Until then its shards ask for no word.
+func waitsOutOldLease(p *process) bool {
+	standing := p.core.Vitals().Standing
+	return standing.Deposed == p.region().Other() && !standing.Waiting && !standing.OldLeaseExpired
 }
 
 // waitingGroups returns those of the region's groups that wait to be confirmed.

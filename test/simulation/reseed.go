@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -57,21 +58,44 @@ func (f *fault) stayAwayPastBudget() bool {
 	for _, p := range f.nodes[f.region] {
 		f.kill(p, true)
 	}
-	ok := f.await("the end of the log's budget", func() error {
-		abandoned := func(s *shard.Shard) bool { // it has trimmed its own takeover
-			a := s.ShardState()
-			return a.ForkOpen() && a.Outbox.Trimmed >= a.Outbox.Head().First
-		}
-		if !f.anyReplica(f.region.Other(), abandoned) {
-			return errors.New("the survivor keeps every log")
-		}
-		return nil
-	})
+	ok := f.awaitAbandonedLog(f.region.Other())
 	down.End = f.world.Now()
 	for _, p := range f.nodes[f.region] {
 		f.revive(p)
 	}
 	return ok
+}
+
+// awaitAbandonedLog waits for as long as the survivor's logs grow within the budget. That is each node's own, so with
+// several cells the clients may take longer than recoveryLimit to use it up.
+func (r *run) awaitAbandonedLog(survivor pb.Region) bool {
+	abandoned := func(s *shard.Shard) bool { // it has trimmed its own takeover
+		a := s.ShardState()
+		return a.ForkOpen() && a.Outbox.Trimmed >= a.Outbox.Head().First
+	}
+	for len(r.errs) == 0 && !r.anyReplica(survivor, abandoned) {
+		before := r.mostOwed(survivor)
+		r.await("the end of the log's budget", func() error {
+			owed := r.mostOwed(survivor)
+			if r.anyReplica(survivor, abandoned) || before < owed && owed <= r.logBudgetBytes {
+				return nil
+			}
+			return fmt.Errorf("the survivor keeps every log, with %d bytes on one node", owed)
+		})
+	}
+	return len(r.errs) == 0
+}
+
+// mostOwed returns the most that one node keeps for the other region.
+func (r *run) mostOwed(survivor pb.Region) (most uint64) {
+	for _, p := range r.running(survivor) {
+		var owed uint64
+		for s := range p.core.Replicas {
+			owed += s.OwedBytes()
+		}
+		most = max(most, owed)
+	}
+	return most
 }
 
 // loseSurvivor destroys the survivor's disks, runs `homeport recover`, and then starts the survivor empty.
