@@ -1,13 +1,21 @@
 # 978. Two ignored copies and a restart stop a region
 
-**Open.**
-
 **How it showed.** Copies of two nodes ran beside the originals, and `duplicate_node` said that they were ignored. The third node restarted, and East was fenced until the copies were stopped and `recover` was run. No write was lost.
 
-**Cause, by reading.** Which of two namesakes came first is known only in memory (`replica/namesake.go`), so a node that restarts may take the copies.
+**Cause.** Each node judged a duplicate by what it had itself just heard. One that had restarted, been drained, or lost touch with the originals, recorded the copies' later disks, and its records then outdated the originals everywhere.
+A new controller had the same flaw: it gave a name's session to whichever process greeted it first.
 
-**No fix was tried.**
+**Fix.** A peer that hears the original tells the duplicate, whose heartbeats say so for a second. Nobody records its disk meanwhile.
+Each node also saves where it last heard each peer, and another disk at another address must call for 2 s before it is heard (`replica/duplicate.go`).
+A controller refuses a process whose name its own node has, or hears elsewhere (`runsElsewhere`).
 
-**Test.** `TestARestartBesideTwoIgnoredCopiesStopsNothing`, marked.
+**Cost.** A node that comes back at another address, on an unproved disk, is heard 2 s later. It also waits for as long as any peer that it reaches hears the former process.
+
+**An attempt that failed.** The first fix saved no addresses, and had only a node that had just started distrust a known duplicate. Its stories passed, but on real processes the case broke in 7 runs of 8:
+a drained node, or the other copy, recorded a copy before anybody had told it.
+
+A copy still takes the place of an original that no peer has heard for 2 s, since that is how a machine is replaced. If that befalls two nodes, the region asks for `recover`, as after any replacement of two.
+
+**Tests.** `TestARestartBesideTwoIgnoredCopiesStopsNothing`, `TestEveryNodeRestartsBesideIgnoredCopies`, `TestCopiesThatStartBesideANodeWhichMissesTheOriginalsAreIgnored` and `TestANewControllerIgnoresTheCopiesThatItsNodeIgnores`.
 
 **Found by** an independent test of the core, made by a model.

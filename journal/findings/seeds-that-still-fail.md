@@ -6,8 +6,6 @@ On `cfb5ca22`, 3 of 800 fresh seeds failed with regions of one cell, and 6 of 20
 
 | Seeds | Complaint | On `e26c9296` |
 |---|---|---|
-| 160000000115 | Shards wait for a word that the status does not ask for | Fails |
-| 151671100041 | A node keeps a replica that it should have dropped | Fails |
-| 160671000058, 160671000171, 160671000186 | A survivor keeps every log past its budget | Fail |
-| 160671000131, 160671000152 | The same | Pass, perhaps by chance |
 | 153670910045 | Lag is understated by a status that spans a freeze | Not run; fails on `1ff7b263` |
+
+151671100041 [has been traced](seeds-that-asked-too-much.md), and still fails.

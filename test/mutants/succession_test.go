@@ -85,6 +85,26 @@ var successionMutants = []mutant{
 		catcher{"test/stories/copies", "TestFormerMachinesDoNotTakeTheirNamesBackThroughEachOther"},
 	},
 	{
+		"succession: hear a duplicate that another peer ignores",
+		[]edit{{"raft/replica/duplicate.go", "heartbeat.Duplicate ||", ""}},
+		catcher{"test/stories/copies", "TestARestartBesideTwoIgnoredCopiesStopsNothing"},
+	},
+	{
+		"succession: hear a duplicate just after a start",
+		[]edit{{"raft/replica/namesake.go", ", address: d.Address}", "}"}},
+		catcher{"test/stories/copies", "TestEveryNodeRestartsBesideIgnoredCopies"},
+	},
+	{
+		"succession: hear a duplicate before it can have been told",
+		[]edit{{"raft/replica/duplicate.go", " || moved && h.now-p.challengedAt <= longestHiccup", ""}},
+		catcher{"test/stories/copies", "TestCopiesThatStartBesideANodeWhichMissesTheOriginalsAreIgnored"},
+	},
+	{
+		"succession: give a session to a duplicate that greets first",
+		[]edit{{"region/directory/contacts.go", " || st.runsElsewhere(from)", ""}},
+		catcher{"test/stories/copies", "TestANewControllerIgnoresTheCopiesThatItsNodeIgnores"},
+	},
+	{
 		"succession: follow the hint of a running node's namesake",
 		[]edit{{"region/directory/agent.go", "a.host.HearsElsewhere(from)", "false"}},
 		catcher{"test/stories/copies", "TestFormerMachinesDoNotTakeTheirNamesBackThroughEachOther"},

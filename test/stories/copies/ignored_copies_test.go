@@ -1,33 +1,98 @@
 package copies
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
-// The node that restarts hears the copies a moment before the originals.
-func TestARestartBesideTwoIgnoredCopiesStopsNothing(t *testing.T) {
-	knownissue.Expect(t, 978, "that East takes the write is false")
-	c := NewCluster(t, TwoSites)
-	c.Create("acme", East)
-	originals, third := c.Nodes[East][:2], c.Nodes[East][2]
+// startIgnoredCopies starts copies of nodes of East at other addresses, while the originals run.
+func startIgnoredCopies(c *Cluster, originals []*Node) {
 	for _, n := range originals {
 		twin := &Node{Name: n.Name, Peer: machine.Peer{Site: n.Peer.Site, Address: "later-" + n.Peer.Address}}
 		c.StartNode(East, twin, n.Synced())
 		c.Cleanup(twin.Kill)
 	}
 	c.Run(10 * time.Second)
-	c.Must(East, Put("acme", "x", "1", ""))
+}
 
-	c.Blocked = func(from, to machine.Peer) bool { return IsAt(originals, from) && to == third.Peer }
-	third.Kill()
-	c.StartNode(East, third, third.Disk)
-	c.Run(2 * time.Second)
+func demandCopiesStillIgnored(c *Cluster, originals []*Node) {
+	c.Helper()
 	c.Heal()
-	c.Run(time.Minute)
-	Equal(c, "that East takes the write", c.DoAt(third, Put("acme", "x", "2", "")).GetError() == nil, true)
+	c.Run(30 * time.Second)
+	for _, n := range c.Nodes[East] {
+		Equal(c, "that "+n.Name+" has ended", n.Machine.Dead(), false)
+		Equal(c, "that "+n.Name+" takes a write", c.DoAt(n, Put("acme", "x", "2", "")).GetError() == nil, true)
+	}
+	for _, n := range originals {
+		Equal(c, "that the copy is ignored", c.HasAlarm(East, "ignores the one at later-"+n.Peer.Address), true)
+	}
+}
+
+// The node that restarts hears only the copies for a while.
+func TestARestartBesideTwoIgnoredCopiesStopsNothing(t *testing.T) {
+	for _, deafFor := range []time.Duration{2 * time.Second, 20 * time.Second} {
+		t.Run(fmt.Sprint(deafFor), func(t *testing.T) {
+			c := NewCluster(t, TwoSites)
+			c.Create("acme", East)
+			originals, third := c.Nodes[East][:2], c.Nodes[East][2]
+			startIgnoredCopies(c, originals)
+
+			c.Blocked = func(from, to machine.Peer) bool { return IsAt(originals, from) && to == third.Peer }
+			c.RestartNode(East, third)
+			c.Run(deafFor)
+			demandCopiesStillIgnored(c, originals)
+		})
+	}
+}
+
+// Nobody is left to tell the copies that their names are taken, and every node hears them first.
+func TestEveryNodeRestartsBesideIgnoredCopies(t *testing.T) {
+	c := NewCluster(t, TwoSites)
+	c.Create("acme", East)
+	all, originals := c.Nodes[East], c.Nodes[East][:2]
+	startIgnoredCopies(c, originals)
+
+	for _, n := range all {
+		n.Crash()
+	}
+	c.Run(5 * time.Second)
+	c.Blocked = func(from, to machine.Peer) bool { return from != to && IsAt(all, from) && IsAt(all, to) }
+	c.StartRegion(East)
+	c.Run(time.Second)
+	demandCopiesStillIgnored(c, originals)
+}
+
+// The copies greet the next controller before any original does.
+func TestANewControllerIgnoresTheCopiesThatItsNodeIgnores(t *testing.T) {
+	c := NewCluster(t, TwoSites)
+	c.Create("acme", East)
+	leader := c.Leader(East, replica.DirectoryGroup)
+	originals := Without(c.Nodes[East], []*Node{leader})
+	startIgnoredCopies(c, originals)
+
+	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicDirectory })
+	ofDirectory := c.Blocked
+	c.Blocked = func(from, to machine.Peer) bool {
+		return ofDirectory(from, to) && IsAt(originals, from) && IsAt(originals, to)
+	}
+	leader.Crash()
+	c.Run(3 * time.Second)
+	c.StartNode(East, leader, leader.Disk)
+	demandCopiesStillIgnored(c, originals)
+}
+
+// The copies' first heartbeats reach a node that does not hear the originals, before any other has answered.
+func TestCopiesThatStartBesideANodeWhichMissesTheOriginalsAreIgnored(t *testing.T) {
+	c := NewCluster(t, TwoSites)
+	c.Create("acme", East)
+	originals, third := c.Nodes[East][:2], c.Nodes[East][2]
+	c.Blocked = func(from, to machine.Peer) bool { return IsAt(originals, from) && to == third.Peer }
+	c.Run(5 * time.Second)
+	startIgnoredCopies(c, originals)
+	demandCopiesStillIgnored(c, originals)
 }

@@ -56,20 +56,24 @@ type diskRecords struct {
 	// silentUntil is the sync which records that its own disk was outdated.
 	silentUntil uint64
 	warnAt      ticks
+	// nameTakenAt is when a peer last said that it hears another process under this node's name, or zero.
+	nameTakenAt ticks
 }
 
 type diskRecord struct {
 	diskID
 	revision uint64 // that made it
+	address  string // where a peer was last heard
 }
 
-func (r *diskRecords) set(node string, id diskID) {
+func (r *diskRecords) set(node string, id diskID, address string) {
 	r.revision++
-	r.latest[node] = diskRecord{id, r.revision}
+	r.latest[node] = diskRecord{id, r.revision, address}
 }
 
 func (r *diskRecords) describe(node string) *replicapb.Disk {
-	return &replicapb.Disk{Node: node, Generation: r.latest[node].generation, Name: r.latest[node].name}
+	record := r.latest[node]
+	return &replicapb.Disk{Node: node, Generation: record.generation, Name: record.name, Address: record.address}
 }
 
 func (r *diskRecords) encode() []byte {
@@ -93,7 +97,7 @@ func (h *Host) loadDiskRecords() {
 	}
 	h.disks.revision, h.disks.saved = file.Revision, file.Revision
 	for _, d := range file.Latest {
-		h.disks.latest[d.Node] = diskRecord{diskID: diskIDOf(d)}
+		h.disks.latest[d.Node] = diskRecord{diskID: diskIDOf(d), address: d.Address}
 	}
 }
 
@@ -132,7 +136,7 @@ func (h *Host) DiskGeneration(node string) uint64 { return h.disks.latest[node].
 func (h *Host) renameDisk(above diskID) {
 	h.watermark.disarm()
 	h.watermark.name = h.m.Random() | 1
-	h.disks.set(h.name, diskID{h.generationAfter(above), h.watermark.name})
+	h.disks.set(h.name, diskID{h.generationAfter(above), h.watermark.name}, "")
 }
 
 func (h *Host) generationAfter(d diskID) uint64 {
@@ -152,14 +156,16 @@ func (h *Host) disksToTell() (own *replicapb.Disk, peers []*replicapb.Disk) {
 // admits takes in what a heartbeat says of disks, and reports whether its sender may be heard as this peer.
 func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) bool {
 	h := p.host
-	if h.HearsElsewhere(from) {
+	doubted := p.mayBeDuplicate(from, heartbeat)
+	if doubted || h.HearsElsewhere(from) {
 		// Or else two former machines, neither of which is heard, could each have the other's successor outdated.
 		heartbeat.PeerDisks = nil
+		heartbeat.NameTaken = false
 	}
 	var recorded diskID // by the sender, for this node
 	for _, d := range heartbeat.PeerDisks {
 		if d.Node != h.name {
-			h.recordDisk(d.Node, diskIDOf(d))
+			h.recordDisk(d.Node, diskIDOf(d), d.Address)
 		} else if recorded = diskIDOf(d); h.ownDisk().before(recorded) {
 			if p.hasAdmittedUs && !heartbeat.Refusal {
 				// This was meant for the later disk's process, if there is one. Only the peer's refusal of this process
@@ -171,12 +177,16 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 				from.Name)
 		}
 	}
+	claimed, latest := diskIDOf(heartbeat.Disk), h.disks.latest[p.name].diskID
+	if heartbeat.NameTaken && heartbeat.Hears == h.m.Self().BootID && !claimed.before(latest) {
+		h.disks.nameTakenAt = h.now
+	}
 	if heartbeat.Refusal || h.outdated() {
 		return false
 	}
-	switch claimed, latest := diskIDOf(heartbeat.Disk), h.disks.latest[p.name].diskID; {
+	switch {
 	case claimed.before(latest):
-		refusal := &replicapb.NodeHeartbeat{Wanted: true, Refusal: true, Hears: from.BootID}
+		refusal := h.refusalOf(from)
 		_, refusal.PeerDisks = h.disksToTell()
 		for _, d := range refusal.PeerDisks {
 			// Only another process can have taken the sender's place. If this is the one that is heard, the record is
@@ -188,14 +198,12 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 	case claimed == latest:
 	case h.HearsElsewhere(from):
 		// Or else two machines that are both restarted whenever they stop would keep replacing each other.
-		if h.now >= h.disks.warnAt {
-			h.disks.warnAt = h.now + 60*second
-			h.m.Log().Warn("two nodes have one name; the second is not heard while the first runs", "member", p.name,
-				"at", p.heardAt.Address, "and_at", from.Address)
-		}
+		p.refuseDuplicate(from)
+		return false
+	case doubted:
 		return false
 	default:
-		h.recordDisk(p.name, claimed)
+		h.recordDisk(p.name, claimed, from.Address)
 	}
 	if h.disks.latest[p.name].revision > h.disks.saved {
 		return false
@@ -203,7 +211,7 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 	if from.BootID != p.bootID {
 		p.reborn(from.BootID)
 	}
-	p.heardAt = from.Peer
+	p.noteHeardAt(from.Peer)
 	if heartbeat.Hears == h.m.Self().BootID && recorded == h.ownDisk() {
 		p.admitsUs, p.hasAdmittedUs = true, true
 	}
@@ -217,14 +225,14 @@ func (h *Host) HearsElsewhere(from machine.Sender) bool {
 }
 
 // recordDisk notes a node's disk, if it is the latest, and stops hearing the process that runs on an earlier one.
-func (h *Host) recordDisk(node string, id diskID) {
+func (h *Host) recordDisk(node string, id diskID, address string) {
 	if !h.disks.latest[node].before(id) {
 		return
 	}
 	if p := h.peers[raftID(node)]; p != nil {
 		p.reborn(0)
 	}
-	h.disks.set(node, id)
+	h.disks.set(node, id, address)
 	h.saveDiskRecords()
 }
 

@@ -32,6 +32,8 @@ type peer struct {
 	// that it knows since this process started. hasAdmittedUs says that any boot ever has. See namesake.go.
 	heardAt                 machine.Peer
 	admitsUs, hasAdmittedUs bool
+	// challengedAt is when another disk first called from another address, since the peer was last heard, or zero.
+	challengedAt ticks
 
 	heard      bool // lately
 	hearsUs    bool
@@ -128,6 +130,7 @@ func (p *peer) heartbeat() {
 	heartbeat.Clock, heartbeat.UnixMs = int64(h.m.Now()), h.m.Wall().UnixMilli()
 	h.tellRoom(heartbeat)
 	h.tellMajorityMet(heartbeat)
+	heartbeat.Duplicate = h.isDuplicate()
 	heartbeat.Disk, heartbeat.PeerDisks = h.disksToTell()
 	if p.heard && !p.clogged {
 		heartbeat.Hears, heartbeat.Echo, heartbeat.Standings = p.bootID, int64(p.standings.clock), h.standingsFor(p)

@@ -126,7 +126,8 @@ func (st *controller) hello(from machine.Sender, h *directorypb.Hello) {
 		return
 	}
 	c := st.contact(from.Name, from.Address)
-	if st.reporting(c.name) != nil && (c.peer != from.Peer || h.Disk < c.holdings.Disk) {
+	anotherReports := st.reporting(c.name) != nil && (c.peer != from.Peer || h.Disk < c.holdings.Disk)
+	if anotherReports || st.runsElsewhere(from) {
 		st.refuseDuplicate(c, from)
 		return
 	}

@@ -34,7 +34,13 @@ func (s *Service) bothRun(d duplicate) bool {
 	return d.last.Sub(d.since) >= s.duplicateGap() && s.m.Now().Sub(d.last) < s.duplicateGap()
 }
 
-// refuseDuplicate answers the hello of a node whose name is that of a contact which reports.
+// runsElsewhere reports whether the sender's name is that of another process: this one, or one that its replicas hear.
+// A new controller has no reports to go by.
+func (s *Service) runsElsewhere(from machine.Sender) bool {
+	return s.host.HearsElsewhere(from) || from.Name == s.name && from.Peer != s.m.Self().Peer
+}
+
+// refuseDuplicate answers the hello of a node whose name is taken.
 func (st *controller) refuseDuplicate(c *contact, from machine.Sender) {
 	if st.warning.due(st.m.Now(), time.Minute) {
 		st.m.Log().Warn("two nodes have one name", "member", c.name, "at", c.peer.Address, "and_at", from.Address)

@@ -1111,9 +1111,14 @@ type NodeHeartbeat struct {
 	// The sender's own disk, and the latest that it knows of each of its peers. See namesake.go.
 	Disk      *Disk   `protobuf:"bytes,30,opt,name=disk,proto3" json:"disk,omitempty"`
 	PeerDisks []*Disk `protobuf:"bytes,31,rep,name=peer_disks,json=peerDisks,proto3" json:"peer_disks,omitempty"`
-	// This only answers a heartbeat from an earlier disk than the latest, and has nothing but peer_disks and that boot.
-	Refusal bool  `protobuf:"varint,32,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Room    *Room `protobuf:"bytes,41,opt,name=room,proto3" json:"room,omitempty"`
+	// This only answers a heartbeat that is not heard. It has that boot, disk and duplicate. It has peer_disks if the
+	// heartbeat was from an earlier disk than the latest, and otherwise name_taken.
+	Refusal bool `protobuf:"varint,32,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// In a refusal: the sender has just heard another process under the receiver's name.
+	NameTaken bool `protobuf:"varint,33,opt,name=name_taken,json=nameTaken,proto3" json:"name_taken,omitempty"`
+	// The sender has been told so within the last second.
+	Duplicate bool  `protobuf:"varint,34,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Room      *Room `protobuf:"bytes,41,opt,name=room,proto3" json:"room,omitempty"`
 	// The sender's calendar. See calendar.go.
 	UnixMs        int64 `protobuf:"varint,58,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1241,6 +1246,20 @@ func (x *NodeHeartbeat) GetRefusal() bool {
 	return false
 }
 
+func (x *NodeHeartbeat) GetNameTaken() bool {
+	if x != nil {
+		return x.NameTaken
+	}
+	return false
+}
+
+func (x *NodeHeartbeat) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
 func (x *NodeHeartbeat) GetRoom() *Room {
 	if x != nil {
 		return x.Room
@@ -1332,7 +1351,9 @@ type Disk struct {
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Name       uint64                 `protobuf:"fixed64,3,opt,name=name,proto3" json:"name,omitempty"`
 	// In a refusal: the sender hears another process, on this disk, under the name of the one that it refuses.
-	Heard         bool `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
+	Heard bool `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
+	// Where the node was last heard. Empty for the sender's own disk, and in a record that 0.2.0 made.
+	Address       string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1414,13 @@ func (x *Disk) GetHeard() bool {
 		return x.Heard
 	}
 	return false
+}
+
+func (x *Disk) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 // Disks is the file in which a node keeps its own disk's ID, and the latest of each other node.
@@ -3188,7 +3216,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnounced\x12\x14\n" +
 	"\x05stuck\x18\x12 \x01(\bR\x05stuck\x12)\n" +
 	"\x10voter_uninformed\x18\x13 \x01(\bR\x0fvoterUninformedB\x0f\n" +
-	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\xa4\x04\n" +
+	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\xe1\x04\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
@@ -3203,21 +3231,25 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04disk\x18\x1e \x01(\v2\x16.homeport.replica.DiskR\x04disk\x125\n" +
 	"\n" +
 	"peer_disks\x18\x1f \x03(\v2\x16.homeport.replica.DiskR\tpeerDisks\x12\x18\n" +
-	"\arefusal\x18  \x01(\bR\arefusal\x12*\n" +
+	"\arefusal\x18  \x01(\bR\arefusal\x12\x1d\n" +
+	"\n" +
+	"name_taken\x18! \x01(\bR\tnameTaken\x12\x1c\n" +
+	"\tduplicate\x18\" \x01(\bR\tduplicate\x12*\n" +
 	"\x04room\x18) \x01(\v2\x16.homeport.replica.RoomR\x04room\x12\x17\n" +
 	"\aunix_ms\x18: \x01(\x03R\x06unixMs\"l\n" +
 	"\x04Room\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x12R\x06writes\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\x12R\adeletes\x12\x14\n" +
 	"\x05inbox\x18\x03 \x01(\x12R\x05inbox\x12\x1c\n" +
-	"\texhausted\x18\x0f \x01(\bR\texhausted\"d\n" +
+	"\texhausted\x18\x0f \x01(\bR\texhausted\"~\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\x06R\x04name\x12\x14\n" +
-	"\x05heard\x18\x04 \x01(\bR\x05heard\"S\n" +
+	"\x05heard\x18\x04 \x01(\bR\x05heard\x12\x18\n" +
+	"\aaddress\x18\x05 \x01(\tR\aaddress\"S\n" +
 	"\x05Disks\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12.\n" +
 	"\x06latest\x18\x02 \x03(\v2\x16.homeport.replica.DiskR\x06latest\"\x96\x03\n" +
