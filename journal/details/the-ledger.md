@@ -30,7 +30,7 @@ An open item's `conflict` says why a replay without force would be refused just 
 Over gRPC a replay may also be `in_order`, as those of `homeport stranded replay` are when it forces several. It is then refused if a record holds an item that was made again and is not known to be earlier, and the tenant has had an open item ever since. It is refused too if a record is absent, and such an item deleted it. A creation is refused if another tenant has its name.
 
 Force decides one item. Once you force an item over a client's write, the later items for that record still conflict, since they too are older than that write.
-A stranded replay has every conflict that its original has.
+A stranded replay has every conflict that its original has. A write whose retry was stranded too stands where its first attempt does, for the writes that were stranded with that, whichever item is replayed. What the replay replaced is judged from there too.
 
 An item with `"outcome_unknown": true` was rescued from a damaged Raft log, and no takeover counts it. Its client may have been refused, so its `ops` show
 their `if_match` and `if_absent`. Its `term` is 0, its `token` is empty, and a write is replayed only by force, without those conditions.

@@ -144,6 +144,7 @@ func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, ad
 	}
 	undo := waitingUndo{floor: max(c.shardState.UndoFloor, c.shardState.Outbox.Trimmed), lastOrigin: t.LastOrigin, lastOffset: t.LastOffset, before: overwritten}
 	cm.ledger.supersedeRepeats(c, e)
+	c.judgeEarlierAttempts(e, overwritten)
 	cm.ledger.displace(c, e)
 	c.workOutMarks(e, overwritten)
 	c.markReplaced(e, overwritten)

@@ -235,7 +235,8 @@ func (l *ledgerWriter) restate(c *change, r *shardpb.Resolution, unixMs int64) *
 	c.emptyLater()
 	item.State, item.ResolvedBy, item.ResolvedUnixMs, item.Beneath = state, r.Actor, unixMs, r.Beneath
 	item.Order, item.Displaced = r.Order, r.Displaced
-	if item.RemadeBy, item.Replaced = r.RemadeBy, r.Replaced; state == ledger.Superseded {
+	item.RemadeBy, item.Replaced = r.RemadeBy, r.Replaced
+	if state == ledger.Superseded && !wasJudgedApart(item) {
 		item.Replaced = c.replacedByRetry(item, r.Replaced)
 	}
 	c.store(c.Item(name), item)

@@ -203,8 +203,8 @@ type marker struct {
 	entry *shardpb.Entry
 	watch *shardpb.Watch
 	room  int64 // for more marks of fields
-	// replayOf is set if the entry replays an item that has a place in its tenant's order.
-	replayOf *judging
+	// replayOf has the places in its tenant's order of the write that the entry replays.
+	replayOf []judging
 	follows  map[uint64]bool
 }
 
@@ -233,12 +233,17 @@ func (c *change) workOutMarks(e *shardpb.Entry, before [][]byte) {
 }
 
 func (m *marker) noteReplay(watch *shardpb.Watch) {
-	item := &shardpb.Item{}
-	found := m.Load(m.Item(m.entry.Resolutions[0].Item), item)
-	item = m.original(item)
-	if found && !ledger.IsRescued(item) {
-		m.replayOf = new(m.judging(item, watch))
-		m.follows = map[uint64]bool{}
+	m.follows = map[uint64]bool{}
+	for i, r := range m.entry.Resolutions {
+		if i > 0 && r.Beneath == nil { // Only the earlier attempts have that.
+			continue
+		}
+		item := &shardpb.Item{}
+		found := m.Load(m.Item(r.Item), item)
+		item = m.original(item)
+		if found && !ledger.IsRescued(item) {
+			m.replayOf = append(m.replayOf, m.judging(item, watch))
+		}
 	}
 }
 
@@ -283,7 +288,8 @@ func (m *marker) markEdits(r *edit.Record, last uint64) {
 }
 
 // signed returns a mark with the entry's write added. Adds may be replayed in any order, and whatever may follow the
-// latest of them may follow all.
+// latest of them may follow all. But if one of two has several places (attempts.go), neither may be the latest. The new
+// one is then listed, as a retry is.
 func (m *marker) signed(was *shardpb.Mark) *shardpb.Mark {
 	now := cmp.Or(was.CloneVT(), &shardpb.Mark{})
 	if m.replayOf == nil {
@@ -291,10 +297,13 @@ func (m *marker) signed(was *shardpb.Mark) *shardpb.Mark {
 		return now
 	}
 	if _, known := m.follows[now.Replay]; !known {
-		m.follows[now.Replay] = m.replayOf.mayFollowWrite(now.Replay)
+		precedes := func(j judging) bool { return !j.mayFollowWrite(now.Replay) }
+		m.follows[now.Replay] = !slices.ContainsFunc(m.replayOf, precedes)
 	}
 	if m.follows[now.Replay] {
 		now.Replay = m.entry.Seq
+	} else if len(m.replayOf) > 1 || m.replayOf[0].followsAnAttemptAt(now.Replay) {
+		m.addClient(now)
 	}
 	return now
 }

@@ -45,19 +45,6 @@ func (j judging) mayFollow(remade []*shardpb.Item) bool {
 	return byOperator || !ofOtherBranch && slices.ContainsFunc(remade, j.earlierInBranch)
 }
 
-// retriesEarlier reports whether a later epoch's item retries one of some writes that precedes this one in its branch.
-// It would be no conflict if it were in force, and is none for having been stranded.
-func (j judging) retriesEarlier(retry *shardpb.Item, writes []*shardpb.Item) bool {
-	key := retry.Write.IdempotencyKey
-	if j.beforeThirdRelease || key == "" || ledger.IsRescued(retry) || retry.Write.Epoch <= j.item.Write.Epoch {
-		return false
-	}
-	return slices.ContainsFunc(writes, func(first *shardpb.Item) bool {
-		same := first.Write.IdempotencyKey == key && first.Write.Fingerprint == retry.Write.Fingerprint
-		return same && j.earlierInBranch(first)
-	})
-}
-
 // earlierInBranch reports whether another item is known to precede this one in its branch. A rescued item has no seq,
 // and may stand for any write: if it counted as the first, the retry of a later write would pass for that of an earlier
 // one, and a replay could undo it.
@@ -68,6 +55,10 @@ func (j judging) earlierInBranch(other *shardpb.Item) bool {
 
 // replacedBy returns what the write that made these items again replaced, as far as this item need care.
 func (j judging) replacedBy(remade []*shardpb.Item) (seq uint64) {
+	remade = j.attemptsFollowed(remade)
+	if len(remade) == 0 {
+		return anyWrite
+	}
 	if b := beneath(remade); b != nil && b.Epoch < j.item.Write.Epoch {
 		return min(b.Seq, highestReplaced(remade))
 	}
@@ -100,9 +91,11 @@ func (j judging) behind(seq uint64) uint64 {
 	return seq
 }
 
-// replacedByReplay returns what the replay of an item replaces, given its operations' stored records.
-func (s *source) replacedByReplay(item *shardpb.Item, records [][]byte) (seq uint64, under *shardpb.Beneath) {
-	w, under := item.Write, &shardpb.Beneath{}
+// replacedByReplay returns what a write replaces as the replay of an item, given its operations' stored records.
+func (s *source) replacedByReplay(
+	item *shardpb.Item, w *shardpb.Entry, records [][]byte,
+) (seq uint64, under *shardpb.Beneath) {
+	under = &shardpb.Beneath{}
 	j := s.judging(s.original(item), s.WatchOf(w.Tenant))
 	edited := s.editedBy(w)
 	for i, op := range w.Ops {

@@ -202,7 +202,7 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 	if e != nil {
 		return e
 	}
-	replaced, under := c.replacedByReplay(item, before)
+	replaced, under := c.replacedByReplay(item, w, before)
 	rs.committer.write(c, &shardpb.Entry{
 		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint, Replaced: replaced,
 		Resolutions: []*shardpb.Resolution{{
