@@ -24,6 +24,14 @@ func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
 			east.Link.Up, west.Link.Up, west.TenantsInTransit = false, false, 1
 		}},
 		{"a disk is full", "disk-filling", false, func(_, west *status) { west.Alarms = []string{"disk_full: the disk of west-0 is nearly full"} }},
+		{"a disk is full during a rejoin", "disk-filling", false, func(east, west *status) {
+			takenOver(east, west)
+			east.State, east.Alarms = "rejoining", []string{"disk_full: the disk of east-0 is nearly full"}
+		}},
+		{"a re-seed does not fit", "disk-filling", false, func(east, west *status) {
+			takenOver(east, west)
+			east.State, east.Alarms = "rejoining", []string{"reseed_blocked: a re-seed has run out of room"}
+		}},
 		{"shards wait for an absent node", "disk-lost", false, func(east, west *status) {
 			takenOver(east, west)
 			east.ShardsSilent, east.NodesSilent = 12, []string{"east-2"}

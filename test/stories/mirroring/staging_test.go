@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/vfs"
@@ -126,21 +127,37 @@ func TestASurvivorThatLosesItsDisksAmidAReseedGetsTheOldRecordsBack(t *testing.T
 	}
 }
 
+func setFreeInEast(c *Cluster, bytes uint64) {
+	for _, n := range c.Nodes[East] {
+		n.Disk.SetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: bytes})
+	}
+}
+
 func TestAReseedWaitsForRoomAndKeepsTheOldRecordsMeanwhile(t *testing.T) {
 	c, tenants := returnPastTheBudget(t)
-	setFree := func(bytes uint64) {
-		for _, n := range c.Nodes[East] {
-			n.Disk.SetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: bytes})
-		}
-	}
 	slowLink(c, 250*time.Millisecond) // a node measures its disk once a second
-	setFree(1 << 20)
+	setFreeInEast(c, 1<<20)
 	c.Run(30 * time.Second)
 	Equal(c, "the number of shards that wait", replicasIn(c.Nodes[East][0], ownership.Phase_PHASE_SALVAGING), manyShards)
 	slowLink(c, 0)
-	setFree(1 << 29)
+	setFreeInEast(c, 1<<29)
 	c.Converge()
 	requireRecords(c, East, "new", tenants[:]...)
+}
+
+// Each attempt fills the disks, and is then deleted. So they are not full for most of the time.
+func TestAReseedThatDoesNotFitKeepsAnAlarmUpBetweenItsAttempts(t *testing.T) {
+	c, _ := returnPastTheBudget(t)
+	slowLink(c, 250*time.Millisecond)
+	setFreeInEast(c, 1<<20)
+	c.Run(5 * time.Second)
+	setFreeInEast(c, 1<<29)
+	c.Eventually("no disk is full", func() bool { return !alarm.DiskFull.In(c.Status(East).Alarms) })
+	Equal(c, "that it is under way", alarm.Reseeding.In(c.Status(East).Alarms), true)
+	Equal(c, "that the alarm is up", alarm.ReseedBlocked.In(c.Status(East).Alarms), true)
+	slowLink(c, 0)
+	c.Converge()
+	Equal(c, "that it is up in the end", alarm.ReseedBlocked.In(c.Status(East).Alarms), false)
 }
 
 func TestAReseedOutlivesPowerLossesBeforeAndAfterItsSwitch(t *testing.T) {

@@ -50,6 +50,8 @@ type lagProbes struct {
 	// seeder is the shard state of the last peer shard that greeted this node and could send a snapshot, and seederHeard is when.
 	seeder      *ownership.ShardState
 	seederHeard machine.Instant
+	// seedLackedRoom says that this node's disk has been full since the shard began to need its re-seed.
+	seedLackedRoom bool
 	// peerStuckHeard is when a replica of the peer shard last said that none of them can go on, or zero.
 	peerStuckHeard machine.Instant
 	// peerRescuingUntil is how long a replica of the peer shard is taken to have writes to file. See rescuing.go.

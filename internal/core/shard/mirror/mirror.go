@@ -179,6 +179,7 @@ func (mr *Mirror) heartbeat() {
 	standing := mr.lease.Standing()
 	for _, k := range mr.replicas {
 		k.noticeRestart(mr.m.Now())
+		k.watchSeedRoom()
 		mr.followRestarts(k)
 		mr.expireWords(k, standing)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
@@ -133,6 +134,23 @@ func (mr *Mirror) mayStageAnother() bool {
 		}
 	}
 	return staging < max(len(mr.replicas)/stagedShare, leastStaged)
+}
+
+// watchSeedRoom remembers a full disk for as long as the shard needs a re-seed. An attempt that fills the disk is
+// deleted, so the disk is seldom full when somebody looks. Every replica does this, since a full leader hands over.
+func (k *lagProbes) watchSeedRoom() {
+	needed := k.shard.ShardState().Phase >= ownership.Phase_PHASE_SALVAGING
+	k.seedLackedRoom = needed && (k.seedLackedRoom || k.shard.DiskFull())
+}
+
+func (mr *Mirror) seedRoomAlarms() []string {
+	for _, k := range mr.replicas {
+		if k.seedLackedRoom {
+			return []string{alarm.ReseedBlocked.Sayf("a re-seed has run out of room on the disk of %s, and starts over "+
+				"until it fits; grow that disk, unless you have", mr.m.Self().Name)}
+		}
+	}
+	return nil
 }
 
 func (s *stream) needsSeed() bool {

@@ -135,6 +135,7 @@ func (mr *Mirror) Handicap(id replica.GroupID) uint32 {
 // Alarms names the stalled shards that this node leads, and the remote node that each cannot exchange entries with.
 // It also names the records for which those that it leads have only stand-ins.
 func (mr *Mirror) Alarms() (alarms []string) {
+	alarms = mr.seedRoomAlarms()
 	stalled := map[string][]uint32{}
 	for _, s := range mr.streams {
 		alarms = append(alarms, s.standInAlarms()...)
