@@ -1,15 +1,16 @@
 # 744. Undone handovers left the digests different
 
-**Open for the tables that an earlier release has left different.** `TestAHistoryThatAnEarlierReleaseShortenedIsMended` is marked. No fix was tried: it needs an entry by which one region sends the other those rows.
-
 **How it showed.** A rejoin undid more than 16 handovers of one tenant. Its history was then shorter in one region.
 
 **Cause.** Each handover pushed an old epoch out, and the fix of 220 had room for 16.
 
 **Fix.** A region trims a history only for the other region's handovers, which it never undoes.
 
-**Cost.** About 25 bytes for each epoch bump since the other region last handed the tenant over. Tables that an earlier release has already left different (220, 221) stay so until a re-seed, and the digest rightly says that.
+A history that an earlier release has already shortened is mended (`shard/short_histories.go`). It has fewer than 32 epochs, and does not begin with a creation. The leader of a shard that has had entries stranded
+searches for those, and asks its peer shard for them. A command then adds the epochs before the first that both have. That needs no entry in the log, since the other region changes nothing and no takeover undoes an old epoch.
 
-**Test.** The story `bumps` in `shard/kind_test.go`, which now undoes 96.
+**Cost.** About 25 bytes for each epoch bump since the other region last handed the tenant over. Each leader of such a shard reads its histories once, 128 at a time and off the loop.
+
+**Tests.** The story `bumps` in `shard/kind_test.go`, which now undoes 96, `TestAHistoryThatAnEarlierReleaseShortenedIsMended` and `TestAShortHistoryTakesNoEpochsOfANamesake`.
 
 **Found by** the project, which had admitted it.

@@ -316,6 +316,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		ap.handovers.raiseForEpochBumps(c, body.EpochBumps)
 	case *shardpb.Command_BumpedIncarnation:
 		ap.recovery.noteBumped(c, body.BumpedIncarnation)
+	case *shardpb.Command_ExtendHistories:
+		ap.effects.extendHistories(c, body.ExtendHistories)
 	case *shardpb.Command_KeepFork:
 		c.keepFork(body.KeepFork)
 	case *shardpb.Command_DisksCurrentAt:

@@ -6,21 +6,35 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
-// Release 0.2.0 left a region such a history if a rejoin undid more than 16 handovers.
-func TestAHistoryThatAnEarlierReleaseShortenedIsMended(t *testing.T) {
-	knownissue.Expect(t, 744, "East shows 20 epochs")
+// ProposeAsSecondRelease replicates a command with the marks that release 0.2.0 gave it.
+func (s *Shard) ProposeAsSecondRelease(c *shardpb.Command) error {
+	c.AfterFirstRelease = true
+	c.StepTenants = StepTenants
+	return s.replicate(c, nil, s.needOfCommand(c))
+}
+
+func TestAShortHistoryTakesNoEpochsOfANamesake(t *testing.T) {
 	east, west := peerShards(t)
 	withALongHistory(east, west)
-	exchange(east, west)
 	east.inOneBatch(func(c *change) { east.applier.effects.setHistory(c, "acme", lastOf(c.history("acme"), 20)) })
 	east.reload()
-	exchange(east, west)
-	shown := func(l *lone) int { return len(l.source(l.group.Store()).history("acme")) }
-	if shown(east) != shown(west) {
-		t.Errorf("East shows %d epochs, and West %d", shown(east), shown(west))
+	shownAfter := func(theirs *pb.Tenant) int {
+		extend := &shardpb.Command_ExtendHistories{ExtendHistories: &shardpb.Histories{Tenants: []*pb.Tenant{theirs}}}
+		east.do(&shardpb.Command{Body: extend})
+		return len(east.source(east.group.Store()).history("acme"))
+	}
+	whole := &pb.Tenant{Name: "acme", History: west.source(west.group.Store()).keptHistory("acme")}
+	namesake := whole.CloneVT()
+	for _, change := range namesake.History {
+		change.UnixMs++
+	}
+	if shown := shownAfter(namesake); shown != 20 {
+		t.Errorf("after a namesake's history, East shows %d epochs", shown)
+	}
+	if shown := shownAfter(whole); shown != epochsShown {
+		t.Errorf("after its own, East shows %d epochs", shown)
 	}
 }
 

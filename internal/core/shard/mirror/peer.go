@@ -177,6 +177,11 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	mr.hearStuck(e.Stuck)
 	mr.hearRescuing(e.Rescuing)
 	mr.hearKeeping(e.Keeping)
+	if page := e.ShortHistories; page != nil {
+		if s := mr.stream(page.Shard); s != nil && s.peer == p && s.flowing() {
+			s.hearShortHistories(p, page)
+		}
+	}
 	for _, r := range e.Referrals {
 		if s := mr.stream(r.Shard); s != nil {
 			s.peerLeader, s.referredAt = r.Leader, now

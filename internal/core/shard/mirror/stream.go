@@ -45,6 +45,7 @@ type stream struct {
 	recording bool
 	roundTrip roundTrip
 	outageEnd *outageEnd // nil until it is known
+	histories historyPass
 
 	sender
 	receiver
@@ -176,6 +177,7 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	s.tend(standing)
 	s.reseed()
 	s.restoreStandIns()
+	s.mendHistories()
 	s.mergeLosses()
 }
 

@@ -166,7 +166,7 @@ func (x Purge_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Purge_Stage.Descriptor instead.
 func (Purge_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // Command is an entry of a shard's Raft log.
@@ -215,6 +215,7 @@ type Command struct {
 	//	*Command_KeepFork
 	//	*Command_DisksCurrentAt
 	//	*Command_HandoverStep
+	//	*Command_ExtendHistories
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -641,6 +642,15 @@ func (x *Command) GetHandoverStep() *Step {
 	return nil
 }
 
+func (x *Command) GetExtendHistories() *Histories {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ExtendHistories); ok {
+			return x.ExtendHistories
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -931,6 +941,11 @@ type Command_HandoverStep struct {
 	HandoverStep *Step `protobuf:"bytes,621,opt,name=handover_step,json=handoverStep,proto3,oneof"`
 }
 
+type Command_ExtendHistories struct {
+	// The other region's. See short_histories.go.
+	ExtendHistories *Histories `protobuf:"bytes,744,opt,name=extend_histories,json=extendHistories,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -1004,6 +1019,8 @@ func (*Command_KeepFork) isCommand_Body() {}
 func (*Command_DisksCurrentAt) isCommand_Body() {}
 
 func (*Command_HandoverStep) isCommand_Body() {}
+
+func (*Command_ExtendHistories) isCommand_Body() {}
 
 // TimePassed is the most time that can have passed since the last one. See key_doubts.go.
 type TimePassed struct {
@@ -2176,6 +2193,51 @@ func (x *Word) GetUnixMs() int64 {
 	return 0
 }
 
+// Histories has some tenants' names and epochs.
+type Histories struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenants       []*homeportv1.Tenant   `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Histories) Reset() {
+	*x = Histories{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Histories) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Histories) ProtoMessage() {}
+
+func (x *Histories) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Histories.ProtoReflect.Descriptor instead.
+func (*Histories) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Histories) GetTenants() []*homeportv1.Tenant {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
 // KeepFork is an operator's choice of this shard's side of a fork.
 type KeepFork struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2188,7 +2250,7 @@ type KeepFork struct {
 
 func (x *KeepFork) Reset() {
 	*x = KeepFork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2262,7 @@ func (x *KeepFork) String() string {
 func (*KeepFork) ProtoMessage() {}
 
 func (x *KeepFork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2275,7 @@ func (x *KeepFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepFork.ProtoReflect.Descriptor instead.
 func (*KeepFork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeepFork) GetOver() uint64 {
@@ -2243,7 +2305,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2317,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2330,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Vouch) GetIncarnation() uint64 {
@@ -2318,7 +2380,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2392,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2405,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -2436,7 +2498,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2510,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2523,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Step) GetBallast() []byte {
@@ -2503,7 +2565,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2577,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2590,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Salvage) GetTerm() uint64 {
@@ -2614,7 +2676,7 @@ type LostEntries struct {
 
 func (x *LostEntries) Reset() {
 	*x = LostEntries{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2688,7 @@ func (x *LostEntries) String() string {
 func (*LostEntries) ProtoMessage() {}
 
 func (x *LostEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2701,7 @@ func (x *LostEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostEntries.ProtoReflect.Descriptor instead.
 func (*LostEntries) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LostEntries) GetIncarnation() uint64 {
@@ -2705,7 +2767,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2779,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2792,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Rescue) GetItems() []*Item {
@@ -2774,7 +2836,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2848,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2861,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -2867,7 +2929,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2941,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2954,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Restore) GetKeys() [][]byte {
@@ -2933,7 +2995,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3007,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3020,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetAside) GetItems() []*LostValue {
@@ -2987,7 +3049,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3061,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3074,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Lacking) GetSize() uint32 {
@@ -3076,7 +3138,7 @@ type LostValue struct {
 
 func (x *LostValue) Reset() {
 	*x = LostValue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3150,7 @@ func (x *LostValue) String() string {
 func (*LostValue) ProtoMessage() {}
 
 func (x *LostValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3163,7 @@ func (x *LostValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostValue.ProtoReflect.Descriptor instead.
 func (*LostValue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LostValue) GetKey() []byte {
@@ -3221,7 +3283,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3295,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3308,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -3617,7 +3679,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3691,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3704,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Identity) GetFirstHome() homeportv1.Region {
@@ -3685,7 +3747,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +3759,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3772,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Removal) GetCondemned() []*Identity {
@@ -3800,7 +3862,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3874,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3887,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Deletion) GetOrigin() homeportv1.Region {
@@ -3889,7 +3951,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +3963,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +3976,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Purge) GetTenant() string {
@@ -3999,7 +4061,7 @@ type PurgeStep struct {
 
 func (x *PurgeStep) Reset() {
 	*x = PurgeStep{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4073,7 @@ func (x *PurgeStep) String() string {
 func (*PurgeStep) ProtoMessage() {}
 
 func (x *PurgeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4086,7 @@ func (x *PurgeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStep.ProtoReflect.Descriptor instead.
 func (*PurgeStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PurgeStep) GetTenant() string {
@@ -4061,7 +4123,7 @@ type LogPurge struct {
 
 func (x *LogPurge) Reset() {
 	*x = LogPurge{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4135,7 @@ func (x *LogPurge) String() string {
 func (*LogPurge) ProtoMessage() {}
 
 func (x *LogPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4148,7 @@ func (x *LogPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPurge.ProtoReflect.Descriptor instead.
 func (*LogPurge) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LogPurge) GetThrough() *LogEnds {
@@ -4124,7 +4186,7 @@ type Asked struct {
 
 func (x *Asked) Reset() {
 	*x = Asked{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4198,7 @@ func (x *Asked) String() string {
 func (*Asked) ProtoMessage() {}
 
 func (x *Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4211,7 @@ func (x *Asked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asked.ProtoReflect.Descriptor instead.
 func (*Asked) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Asked) GetOps() []byte {
@@ -4189,7 +4251,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4263,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4276,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Mark) GetClient() uint64 {
@@ -4294,7 +4356,7 @@ type MarkChange struct {
 
 func (x *MarkChange) Reset() {
 	*x = MarkChange{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4306,7 +4368,7 @@ func (x *MarkChange) String() string {
 func (*MarkChange) ProtoMessage() {}
 
 func (x *MarkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4319,7 +4381,7 @@ func (x *MarkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkChange.ProtoReflect.Descriptor instead.
 func (*MarkChange) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MarkChange) GetName() []byte {
@@ -4362,7 +4424,7 @@ type KeyedRequest struct {
 
 func (x *KeyedRequest) Reset() {
 	*x = KeyedRequest{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4374,7 +4436,7 @@ func (x *KeyedRequest) String() string {
 func (*KeyedRequest) ProtoMessage() {}
 
 func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4387,7 +4449,7 @@ func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRequest.ProtoReflect.Descriptor instead.
 func (*KeyedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeyedRequest) GetKeyHash() []byte {
@@ -4419,7 +4481,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4493,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4506,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Setting) GetTenant() string {
@@ -4511,7 +4573,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4523,7 +4585,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4536,7 +4598,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Decision) GetOrigin() homeportv1.Region {
@@ -4682,7 +4744,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4694,7 +4756,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4707,7 +4769,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *KeyList) GetStart() []byte {
@@ -4783,7 +4845,7 @@ type FirstStranded struct {
 
 func (x *FirstStranded) Reset() {
 	*x = FirstStranded{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4857,7 @@ func (x *FirstStranded) String() string {
 func (*FirstStranded) ProtoMessage() {}
 
 func (x *FirstStranded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4870,7 @@ func (x *FirstStranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
 func (*FirstStranded) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FirstStranded) GetEpoch() uint64 {
@@ -4843,7 +4905,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4855,7 +4917,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4868,7 +4930,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -4921,7 +4983,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4933,7 +4995,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4946,7 +5008,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Handover) GetTenant() string {
@@ -5041,7 +5103,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5115,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5128,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -5138,7 +5200,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5150,7 +5212,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5163,7 +5225,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -5228,7 +5290,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5240,7 +5302,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5253,7 +5315,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -5451,7 +5513,7 @@ type Diverged struct {
 
 func (x *Diverged) Reset() {
 	*x = Diverged{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5463,7 +5525,7 @@ func (x *Diverged) String() string {
 func (*Diverged) ProtoMessage() {}
 
 func (x *Diverged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5476,7 +5538,7 @@ func (x *Diverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diverged.ProtoReflect.Descriptor instead.
 func (*Diverged) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Diverged) GetGroupEnd() uint64 {
@@ -5505,7 +5567,7 @@ type ItemOutline struct {
 
 func (x *ItemOutline) Reset() {
 	*x = ItemOutline{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5517,7 +5579,7 @@ func (x *ItemOutline) String() string {
 func (*ItemOutline) ProtoMessage() {}
 
 func (x *ItemOutline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5530,7 +5592,7 @@ func (x *ItemOutline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemOutline.ProtoReflect.Descriptor instead.
 func (*ItemOutline) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ItemOutline) GetWrite() []byte {
@@ -5572,7 +5634,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5584,7 +5646,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5597,7 +5659,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -5652,7 +5714,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5664,7 +5726,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5677,7 +5739,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -5730,7 +5792,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5742,7 +5804,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5755,7 +5817,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -5796,7 +5858,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5808,7 +5870,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5821,7 +5883,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -5957,7 +6019,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5969,7 +6031,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5982,7 +6044,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -6466,7 +6528,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6478,7 +6540,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6491,7 +6553,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Leftover) GetTenant() string {
@@ -6523,7 +6585,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6535,7 +6597,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6548,7 +6610,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -6583,7 +6645,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6595,7 +6657,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6608,7 +6670,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -6640,7 +6702,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6652,7 +6714,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6665,7 +6727,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -6701,7 +6763,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6713,7 +6775,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6726,7 +6788,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -6763,7 +6825,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6775,7 +6837,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6788,7 +6850,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -6825,7 +6887,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6837,7 +6899,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6850,7 +6912,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -6886,7 +6948,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6898,7 +6960,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6911,7 +6973,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -6953,7 +7015,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6965,7 +7027,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6978,7 +7040,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -7062,7 +7124,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7074,7 +7136,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7087,7 +7149,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -7183,7 +7245,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7195,7 +7257,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7208,7 +7270,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -7272,7 +7334,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7284,7 +7346,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7297,7 +7359,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -7351,7 +7413,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7363,7 +7425,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7376,7 +7438,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -7396,7 +7458,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7408,7 +7470,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7421,7 +7483,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -7449,7 +7511,7 @@ type TenantDictionary struct {
 
 func (x *TenantDictionary) Reset() {
 	*x = TenantDictionary{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7461,7 +7523,7 @@ func (x *TenantDictionary) String() string {
 func (*TenantDictionary) ProtoMessage() {}
 
 func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7474,7 +7536,7 @@ func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDictionary.ProtoReflect.Descriptor instead.
 func (*TenantDictionary) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *TenantDictionary) GetTenant() string {
@@ -7506,7 +7568,7 @@ type ClaimRule struct {
 
 func (x *ClaimRule) Reset() {
 	*x = ClaimRule{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7518,7 +7580,7 @@ func (x *ClaimRule) String() string {
 func (*ClaimRule) ProtoMessage() {}
 
 func (x *ClaimRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7531,7 +7593,7 @@ func (x *ClaimRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRule.ProtoReflect.Descriptor instead.
 func (*ClaimRule) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ClaimRule) GetMargin() uint64 {
@@ -7576,7 +7638,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7588,7 +7650,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7601,7 +7663,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Claims) GetKept() []string {
@@ -7629,7 +7691,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xb6\x16\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xff\x16\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -7674,7 +7736,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0enote_successor\x18~ \x01(\v2\x14.homeport.shard.StepH\x00R\rnoteSuccessor\x128\n" +
 	"\tkeep_fork\x18\xb0\x04 \x01(\v2\x18.homeport.shard.KeepForkH\x00R\bkeepFork\x12+\n" +
 	"\x10disks_current_at\x18\xb1\x04 \x01(\x04H\x00R\x0edisksCurrentAt\x12<\n" +
-	"\rhandover_step\x18\xed\x04 \x01(\v2\x14.homeport.shard.StepH\x00R\fhandoverStep\x12*\n" +
+	"\rhandover_step\x18\xed\x04 \x01(\v2\x14.homeport.shard.StepH\x00R\fhandoverStep\x12G\n" +
+	"\x10extend_histories\x18\xe8\x05 \x01(\v2\x19.homeport.shard.HistoriesH\x00R\x0fextendHistories\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12:\n" +
 	"\aoffered\x18) \x01(\v2 .homeport.shard.TenantDictionaryR\aoffered\x12 \n" +
@@ -7805,7 +7868,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vholds_lease\x18\x03 \x01(\bR\n" +
 	"holdsLease\"\x1f\n" +
 	"\x04Word\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"H\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\":\n" +
+	"\tHistories\x12-\n" +
+	"\atenants\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\atenants\"H\n" +
 	"\bKeepFork\x12\x12\n" +
 	"\x04over\x18\x01 \x01(\x06R\x04over\x12(\n" +
 	"\x04word\x18\x02 \x01(\v2\x14.homeport.shard.WordR\x04word\"t\n" +
@@ -8386,7 +8451,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
@@ -8405,232 +8470,236 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Reconcile)(nil),                  // 14: homeport.shard.Reconcile
 	(*PeerStanding)(nil),               // 15: homeport.shard.PeerStanding
 	(*Word)(nil),                       // 16: homeport.shard.Word
-	(*KeepFork)(nil),                   // 17: homeport.shard.KeepFork
-	(*Vouch)(nil),                      // 18: homeport.shard.Vouch
-	(*Takeover)(nil),                   // 19: homeport.shard.Takeover
-	(*Step)(nil),                       // 20: homeport.shard.Step
-	(*Salvage)(nil),                    // 21: homeport.shard.Salvage
-	(*LostEntries)(nil),                // 22: homeport.shard.LostEntries
-	(*Rescue)(nil),                     // 23: homeport.shard.Rescue
-	(*Seed)(nil),                       // 24: homeport.shard.Seed
-	(*Restore)(nil),                    // 25: homeport.shard.Restore
-	(*SetAside)(nil),                   // 26: homeport.shard.SetAside
-	(*Lacking)(nil),                    // 27: homeport.shard.Lacking
-	(*LostValue)(nil),                  // 28: homeport.shard.LostValue
-	(*Entry)(nil),                      // 29: homeport.shard.Entry
-	(*Identity)(nil),                   // 30: homeport.shard.Identity
-	(*Removal)(nil),                    // 31: homeport.shard.Removal
-	(*Deletion)(nil),                   // 32: homeport.shard.Deletion
-	(*Purge)(nil),                      // 33: homeport.shard.Purge
-	(*PurgeStep)(nil),                  // 34: homeport.shard.PurgeStep
-	(*LogPurge)(nil),                   // 35: homeport.shard.LogPurge
-	(*Asked)(nil),                      // 36: homeport.shard.Asked
-	(*Mark)(nil),                       // 37: homeport.shard.Mark
-	(*MarkChange)(nil),                 // 38: homeport.shard.MarkChange
-	(*KeyedRequest)(nil),               // 39: homeport.shard.KeyedRequest
-	(*Setting)(nil),                    // 40: homeport.shard.Setting
-	(*Decision)(nil),                   // 41: homeport.shard.Decision
-	(*KeyList)(nil),                    // 42: homeport.shard.KeyList
-	(*FirstStranded)(nil),              // 43: homeport.shard.FirstStranded
-	(*Undo)(nil),                       // 44: homeport.shard.Undo
-	(*Handover)(nil),                   // 45: homeport.shard.Handover
-	(*Resolution)(nil),                 // 46: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 47: homeport.shard.Beneath
-	(*Item)(nil),                       // 48: homeport.shard.Item
-	(*Diverged)(nil),                   // 49: homeport.shard.Diverged
-	(*ItemOutline)(nil),                // 50: homeport.shard.ItemOutline
-	(*Watch)(nil),                      // 51: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 52: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 53: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 54: homeport.shard.Namesakes
-	(*State)(nil),                      // 55: homeport.shard.State
-	(*Leftover)(nil),                   // 56: homeport.shard.Leftover
-	(*Replay)(nil),                     // 57: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 58: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 59: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 60: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 61: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 62: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 63: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 64: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 65: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 66: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 67: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 68: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 69: homeport.shard.ClearLosses
-	(*TenantDictionary)(nil),           // 70: homeport.shard.TenantDictionary
-	(*ClaimRule)(nil),                  // 71: homeport.shard.ClaimRule
-	(*Claims)(nil),                     // 72: homeport.shard.Claims
-	(*homeportv1.CommitRequest)(nil),   // 73: homeport.v1.CommitRequest
-	(*homeportv1.DeletionStep)(nil),    // 74: homeport.v1.DeletionStep
-	(*homeportv1.TenantScope)(nil),     // 75: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 76: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 77: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 78: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 79: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 80: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 81: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 82: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 83: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 84: homeport.v1.Loss
+	(*Histories)(nil),                  // 17: homeport.shard.Histories
+	(*KeepFork)(nil),                   // 18: homeport.shard.KeepFork
+	(*Vouch)(nil),                      // 19: homeport.shard.Vouch
+	(*Takeover)(nil),                   // 20: homeport.shard.Takeover
+	(*Step)(nil),                       // 21: homeport.shard.Step
+	(*Salvage)(nil),                    // 22: homeport.shard.Salvage
+	(*LostEntries)(nil),                // 23: homeport.shard.LostEntries
+	(*Rescue)(nil),                     // 24: homeport.shard.Rescue
+	(*Seed)(nil),                       // 25: homeport.shard.Seed
+	(*Restore)(nil),                    // 26: homeport.shard.Restore
+	(*SetAside)(nil),                   // 27: homeport.shard.SetAside
+	(*Lacking)(nil),                    // 28: homeport.shard.Lacking
+	(*LostValue)(nil),                  // 29: homeport.shard.LostValue
+	(*Entry)(nil),                      // 30: homeport.shard.Entry
+	(*Identity)(nil),                   // 31: homeport.shard.Identity
+	(*Removal)(nil),                    // 32: homeport.shard.Removal
+	(*Deletion)(nil),                   // 33: homeport.shard.Deletion
+	(*Purge)(nil),                      // 34: homeport.shard.Purge
+	(*PurgeStep)(nil),                  // 35: homeport.shard.PurgeStep
+	(*LogPurge)(nil),                   // 36: homeport.shard.LogPurge
+	(*Asked)(nil),                      // 37: homeport.shard.Asked
+	(*Mark)(nil),                       // 38: homeport.shard.Mark
+	(*MarkChange)(nil),                 // 39: homeport.shard.MarkChange
+	(*KeyedRequest)(nil),               // 40: homeport.shard.KeyedRequest
+	(*Setting)(nil),                    // 41: homeport.shard.Setting
+	(*Decision)(nil),                   // 42: homeport.shard.Decision
+	(*KeyList)(nil),                    // 43: homeport.shard.KeyList
+	(*FirstStranded)(nil),              // 44: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 45: homeport.shard.Undo
+	(*Handover)(nil),                   // 46: homeport.shard.Handover
+	(*Resolution)(nil),                 // 47: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 48: homeport.shard.Beneath
+	(*Item)(nil),                       // 49: homeport.shard.Item
+	(*Diverged)(nil),                   // 50: homeport.shard.Diverged
+	(*ItemOutline)(nil),                // 51: homeport.shard.ItemOutline
+	(*Watch)(nil),                      // 52: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 53: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 54: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 55: homeport.shard.Namesakes
+	(*State)(nil),                      // 56: homeport.shard.State
+	(*Leftover)(nil),                   // 57: homeport.shard.Leftover
+	(*Replay)(nil),                     // 58: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 59: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 60: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 61: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 62: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 63: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 64: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 65: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 66: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 67: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 68: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 69: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 70: homeport.shard.ClearLosses
+	(*TenantDictionary)(nil),           // 71: homeport.shard.TenantDictionary
+	(*ClaimRule)(nil),                  // 72: homeport.shard.ClaimRule
+	(*Claims)(nil),                     // 73: homeport.shard.Claims
+	(*homeportv1.CommitRequest)(nil),   // 74: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 75: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 76: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 77: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 78: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 79: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 80: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 81: homeport.ownership.ShardState
+	(*homeportv1.Tenant)(nil),          // 82: homeport.v1.Tenant
+	(*homeportv1.Op)(nil),              // 83: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 84: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 85: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 86: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	73,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	74,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
 	9,   // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
 	13,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
 	14,  // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
-	18,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	19,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	20,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
-	21,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	24,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	19,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	20,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	21,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
+	22,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	25,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
 	10,  // 12: homeport.shard.Command.replay_clean:type_name -> homeport.shard.ReplayClean
-	70,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
-	68,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	69,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	71,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
+	69,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	70,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	20,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	20,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	74,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
-	34,  // 20: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
-	23,  // 21: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	20,  // 22: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	22,  // 23: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	25,  // 24: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	26,  // 25: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	21,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	21,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
+	75,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	35,  // 20: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
+	24,  // 21: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	21,  // 22: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	23,  // 23: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	26,  // 24: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	27,  // 25: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
 	12,  // 26: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	20,  // 27: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	20,  // 28: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
-	17,  // 29: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
-	20,  // 30: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
-	70,  // 31: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
-	5,   // 32: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	4,   // 33: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	75,  // 34: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	75,  // 35: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	3,   // 36: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	76,  // 37: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	77,  // 38: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	76,  // 39: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	78,  // 40: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	79,  // 41: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	76,  // 42: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	80,  // 43: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	15,  // 44: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
-	16,  // 45: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	16,  // 46: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	16,  // 47: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	16,  // 48: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	29,  // 49: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	76,  // 50: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	58,  // 51: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	48,  // 52: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	48,  // 53: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	48,  // 54: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	55,  // 55: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	28,  // 56: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	28,  // 57: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	46,  // 58: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 59: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	81,  // 60: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	44,  // 61: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	76,  // 62: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
-	45,  // 63: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	46,  // 64: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	82,  // 65: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	36,  // 66: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	38,  // 67: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	48,  // 68: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	39,  // 69: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	58,  // 70: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	58,  // 71: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	31,  // 72: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
-	40,  // 73: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	48,  // 74: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	65,  // 75: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	48,  // 76: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	71,  // 77: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	72,  // 78: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	76,  // 79: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
-	30,  // 80: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
-	32,  // 81: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
-	32,  // 82: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	76,  // 83: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	58,  // 84: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
-	1,   // 85: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
-	30,  // 86: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
-	20,  // 87: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	58,  // 88: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	37,  // 89: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	37,  // 90: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 91: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	41,  // 92: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	41,  // 93: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	76,  // 94: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	41,  // 95: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	76,  // 96: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	76,  // 97: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	41,  // 98: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	43,  // 99: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	58,  // 100: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	58,  // 101: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	76,  // 102: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	76,  // 103: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	76,  // 104: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	76,  // 105: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	76,  // 106: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	83,  // 107: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	47,  // 108: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	29,  // 109: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	76,  // 110: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	83,  // 111: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	47,  // 112: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	80,  // 113: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	42,  // 114: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	76,  // 115: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	49,  // 116: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
-	83,  // 117: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	52,  // 118: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	53,  // 119: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	58,  // 120: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	80,  // 121: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	64,  // 122: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	65,  // 123: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	65,  // 124: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	67,  // 125: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	66,  // 126: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	63,  // 127: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	62,  // 128: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	58,  // 129: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	58,  // 130: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	58,  // 131: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	59,  // 132: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	59,  // 133: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	58,  // 134: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	60,  // 135: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	33,  // 136: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	35,  // 137: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	35,  // 138: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	82,  // 139: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	57,  // 140: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	22,  // 141: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	56,  // 142: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	58,  // 143: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	61,  // 144: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	58,  // 145: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	58,  // 146: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	82,  // 147: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	71,  // 148: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	84,  // 149: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	67,  // 150: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	151, // [151:151] is the sub-list for method output_type
-	151, // [151:151] is the sub-list for method input_type
-	151, // [151:151] is the sub-list for extension type_name
-	151, // [151:151] is the sub-list for extension extendee
-	0,   // [0:151] is the sub-list for field type_name
+	21,  // 27: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	21,  // 28: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
+	18,  // 29: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
+	21,  // 30: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
+	17,  // 31: homeport.shard.Command.extend_histories:type_name -> homeport.shard.Histories
+	71,  // 32: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	5,   // 33: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	4,   // 34: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	76,  // 35: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	76,  // 36: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	3,   // 37: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	77,  // 38: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	78,  // 39: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	77,  // 40: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	79,  // 41: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	80,  // 42: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	77,  // 43: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	81,  // 44: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	15,  // 45: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	16,  // 46: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	82,  // 47: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
+	16,  // 48: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	16,  // 49: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	16,  // 50: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	30,  // 51: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	77,  // 52: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	59,  // 53: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	49,  // 54: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	49,  // 55: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	49,  // 56: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	56,  // 57: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	29,  // 58: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	29,  // 59: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	47,  // 60: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 61: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	83,  // 62: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	45,  // 63: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	77,  // 64: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	46,  // 65: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	47,  // 66: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	84,  // 67: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	37,  // 68: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	39,  // 69: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	49,  // 70: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	40,  // 71: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	59,  // 72: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	59,  // 73: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	32,  // 74: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
+	41,  // 75: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	49,  // 76: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	66,  // 77: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	49,  // 78: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	72,  // 79: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	73,  // 80: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	77,  // 81: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	31,  // 82: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
+	33,  // 83: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
+	33,  // 84: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
+	77,  // 85: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	59,  // 86: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	1,   // 87: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
+	31,  // 88: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
+	21,  // 89: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	59,  // 90: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	38,  // 91: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	38,  // 92: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 93: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	42,  // 94: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	42,  // 95: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	77,  // 96: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	42,  // 97: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	77,  // 98: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	77,  // 99: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	42,  // 100: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	44,  // 101: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	59,  // 102: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	59,  // 103: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	77,  // 104: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	77,  // 105: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	77,  // 106: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	77,  // 107: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	77,  // 108: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	85,  // 109: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	48,  // 110: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	30,  // 111: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	77,  // 112: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	85,  // 113: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	48,  // 114: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	81,  // 115: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	43,  // 116: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	77,  // 117: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	50,  // 118: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	85,  // 119: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	53,  // 120: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	54,  // 121: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	59,  // 122: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	81,  // 123: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	65,  // 124: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	66,  // 125: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	66,  // 126: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	68,  // 127: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	67,  // 128: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	64,  // 129: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	63,  // 130: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	59,  // 131: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	59,  // 132: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	59,  // 133: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	60,  // 134: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	60,  // 135: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	59,  // 136: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	61,  // 137: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	34,  // 138: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	36,  // 139: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	36,  // 140: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	84,  // 141: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	58,  // 142: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	23,  // 143: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	57,  // 144: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	59,  // 145: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	62,  // 146: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	59,  // 147: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	59,  // 148: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	84,  // 149: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	72,  // 150: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	86,  // 151: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	68,  // 152: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	153, // [153:153] is the sub-list for method output_type
+	153, // [153:153] is the sub-list for method input_type
+	153, // [153:153] is the sub-list for extension type_name
+	153, // [153:153] is the sub-list for extension extendee
+	0,   // [0:153] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -8676,24 +8745,25 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_KeepFork)(nil),
 		(*Command_DisksCurrentAt)(nil),
 		(*Command_HandoverStep)(nil),
+		(*Command_ExtendHistories)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[27].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[39].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[28].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[40].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[46].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[53].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[62].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[41].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[47].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[54].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[63].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[70].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[64].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[71].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

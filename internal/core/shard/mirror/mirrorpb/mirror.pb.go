@@ -49,9 +49,10 @@ type Envelope struct {
 	// Shards of which the sender has writes that are yet to be filed in the ledger. It need not lead them.
 	Rescuing []uint32 `protobuf:"varint,461,rep,packed,name=rescuing,proto3" json:"rescuing,omitempty"`
 	// Shards of which the sender has kept files that may have writes which the ledger lacks.
-	Keeping       []uint32 `protobuf:"varint,714,rep,packed,name=keeping,proto3" json:"keeping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Keeping        []uint32        `protobuf:"varint,714,rep,packed,name=keeping,proto3" json:"keeping,omitempty"`
+	ShortHistories *ShortHistories `protobuf:"bytes,744,opt,name=short_histories,json=shortHistories,proto3" json:"short_histories,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -182,6 +183,91 @@ func (x *Envelope) GetKeeping() []uint32 {
 	return nil
 }
 
+func (x *Envelope) GetShortHistories() *ShortHistories {
+	if x != nil {
+		return x.ShortHistories
+	}
+	return nil
+}
+
+// ShortHistories asks a peer shard for old epochs, and comes back with them. See short_histories.go.
+type ShortHistories struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The first tenant that was looked at, and the first that was not, if any.
+	From          string             `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Next          string             `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Tenants       []string           `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Answer        *shardpb.Histories `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShortHistories) Reset() {
+	*x = ShortHistories{}
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShortHistories) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShortHistories) ProtoMessage() {}
+
+func (x *ShortHistories) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShortHistories.ProtoReflect.Descriptor instead.
+func (*ShortHistories) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ShortHistories) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShortHistories) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ShortHistories) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *ShortHistories) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *ShortHistories) GetAnswer() *shardpb.Histories {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 // Referral is a follower's answer to a hello. It names the node that leads the shard.
 type Referral struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -193,7 +279,7 @@ type Referral struct {
 
 func (x *Referral) Reset() {
 	*x = Referral{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[1]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +291,7 @@ func (x *Referral) String() string {
 func (*Referral) ProtoMessage() {}
 
 func (x *Referral) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[1]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +304,7 @@ func (x *Referral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referral.ProtoReflect.Descriptor instead.
 func (*Referral) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Referral) GetShard() uint32 {
@@ -268,7 +354,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[2]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +366,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[2]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +379,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hello) GetShard() uint32 {
@@ -422,7 +508,7 @@ type ParcelContents struct {
 
 func (x *ParcelContents) Reset() {
 	*x = ParcelContents{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +520,7 @@ func (x *ParcelContents) String() string {
 func (*ParcelContents) ProtoMessage() {}
 
 func (x *ParcelContents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +533,7 @@ func (x *ParcelContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParcelContents.ProtoReflect.Descriptor instead.
 func (*ParcelContents) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ParcelContents) GetBatch() *shardpb.Batch {
@@ -538,7 +624,7 @@ type Beat struct {
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[4]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +636,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[4]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +649,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Beat) GetShard() uint32 {
@@ -683,7 +769,7 @@ type LagProbe struct {
 
 func (x *LagProbe) Reset() {
 	*x = LagProbe{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[5]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +781,7 @@ func (x *LagProbe) String() string {
 func (*LagProbe) ProtoMessage() {}
 
 func (x *LagProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[5]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +794,7 @@ func (x *LagProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagProbe.ProtoReflect.Descriptor instead.
 func (*LagProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LagProbe) GetIncarnation() uint64 {
@@ -741,7 +827,7 @@ type LagProbesQuestion struct {
 
 func (x *LagProbesQuestion) Reset() {
 	*x = LagProbesQuestion{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[6]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +839,7 @@ func (x *LagProbesQuestion) String() string {
 func (*LagProbesQuestion) ProtoMessage() {}
 
 func (x *LagProbesQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[6]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +852,7 @@ func (x *LagProbesQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagProbesQuestion.ProtoReflect.Descriptor instead.
 func (*LagProbesQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{7}
 }
 
 type LagProbesAnswer struct {
@@ -780,7 +866,7 @@ type LagProbesAnswer struct {
 
 func (x *LagProbesAnswer) Reset() {
 	*x = LagProbesAnswer{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[7]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +878,7 @@ func (x *LagProbesAnswer) String() string {
 func (*LagProbesAnswer) ProtoMessage() {}
 
 func (x *LagProbesAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[7]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +891,7 @@ func (x *LagProbesAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagProbesAnswer.ProtoReflect.Descriptor instead.
 func (*LagProbesAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LagProbesAnswer) GetClock() int64 {
@@ -836,7 +922,7 @@ type ShardLagProbes struct {
 
 func (x *ShardLagProbes) Reset() {
 	*x = ShardLagProbes{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[8]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +934,7 @@ func (x *ShardLagProbes) String() string {
 func (*ShardLagProbes) ProtoMessage() {}
 
 func (x *ShardLagProbes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[8]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +947,7 @@ func (x *ShardLagProbes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLagProbes.ProtoReflect.Descriptor instead.
 func (*ShardLagProbes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardLagProbes) GetShard() uint32 {
@@ -903,7 +989,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[9]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1001,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[9]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1014,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Gap) GetAttempt() uint64 {
@@ -963,7 +1049,7 @@ type RemoteWrite struct {
 
 func (x *RemoteWrite) Reset() {
 	*x = RemoteWrite{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[10]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1061,7 @@ func (x *RemoteWrite) String() string {
 func (*RemoteWrite) ProtoMessage() {}
 
 func (x *RemoteWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[10]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1074,7 @@ func (x *RemoteWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoteWrite.ProtoReflect.Descriptor instead.
 func (*RemoteWrite) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoteWrite) GetRequest() *homeportv1.Request {
@@ -1045,7 +1131,7 @@ type RemoteBody struct {
 
 func (x *RemoteBody) Reset() {
 	*x = RemoteBody{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[11]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1143,7 @@ func (x *RemoteBody) String() string {
 func (*RemoteBody) ProtoMessage() {}
 
 func (x *RemoteBody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[11]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1156,7 @@ func (x *RemoteBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoteBody.ProtoReflect.Descriptor instead.
 func (*RemoteBody) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoteBody) GetId() uint64 {
@@ -1103,7 +1189,7 @@ type RemoteBodyAck struct {
 
 func (x *RemoteBodyAck) Reset() {
 	*x = RemoteBodyAck{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[12]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1201,7 @@ func (x *RemoteBodyAck) String() string {
 func (*RemoteBodyAck) ProtoMessage() {}
 
 func (x *RemoteBodyAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[12]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1214,7 @@ func (x *RemoteBodyAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoteBodyAck.ProtoReflect.Descriptor instead.
 func (*RemoteBodyAck) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoteBodyAck) GetStored() bool {
@@ -1150,7 +1236,7 @@ type RemoteAnswer struct {
 
 func (x *RemoteAnswer) Reset() {
 	*x = RemoteAnswer{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[13]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1248,7 @@ func (x *RemoteAnswer) String() string {
 func (*RemoteAnswer) ProtoMessage() {}
 
 func (x *RemoteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[13]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1261,7 @@ func (x *RemoteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoteAnswer.ProtoReflect.Descriptor instead.
 func (*RemoteAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoteAnswer) GetResponse() *homeportv1.Response {
@@ -1210,7 +1296,7 @@ type SeedQuestion struct {
 
 func (x *SeedQuestion) Reset() {
 	*x = SeedQuestion{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[14]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1308,7 @@ func (x *SeedQuestion) String() string {
 func (*SeedQuestion) ProtoMessage() {}
 
 func (x *SeedQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[14]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1321,7 @@ func (x *SeedQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedQuestion.ProtoReflect.Descriptor instead.
 func (*SeedQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SeedQuestion) GetShard() uint32 {
@@ -1290,7 +1376,7 @@ type SeedAnswer struct {
 
 func (x *SeedAnswer) Reset() {
 	*x = SeedAnswer{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[15]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1388,7 @@ func (x *SeedAnswer) String() string {
 func (*SeedAnswer) ProtoMessage() {}
 
 func (x *SeedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[15]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1401,7 @@ func (x *SeedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedAnswer.ProtoReflect.Descriptor instead.
 func (*SeedAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SeedAnswer) GetRefused() bool {
@@ -1336,7 +1422,7 @@ var File_internal_core_shard_mirror_mirrorpb_mirror_proto protoreflect.FileDescr
 
 const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xc6\x03\n" +
+	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x91\x04\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1355,7 +1441,14 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\x12\x15\n" +
 	"\x05stuck\x18\xcc\x03 \x03(\rR\x05stuck\x12\x1b\n" +
 	"\brescuing\x18\xcd\x03 \x03(\rR\brescuing\x12\x19\n" +
-	"\akeeping\x18\xca\x05 \x03(\rR\akeeping\"8\n" +
+	"\akeeping\x18\xca\x05 \x03(\rR\akeeping\x12I\n" +
+	"\x0fshort_histories\x18\xe8\x05 \x01(\v2\x1f.homeport.mirror.ShortHistoriesR\x0eshortHistories\"\x9b\x01\n" +
+	"\x0eShortHistories\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\x12\x18\n" +
+	"\atenants\x18\x04 \x03(\tR\atenants\x121\n" +
+	"\x06answer\x18\x05 \x01(\v2\x19.homeport.shard.HistoriesR\x06answer\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xe6\x04\n" +
@@ -1463,58 +1556,62 @@ func file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP() []byte 
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescData
 }
 
-var file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_core_shard_mirror_mirrorpb_mirror_proto_goTypes = []any{
 	(*Envelope)(nil),             // 0: homeport.mirror.Envelope
-	(*Referral)(nil),             // 1: homeport.mirror.Referral
-	(*Hello)(nil),                // 2: homeport.mirror.Hello
-	(*ParcelContents)(nil),       // 3: homeport.mirror.ParcelContents
-	(*Beat)(nil),                 // 4: homeport.mirror.Beat
-	(*LagProbe)(nil),             // 5: homeport.mirror.LagProbe
-	(*LagProbesQuestion)(nil),    // 6: homeport.mirror.LagProbesQuestion
-	(*LagProbesAnswer)(nil),      // 7: homeport.mirror.LagProbesAnswer
-	(*ShardLagProbes)(nil),       // 8: homeport.mirror.ShardLagProbes
-	(*Gap)(nil),                  // 9: homeport.mirror.Gap
-	(*RemoteWrite)(nil),          // 10: homeport.mirror.RemoteWrite
-	(*RemoteBody)(nil),           // 11: homeport.mirror.RemoteBody
-	(*RemoteBodyAck)(nil),        // 12: homeport.mirror.RemoteBodyAck
-	(*RemoteAnswer)(nil),         // 13: homeport.mirror.RemoteAnswer
-	(*SeedQuestion)(nil),         // 14: homeport.mirror.SeedQuestion
-	(*SeedAnswer)(nil),           // 15: homeport.mirror.SeedAnswer
-	(*ownership.ShardState)(nil), // 16: homeport.ownership.ShardState
-	(*shardpb.LossRecord)(nil),   // 17: homeport.shard.LossRecord
-	(*shardpb.PeerStanding)(nil), // 18: homeport.shard.PeerStanding
-	(*shardpb.Batch)(nil),        // 19: homeport.shard.Batch
-	(*homeportv1.Request)(nil),   // 20: homeport.v1.Request
-	(*homeportv1.Response)(nil),  // 21: homeport.v1.Response
-	(*shardpb.Salvage)(nil),      // 22: homeport.shard.Salvage
-	(*shardpb.Seed)(nil),         // 23: homeport.shard.Seed
+	(*ShortHistories)(nil),       // 1: homeport.mirror.ShortHistories
+	(*Referral)(nil),             // 2: homeport.mirror.Referral
+	(*Hello)(nil),                // 3: homeport.mirror.Hello
+	(*ParcelContents)(nil),       // 4: homeport.mirror.ParcelContents
+	(*Beat)(nil),                 // 5: homeport.mirror.Beat
+	(*LagProbe)(nil),             // 6: homeport.mirror.LagProbe
+	(*LagProbesQuestion)(nil),    // 7: homeport.mirror.LagProbesQuestion
+	(*LagProbesAnswer)(nil),      // 8: homeport.mirror.LagProbesAnswer
+	(*ShardLagProbes)(nil),       // 9: homeport.mirror.ShardLagProbes
+	(*Gap)(nil),                  // 10: homeport.mirror.Gap
+	(*RemoteWrite)(nil),          // 11: homeport.mirror.RemoteWrite
+	(*RemoteBody)(nil),           // 12: homeport.mirror.RemoteBody
+	(*RemoteBodyAck)(nil),        // 13: homeport.mirror.RemoteBodyAck
+	(*RemoteAnswer)(nil),         // 14: homeport.mirror.RemoteAnswer
+	(*SeedQuestion)(nil),         // 15: homeport.mirror.SeedQuestion
+	(*SeedAnswer)(nil),           // 16: homeport.mirror.SeedAnswer
+	(*shardpb.Histories)(nil),    // 17: homeport.shard.Histories
+	(*ownership.ShardState)(nil), // 18: homeport.ownership.ShardState
+	(*shardpb.LossRecord)(nil),   // 19: homeport.shard.LossRecord
+	(*shardpb.PeerStanding)(nil), // 20: homeport.shard.PeerStanding
+	(*shardpb.Batch)(nil),        // 21: homeport.shard.Batch
+	(*homeportv1.Request)(nil),   // 22: homeport.v1.Request
+	(*homeportv1.Response)(nil),  // 23: homeport.v1.Response
+	(*shardpb.Salvage)(nil),      // 24: homeport.shard.Salvage
+	(*shardpb.Seed)(nil),         // 25: homeport.shard.Seed
 }
 var file_internal_core_shard_mirror_mirrorpb_mirror_proto_depIdxs = []int32{
-	2,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
-	4,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
-	1,  // 2: homeport.mirror.Envelope.referrals:type_name -> homeport.mirror.Referral
-	16, // 3: homeport.mirror.Hello.shard_state:type_name -> homeport.ownership.ShardState
-	5,  // 4: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.LagProbe
-	5,  // 5: homeport.mirror.Hello.received:type_name -> homeport.mirror.LagProbe
-	17, // 6: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
-	18, // 7: homeport.mirror.Hello.standing:type_name -> homeport.shard.PeerStanding
-	19, // 8: homeport.mirror.ParcelContents.batch:type_name -> homeport.shard.Batch
-	19, // 9: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
-	9,  // 10: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
-	8,  // 11: homeport.mirror.LagProbesAnswer.shards:type_name -> homeport.mirror.ShardLagProbes
-	5,  // 12: homeport.mirror.ShardLagProbes.received:type_name -> homeport.mirror.LagProbe
-	5,  // 13: homeport.mirror.ShardLagProbes.delivered:type_name -> homeport.mirror.LagProbe
-	20, // 14: homeport.mirror.RemoteWrite.request:type_name -> homeport.v1.Request
-	20, // 15: homeport.mirror.RemoteBody.request:type_name -> homeport.v1.Request
-	21, // 16: homeport.mirror.RemoteAnswer.response:type_name -> homeport.v1.Response
-	22, // 17: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
-	23, // 18: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
+	5,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
+	2,  // 2: homeport.mirror.Envelope.referrals:type_name -> homeport.mirror.Referral
+	1,  // 3: homeport.mirror.Envelope.short_histories:type_name -> homeport.mirror.ShortHistories
+	17, // 4: homeport.mirror.ShortHistories.answer:type_name -> homeport.shard.Histories
+	18, // 5: homeport.mirror.Hello.shard_state:type_name -> homeport.ownership.ShardState
+	6,  // 6: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.LagProbe
+	6,  // 7: homeport.mirror.Hello.received:type_name -> homeport.mirror.LagProbe
+	19, // 8: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
+	20, // 9: homeport.mirror.Hello.standing:type_name -> homeport.shard.PeerStanding
+	21, // 10: homeport.mirror.ParcelContents.batch:type_name -> homeport.shard.Batch
+	21, // 11: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
+	10, // 12: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
+	9,  // 13: homeport.mirror.LagProbesAnswer.shards:type_name -> homeport.mirror.ShardLagProbes
+	6,  // 14: homeport.mirror.ShardLagProbes.received:type_name -> homeport.mirror.LagProbe
+	6,  // 15: homeport.mirror.ShardLagProbes.delivered:type_name -> homeport.mirror.LagProbe
+	22, // 16: homeport.mirror.RemoteWrite.request:type_name -> homeport.v1.Request
+	22, // 17: homeport.mirror.RemoteBody.request:type_name -> homeport.v1.Request
+	23, // 18: homeport.mirror.RemoteAnswer.response:type_name -> homeport.v1.Response
+	24, // 19: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
+	25, // 20: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_mirror_mirrorpb_mirror_proto_init() }
@@ -1528,7 +1625,7 @@ func file_internal_core_shard_mirror_mirrorpb_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc), len(file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

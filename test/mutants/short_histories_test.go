@@ -1,0 +1,16 @@
+package mutants
+
+var shortHistoryMutants = []mutant{
+	{
+		"histories: leave one that an earlier release shortened",
+		[]edit{{"shard/mirror/stream.go", "s.mendHistories()", ""}},
+		catcher{"internal/core/shard", "TestAHistoryThatAnEarlierReleaseShortenedIsMended"},
+	},
+	{
+		"histories: take a namesake's epochs",
+		[]edit{{"shard/short_histories.go", "return proto.Equal(", "return e.Epoch == own[0].Epoch || proto.Equal("}},
+		catcher{"internal/core/shard", "TestAShortHistoryTakesNoEpochsOfANamesake"},
+	},
+}
+
+func init() { mutants = append(mutants, shortHistoryMutants...) }
