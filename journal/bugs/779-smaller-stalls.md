@@ -1,6 +1,6 @@
 # 779. Smaller stalls
 
-Three are fixed, one stands, and two are open.
+Four are fixed, one stands, and one is open.
 
 ## An order for a frozen leader
 
@@ -32,6 +32,20 @@ Three are fixed, one stands, and two are open.
 
 **Test.** `TestAReplicaIsRebuiltInAnotherCellIfItsOwnHasNoRoom`.
 
+## A slow reset never ended
+
+**How it showed.** A tenant was written while the feed gave its records, and those took longer than the retention. The whole shard began again, every time.
+
+**Cause.** The logs waited at that write until the records were done, and were trimmed meanwhile.
+
+**Fix.** The logs go on. The replica that holds the tenant's moment keeps that tenant's writes with it, and gives them after the records (`shard/feed_put_off.go`). If the moment is lost, only that tenant begins again.
+To hold the trimming back was simpler, but promise H8 says that a slow consumer costs no log.
+
+**Cost.** Such writes may take half of the moments' memory, and a cursor has two more fields. A moment that is lost after its records, but before its writes, now costs a second reset.
+Once that memory is full the logs wait as before. A consumer that then falls behind by the retention gets a reset, as H8 says.
+
+**Tests.** `TestAResetEndsThoughItTakesLongerThanTheRetention` and `TestASlowResetKeepsOnlySoManyWrites`.
+
 ## A bad link stands
 
 It stalls shards for up to two minutes if only one of nine pairs of nodes can exchange large packets. Only a trial tells such a path from a slow one. The wait ends by itself, has an alarm, and breaks no promise.
@@ -39,6 +53,5 @@ It stalls shards for up to two minutes if only one of nine pairs of nodes can ex
 ## Open
 
 - **A shard that is damaged on all three replicas can wait for `vouch damage`,** though each page is sound on one of them. Their checkpoints differ, and the older replica needs its lost page to reach the other's. The word sends the unreplicated writes to the ledger. No fix was tried. `TestAShardWhoseEveryPageIsSoundSomewhereNeedsNoWord` is marked.
-- **A feed starts a shard again whenever a busy tenant's records take longer than the retention.** The logs wait at that tenant's next write, and are trimmed meanwhile. A fix must let the replica that holds the tenant's moment hold the leader's trimming back. None was tried. `TestAResetEndsThoughItTakesLongerThanTheRetention` is marked.
 
 **Found by** the project's own tests.

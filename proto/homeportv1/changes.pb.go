@@ -819,7 +819,11 @@ type FeedWalk struct {
 	Seq    uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
 	Key    string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
 	// It ends with that tenant, which had been skipped.
-	Alone         bool `protobuf:"varint,9,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone bool `protobuf:"varint,9,opt,name=alone,proto3" json:"alone,omitempty"`
+	// The logs have passed so many of its writes after seq, which are held with the moment.
+	PutOff uint32 `protobuf:"varint,10,opt,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`
+	// Only those are left to give. Each then raises seq.
+	GaveRecords   bool `protobuf:"varint,11,opt,name=gave_records,json=gaveRecords,proto3" json:"gave_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +921,20 @@ func (x *FeedWalk) GetAlone() bool {
 	return false
 }
 
+func (x *FeedWalk) GetPutOff() uint32 {
+	if x != nil {
+		return x.PutOff
+	}
+	return 0
+}
+
+func (x *FeedWalk) GetGaveRecords() bool {
+	if x != nil {
+		return x.GaveRecords
+	}
+	return false
+}
+
 var File_proto_homeportv1_changes_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_changes_proto_rawDesc = "" +
@@ -986,7 +1004,7 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"\n" +
 	"LogOffsets\x12\x12\n" +
 	"\x04east\x18\x01 \x01(\x04R\x04east\x12\x12\n" +
-	"\x04west\x18\x02 \x01(\x04R\x04west\"\x82\x02\n" +
+	"\x04west\x18\x02 \x01(\x04R\x04west\"\xbe\x02\n" +
 	"\bFeedWalk\x12-\n" +
 	"\x05since\x18\x01 \x01(\v2\x17.homeport.v1.LogOffsetsR\x05since\x12\x1b\n" +
 	"\tof_ledger\x18\x02 \x01(\bR\bofLedger\x12\x16\n" +
@@ -997,7 +1015,10 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"\x06moment\x18\x06 \x01(\tR\x06moment\x12\x10\n" +
 	"\x03seq\x18\a \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03key\x18\b \x01(\tR\x03key\x12\x14\n" +
-	"\x05alone\x18\t \x01(\bR\x05alone*y\n" +
+	"\x05alone\x18\t \x01(\bR\x05alone\x12\x17\n" +
+	"\aput_off\x18\n" +
+	" \x01(\rR\x06putOff\x12!\n" +
+	"\fgave_records\x18\v \x01(\bR\vgaveRecords*y\n" +
 	"\bFeedStop\x12\x17\n" +
 	"\x13FEED_STOP_CAUGHT_UP\x10\x00\x12\x16\n" +
 	"\x12FEED_STOP_CROSSING\x10\x01\x12\x14\n" +

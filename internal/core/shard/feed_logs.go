@@ -91,7 +91,7 @@ func (f *feeding) followLog(origin pb.Region) (waits bool) {
 			return false
 		case first > last:
 			return f.stop(pb.FeedStop_FEED_STOP_CROSSING)
-		case f.work.full() || f.itemsLeft() == 0:
+		case f.work.full() || f.itemsLeft() == 0 && !f.place.Walk.GetGaveRecords(): // To put writes off takes no room.
 			f.place.Backlog = true
 			return f.stop(pb.FeedStop_FEED_STOP_MORE)
 		}
@@ -108,7 +108,7 @@ func (f *feeding) followLog(origin pb.Region) (waits bool) {
 				f.stop(pb.FeedStop_FEED_STOP_CROSSING)
 				return true
 			}
-			if !f.pass(origin, offset, e) {
+			if !f.pass(origin, offset, e, raw) {
 				f.place.Backlog = f.place.Backlog || f.part.Stop == pb.FeedStop_FEED_STOP_FULL && !f.heldUp
 				return false
 			}
@@ -129,13 +129,13 @@ func (f *feeding) awaits(origin pb.Region, offset uint64) bool {
 }
 
 // pass gives an entry's item, if it has one, and reports whether the place may move past it.
-func (f *feeding) pass(origin pb.Region, offset uint64, e *shardpb.Entry) bool {
+func (f *feeding) pass(origin pb.Region, offset uint64, e *shardpb.Entry, raw []byte) bool {
 	item := changeOf(e)
 	switch {
 	case item == nil || !f.wants(item.Tenant):
 		return true
 	case f.awaitsReset(item.Tenant):
-		return f.passBeforeReset(item)
+		return f.passBeforeReset(item, putOffWrite{f.view.Position(origin, offset), raw})
 	case item.Kind != pb.ChangeDeleted && f.isSkipped(item.Tenant):
 		return true
 	case item.Kind != pb.ChangeWrite:
@@ -143,8 +143,13 @@ func (f *feeding) pass(origin pb.Region, offset uint64, e *shardpb.Entry) bool {
 	case f.wasDeleted(e):
 		return f.passDeleted(e.Tenant)
 	}
+	return f.giveWrite(f.view.Position(origin, offset), item)
+}
+
+// giveWrite takes one whose documents are still compressed. It reports whether the consumer is past it.
+func (f *feeding) giveWrite(at ownership.Position, item *pb.Change) bool {
 	bytes := 0
-	for _, op := range e.Ops {
+	for _, op := range item.Ops {
 		bytes += compression.Size(op.Value)
 	}
 	if !f.hasRoom(1, bytes) {
@@ -153,15 +158,15 @@ func (f *feeding) pass(origin pb.Region, offset uint64, e *shardpb.Entry) bool {
 	if f.Err != nil {
 		return false
 	}
-	for _, op := range e.Ops {
+	for _, op := range item.Ops {
 		if len(op.Value) > 0 {
-			op.Value = f.document(e.Tenant, op.Value)
+			op.Value = f.document(item.Tenant, op.Value)
 		}
 		if f.Err != nil {
-			return f.skip(e.Tenant, op.Key)
+			return f.skip(item.Tenant, op.Key)
 		}
 	}
-	item.Token = f.tokenOf(f.view.Position(origin, offset), e.Tenant)
+	item.Token = f.tokenOf(at, item.Tenant)
 	return f.give(item)
 }
 

@@ -15,7 +15,7 @@ import (
 // that are done. So it may take any time, and only the tenant that it is at needs anything held (readsnapshot.go).
 //
 // A snapshot shows its tenant as of the place once the place has passed the snapshot's write, and until it passes the
-// tenant's next. So the walk waits for the logs to reach the first, and the logs wait at the second.
+// tenant's next. So the walk waits for the logs to reach the first, and puts off the second (feed_put_off.go).
 
 // recordsAnItem is how many records count as one item of a page's limit, when a tenant's are cut into pages.
 const recordsAnItem = 10
@@ -75,6 +75,7 @@ func (f *feeding) turnTo(name string) {
 func forgetSnapshot(w *pb.FeedWalk) {
 	w.Moment, w.Seq = "", 0
 	w.GaveReset, w.Key = false, ""
+	w.GaveRecords, w.PutOff = false, 0
 }
 
 func (f *feeding) awaitsReset(tenant string) bool {
@@ -83,13 +84,13 @@ func (f *feeding) awaitsReset(tenant string) bool {
 }
 
 // passBeforeReset reports whether the logs may be followed past an item of a tenant that the walk has yet to finish.
-func (f *feeding) passBeforeReset(item *pb.Change) bool {
+func (f *feeding) passBeforeReset(item *pb.Change, write putOffWrite) bool {
 	w := f.place.Walk
 	switch {
 	case item.Tenant != w.Tenant:
 	case item.Kind == pb.ChangeDeleted:
 		f.turnTo(w.Tenant)
-	case w.Moment != "" && item.Seq > w.Seq:
+	case w.Moment != "" && item.Seq > w.Seq && !f.putOff(item.Seq, write):
 		f.heldUp = true
 		return false
 	}
@@ -199,6 +200,9 @@ func (f *feeding) reached(origin pb.Region, offset uint64) bool {
 // reset gives the next page of the walk's tenant, and reports whether that was the last.
 func (f *feeding) reset(t *keyspace.Row) bool {
 	w := f.place.Walk
+	if w.GaveRecords {
+		return f.givePutOff()
+	}
 	due := ownership.Position{Origin: t.LastOrigin, Offset: t.LastOffset}
 	if w.Moment != "" {
 		due, _ = ownership.ParseToken(w.Tenant, pb.ParseMoment(w.Moment).Token)
@@ -233,7 +237,11 @@ func (f *feeding) reset(t *keyspace.Row) bool {
 	}
 	w.Moment, w.Seq = shown.Moment, shown.Seq
 	w.GaveReset, w.Key = true, shown.Next
-	return shown.Next == "" && start != pastEveryKey || f.stop(pb.FeedStop_FEED_STOP_FULL)
+	if shown.Next != "" || start == pastEveryKey {
+		return f.stop(pb.FeedStop_FEED_STOP_FULL)
+	}
+	w.GaveRecords = true
+	return f.givePutOff()
 }
 
 func resetItems(w *pb.FeedWalk, shown *pb.SnapshotResponse) (items []*pb.Change) {

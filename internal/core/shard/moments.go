@@ -43,6 +43,8 @@ type moment struct {
 	bytes int
 	// scoped says that a tenant's own token asked for it.
 	scoped bool
+	// putOff has the tenant's next writes, for the change feed. See feed_put_off.go.
+	putOff []putOffWrite
 
 	heldAt, readAt machine.Instant
 	// users counts its readers, and the node while that holds it.
@@ -68,9 +70,16 @@ func NewMoments(m machine.Machine, memoryBytes int) *Moments {
 func (ms *Moments) borrow(name momentName) *moment {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
+	h := ms.read(name)
+	if h != nil {
+		h.users++
+	}
+	return h
+}
+
+func (ms *Moments) read(name momentName) *moment {
 	for _, h := range slices.Backward(ms.held) {
 		if h.momentName == name {
-			h.users++
 			h.readAt = ms.m.Now()
 			return h
 		}
@@ -114,16 +123,22 @@ func (ms *Moments) hold(h *moment) bool {
 
 // fits gives half of the memory to tenants' own tokens and half to all others, so that no tenant can stop a backup.
 func (ms *Moments) fits(h *moment) bool {
-	bytes, own := 0, 0
+	bytes, own := ms.bytesOf(h.scoped), 0
 	for _, other := range ms.held {
-		if other.scoped == h.scoped {
-			bytes += other.bytes
-		}
 		if other.scoped && h.scoped && other.tenant == h.tenant {
 			own++
 		}
 	}
 	return bytes == 0 || bytes+h.bytes <= ms.memoryBytes/2 && own < ownMoments
+}
+
+func (ms *Moments) bytesOf(scoped bool) (bytes int) {
+	for _, h := range ms.held {
+		if h.scoped == scoped {
+			bytes += h.bytes
+		}
+	}
+	return bytes
 }
 
 func (ms *Moments) drop(unwanted func(*moment) bool) {

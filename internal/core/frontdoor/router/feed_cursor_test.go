@@ -22,6 +22,7 @@ func longCursor(shards int) (*feedCursor, *pb.ChangesRequest) {
 		p.ReliesOn = &pb.LogOffsets{East: far.East + 100_000, West: far.West + 1}
 		if i < feedWalks {
 			p.Walk = &pb.FeedWalk{Since: far, Tenant: name, Key: name, Moment: name[:140], Seq: far.East, GaveReset: true}
+			p.Walk.PutOff = math.MaxUint32
 			p.Shown, p.ShownCheck = far, p.Check
 		}
 	}
