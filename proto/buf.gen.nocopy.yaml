@@ -3,13 +3,13 @@
 # method is silently decoded by reflection.
 version: v2
 inputs:
-  - directory: .
+  - directory: bin/schema
     paths:
-      - internal/core/call
-      - internal/core/shard/mirror
-      - internal/core/shard/ownership
-      - internal/core/shard
-      - proto
+      - bin/schema/internal/core/call
+      - bin/schema/internal/core/shard/mirror
+      - bin/schema/internal/core/shard/ownership
+      - bin/schema/internal/core/shard
+      - bin/schema/proto
 plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .

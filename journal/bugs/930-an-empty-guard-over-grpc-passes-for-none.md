@@ -2,22 +2,24 @@
 
 **How it showed.** A caller of gRPC sets `if_match`, `if`, `if_current`, `idempotency_key`, `after`, a bound or a
 filter to an empty string, as after a read that failed. The request is served as if it had none. HTTP and the options
-of the Go client refuse it. **This is open.**
+of the Go client refuse it. **This is open for the Go structs, and for code that was generated earlier.**
 
-**Cause.** These fields are not `optional`, so most protobuf libraries do not send an empty one. A node refuses one
+**Cause.** These fields were not `optional`, so most protobuf libraries did not send an empty one. A node refuses one
 that does arrive.
 
-**Fix.** None yet.
+**Fix.** The `.proto` files mark them `optional`, and so does the schema that reflection serves (`validate/schema.go`).
+`make generate` drops the word before it generates Go, so the Go types are as they were.
 
-**Cost.** None.
+**Cost.** A caller that generates its code again must leave such a field unset to mean none.
 
-**Why no node can mend it.** With the published schema, a request with an empty guard is the same, byte for byte, as
-one with none, which must be served.
+**Why no node can mend the rest.** Earlier code encodes a request with an empty guard, byte for byte, as one with none,
+which must be served. In a Go struct, `Op{IfMatch: ""}` and `Op{}` are one value, so no client can tell them apart
+either. Only another type for the field could.
 
-**An attempt that failed.** Marking the fields `optional` would mend it for callers who generate their code again. But
-it turned them into pointers in Go, and code that uses them stopped compiling. That would be every program that gives
-the Go client an `Op` with a guard, however correctly.
+**An attempt that failed.** Generating Go from the marked fields turned them into pointers, and code that uses them
+stopped compiling. That would be every program that gives the Go client an `Op` with a guard, however correctly.
 
-**Test.** `TestAnEmptyGuardFromAStockProtobufLibraryIsRefused`, which is marked as expected to fail.
+**Tests.** `TestAnEmptyGuardFromAStockProtobufLibraryIsRefused` and `TestTheProtoFilesMakeJustTheGuardsOptional`.
+`TestAnEmptyGuardInAGoStructIsRefused` is marked as expected to fail.
 
 **Found by** an independent test of the clients, made by a model.

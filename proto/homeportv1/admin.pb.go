@@ -931,7 +931,7 @@ func (x *ResolveRequest) GetInOrder() bool {
 // SummarizeStrandedRequest pages through the tenants that have open items.
 type SummarizeStrandedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty means every tenant.
+	// Unset means every tenant.
 	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`

@@ -1885,7 +1885,7 @@ type ListRequest struct {
 	Limit  uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	After  string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	// Only the keys from start up to, but not including, end. Empty means no bound. Reverse does not swap the two.
+	// Only the keys from start up to, but not including, end. Unset means no bound. Reverse does not swap the two.
 	Start string `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
 	End   string `protobuf:"bytes,8,opt,name=end,proto3" json:"end,omitempty"`
 	// The greatest key comes first.

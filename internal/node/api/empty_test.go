@@ -3,10 +3,18 @@ package api
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protodesc"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/descriptorpb"
+	"google.golang.org/protobuf/types/dynamicpb"
 
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -38,7 +46,66 @@ func TestNothingEmptyIsTakenForAbsentOverHTTP(t *testing.T) {
 		`PUT /v1/tenants/acme/quota {"max_bytes":null}`)
 }
 
+// reflectedSchema is what a tool such as grpcurl learns from a node.
+func reflectedSchema(t *testing.T, s *Server) *protoregistry.Files {
+	stream := must(reflectionpb.NewServerReflectionClient(dial(t, s)).ServerReflectionInfo(t.Context()))
+	ask := &reflectionpb.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "homeport.v1.Homeport"}
+	if err := stream.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: ask}); err != nil {
+		t.Fatal(err)
+	}
+	all := &descriptorpb.FileDescriptorSet{}
+	for _, encoded := range must(stream.Recv()).GetFileDescriptorResponse().GetFileDescriptorProto() {
+		file := &descriptorpb.FileDescriptorProto{}
+		if err := proto.Unmarshal(encoded, file); err != nil {
+			t.Fatal(err)
+		}
+		all.File = append(all.File, file)
+	}
+	return must(protodesc.NewFiles(all))
+}
+
 func TestAnEmptyGuardFromAStockProtobufLibraryIsRefused(t *testing.T) {
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response {
+		return pb.Errorf(pb.Code_CODE_FENCED, "on cue").Response()
+	}))
+	commit := must(dynamicpb.NewTypes(reflectedSchema(t, s)).FindMessageByName("homeport.v1.CommitRequest"))
+	for text, want := range map[string]pb.Code{
+		`ops {key: "k"}`:                     pb.Code_CODE_FENCED,
+		`ops {key: "k" if_match: ""}`:        pb.Code_CODE_INVALID,
+		`ops {key: "k" if: ""}`:              pb.Code_CODE_INVALID,
+		`ops {key: "k"} idempotency_key: ""`: pb.Code_CODE_INVALID,
+	} {
+		request := commit.New().Interface()
+		if err := prototext.Unmarshal([]byte(`tenant: "acme" `+text), request); err != nil {
+			t.Fatal(err)
+		}
+		err := dial(t, s).Invoke(bearing(t, adminToken), pb.Homeport_Commit_FullMethodName, request, &pb.CommitResponse{})
+		if codeOf(err) != want {
+			t.Errorf("%s got %v", text, err)
+		}
+	}
+}
+
+func TestTheProtoFilesMakeJustTheGuardsOptional(t *testing.T) {
+	for file := range publishedSchema().RangeFiles {
+		if file.Package() != "homeport.v1" {
+			continue
+		}
+		source := string(must(os.ReadFile("../../../" + file.Path())))
+		for _, message := range protodesc.ToFileDescriptorProto(file).MessageType {
+			_, text, _ := strings.Cut(source, "\nmessage "+message.GetName()+" {")
+			text, _, _ = strings.Cut(text, "\n}")
+			for _, field := range message.Field {
+				marked := regexp.MustCompile(`\n  optional \w+ ` + field.GetName() + ` =`).MatchString(text)
+				if marked != field.GetProto3Optional() {
+					t.Errorf("%s and reflection differ on whether %s.%s is optional", file.Path(), *message.Name, *field.Name)
+				}
+			}
+		}
+	}
+}
+
+func TestAnEmptyGuardInAGoStructIsRefused(t *testing.T) {
 	knownissue.Expect(t, 930, "was admitted")
 	s, _ := start(t, &script{})
 	request := &pb.Request{}

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -57,7 +56,7 @@ func (s *Server) newGRPC() *grpc.Server {
 	server := grpc.NewServer(append(options, grpc.Creds(countingCredentials{security, s}))...)
 	server.RegisterService(s.service(), nil)
 	server.RegisterService(s.healthService(), nil)
-	reflection.Register(guardedRegistrar{server})
+	registerReflection(server)
 	return server
 }
 

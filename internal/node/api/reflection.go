@@ -2,9 +2,12 @@ package api
 
 import (
 	"context"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -31,7 +34,13 @@ func (s *Server) tolerate(ctx context.Context) (context.Context, error) {
 // guardedRegistrar registers gRPC's reflection service so that it sees only guardedStreams.
 type guardedRegistrar struct{ *grpc.Server }
 
-var _ reflection.GRPCServer = guardedRegistrar{}
+var publishedSchema = sync.OnceValue(validate.PublishedSchema)
+
+func registerReflection(server *grpc.Server) {
+	options := reflection.ServerOptions{Services: server, DescriptorResolver: publishedSchema()}
+	grpc_reflection_v1.RegisterServerReflectionServer(guardedRegistrar{server}, reflection.NewServerV1(options))
+	grpc_reflection_v1alpha.RegisterServerReflectionServer(guardedRegistrar{server}, reflection.NewServer(options))
+}
 
 func (r guardedRegistrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
 	guarded, stream := *service, service.Streams[0]
