@@ -52,6 +52,11 @@ It stalls shards for up to two minutes if only one of nine pairs of nodes can ex
 
 ## Open
 
-- **A shard that is damaged on all three replicas can wait for `vouch damage`,** though each page is sound on one of them. Their checkpoints differ, and the older replica needs its lost page to reach the other's. The word sends the unreplicated writes to the ledger. No fix was tried. `TestAShardWhoseEveryPageIsSoundSomewhereNeedsNoWord` is marked.
+**A shard that is damaged on all three replicas can wait for `vouch damage`,** though each page is sound on one of them. Their checkpoints differ, and the older replica needs its lost page to reach the other's. The word sends the unreplicated writes to the ledger. `TestAShardWhoseEveryPageIsSoundSomewhereNeedsNoWord` is marked.
+
+No fix has been built. [Three ways](../findings/loose-ends-repair.md) are unsafe, and by reading, two more fall short:
+
+- Fill the older replica's hole from the newer, apply the entries, and accept that only if the running checksums then agree. That is safe. But a write counts the bytes of the record that it replaces, so they would differ whenever a write needed the page.
+- Fill the newer replica's hole from the older, if no command between names a key in it. That needs a rule for each command, whose slips nothing would detect, and a busy shard writes nearly every page between two checkpoints.
 
 **Found by** the project's own tests.
