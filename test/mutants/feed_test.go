@@ -54,7 +54,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: pass the writes that follow a snapshot before that is given",
-		[]edit{{"shard/feed_walk.go", `case w.Moment != "" && item.Seq > w.Seq && !f.putOff(item.Seq, write):`, "case false:"}},
+		[]edit{{"shard/feed_walk.go", `case w.Moment != "" && item.Seq > w.Seq`, "case false"}},
 		feedOfABusyTenant,
 	},
 	{

@@ -79,7 +79,8 @@ func TestAnEmptyGuardFromAStockProtobufLibraryIsRefused(t *testing.T) {
 		if err := prototext.Unmarshal([]byte(`tenant: "acme" `+text), request); err != nil {
 			t.Fatal(err)
 		}
-		err := dial(t, s).Invoke(bearing(t, adminToken), pb.Homeport_Commit_FullMethodName, request, &pb.CommitResponse{})
+		ctx := bearing(t, adminToken)
+		err := dial(t, s).Invoke(ctx, pb.Homeport_Commit_FullMethodName, request, &pb.CommitResponse{})
 		if codeOf(err) != want {
 			t.Errorf("%s got %v", text, err)
 		}
@@ -98,7 +99,7 @@ func TestTheProtoFilesMakeJustTheGuardsOptional(t *testing.T) {
 			for _, field := range message.Field {
 				marked := regexp.MustCompile(`\n  optional \w+ ` + field.GetName() + ` =`).MatchString(text)
 				if marked != field.GetProto3Optional() {
-					t.Errorf("%s and reflection differ on whether %s.%s is optional", file.Path(), *message.Name, *field.Name)
+					t.Errorf("reflection differs on whether %s.%s is optional", *message.Name, *field.Name)
 				}
 			}
 		}
