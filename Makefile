@@ -51,6 +51,7 @@ generate:
 	sed -E -i 's/^  optional (string|bytes) /  \1 /' bin/schema/proto/homeportv1/*.proto
 	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.yaml
 	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.nocopy.yaml
+	rm -r bin/schema
 
 # While you work: the core's own tests, less the random ones, and the stories of some TOPICS of test/stories.
 quick: TOPICS ?= requests takeovers
