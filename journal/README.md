@@ -209,6 +209,9 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Earlier audits](findings/earlier-audits.md): the audit on 17 machines, and old sweeps and torture runs
 - [What the fixes of 0.3.0 cost](findings/what-the-fixes-cost.md)
 - [Seeds that still fail](findings/seeds-that-still-fail.md)
+- [Seeds that asked too much](findings/seeds-that-asked-too-much.md)
+- [Strict checks of records](findings/strict-checks-of-records.md)
+- [Strict checks of waits](findings/strict-checks-of-waits.md)
 
 ## Details
 
@@ -647,6 +650,31 @@ what that cost, which test shows it and who found it.
 - [1051. One large commit stalled a narrow link](bugs/1051-one-large-commit-stalled-a-narrow-link.md)
 - [1052. The owner's planned stop left a large forwarded write unknown](bugs/1052-the-owners-planned-stop-cut-a-large-write.md)
 - [1053. A region that lacked a founder listed no wait](bugs/1053-a-missing-founder-was-no-listed-wait.md)
+- [1060. `vouch-after` let epochs fall](bugs/1060-vouch-after-let-epochs-fall.md)
+- [1080. Nodes never found a leader that they followed in Raft](bugs/1080-nodes-never-found-a-leader-that-they-followed.md)
+- [1081. Only a removed voter knew of its removal, and the group elected nobody](bugs/1081-only-a-removed-voter-knew-of-its-removal.md)
+- [1090. A latecomer that came to lead listed a loss](bugs/1090-a-latecomer-that-led-listed-a-loss.md)
+- [1091. A summary never ended](bugs/1091-a-summary-never-ended.md)
+- [1100. `recover` ignored `--keep`](bugs/1100-recover-ignored-keep.md)
+- [1101. A survivor with no tenants passed for a new cluster](bugs/1101-a-survivor-with-no-tenants-passed-for-new.md)
+- [1102. An old backup overwrote a namesake that had moved often](bugs/1102-an-old-backup-overwrote-a-namesake.md)
+- [1110. Rotating one's own token locked one out](bugs/1110-rotating-ones-own-token-locked-one-out.md)
+- [1111. `helm upgrade` from 0.2.0 was refused](bugs/1111-helm-upgrade-from-0.2.0-was-refused.md)
+- [1112. A removed node's secret could stop renewals](bugs/1112-a-removed-nodes-secret-could-stop-renewals.md)
+- [1113. The directory's waits were shown as shard 0's](bugs/1113-the-directorys-waits-were-shown-as-shard-0s.md)
+- [1114. Commands did not go around a node that only clients reach](bugs/1114-commands-did-not-go-around-a-cut-off-node.md)
+- [1115. A planned stop left rotations unknown](bugs/1115-a-planned-stop-left-rotations-unknown.md)
+- [1116. The receiver's planned stop cut a large write](bugs/1116-the-receivers-planned-stop-cut-a-large-write.md)
+- [1120. The odd replica won, with no loss listed](bugs/1120-the-odd-replica-won-with-no-loss-listed.md)
+- [1121. A diverged leader's token is honoured without its write](bugs/1121-a-diverged-leaders-token-is-honoured.md)
+- [1130. A replay by name met a stranded deletion](bugs/1130-a-replay-by-name-met-a-stranded-deletion.md)
+- [1131. A restore overwrote the successor of a stranded deletion](bugs/1131-a-restore-overwrote-the-successor-of-a-stranded-deletion.md)
+- [1132. Stranded retries still made false conflicts](bugs/1132-stranded-retries-still-made-false-conflicts.md)
+- [1133. A second attempt hid a newer write](bugs/1133-a-second-attempt-hid-a-newer-write.md)
+- [1140. A force during a rejoin undid a later write](bugs/1140-a-force-during-a-rejoin-undid-a-later-write.md)
+- [1141. A stranded quota's retry undid a later change](bugs/1141-a-stranded-quotas-retry-undid-a-later-change.md)
+- [1142. A later term completed a takeover](bugs/1142-a-later-term-completed-a-takeover.md)
+- [1143. A rejoin without room was said to need only time](bugs/1143-a-rejoin-without-room-was-said-to-need-only-time.md)
 
 ## Old words and new
 
