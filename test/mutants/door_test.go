@@ -245,7 +245,7 @@ var doorMutants = []mutant{
 	{
 		"quota: make a lost retry again, and not the change beneath it",
 		[]edit{{"shard/lost_decisions.go", "cmp.Or(s.undoRetries(lost, now), lost)", "lost"}},
-		catcher{"test/stories/ledger", "TestALostRetryDoesNotHideTheLostQuotaBeneathIt"},
+		catcher{"internal/core/shard", "TestALostRetryThatReturnsAloneBringsTheQuotaBeneathIt"},
 	},
 	{
 		"quota: forget the changes that a stranded one replaces",

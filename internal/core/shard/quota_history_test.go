@@ -3,6 +3,7 @@ package shard
 import (
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -53,4 +54,17 @@ func TestARetryUndoesNoLaterQuotaHoweverTheRejoinGoes(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A returning replica whose logs are trimmed has only its last decision.
+func TestALostRetryThatReturnsAloneBringsTheQuotaBeneathIt(t *testing.T) {
+	east, west := peerShards(t)
+	east.decideUnder("first", 100)
+	west.takeOver()
+	west.decideUnder("later", 200)
+	west.decideUnder("first", 100)
+	retry := west.outboxEntry(west.ShardState().Outbox.End).Settings[0]
+	lost := new(source).settingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: west.ShardState().CloneVT()}, retry)
+	east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Decisions: []*shardpb.Item{lost}}}})
+	east.wantSettings("acme", 200, pb.East)
 }
