@@ -3,6 +3,36 @@ package mutants
 // copyMutants are the bugs that show only when a node runs twice.
 var copyMutants = []mutant{
 	{
+		"copies: forget a lapse that the witness ends",
+		[]edit{{"region/lease/lapse.go", "return long &&", "return false && long &&"}},
+		catcher{"test/stories/copies", "TestALapseListsWhatCopiesWroteOutOfTheWitnessesHearing"},
+	},
+	{
+		"copies: clear a lapse by an answer from before it",
+		[]edit{{"region/lease/lapse.go", "max(k.wordGiven, k.lastLapsed)", "k.wordGiven"}},
+		catcher{"test/stories/copies", "TestALapseListsWhatCopiesWroteOutOfTheWitnessesHearing"},
+	},
+	{
+		"copies: begin a lapse's window where the log has since got to",
+		[]edit{{"shard/downtime.go", ", knownDelivered(s.state))", ")"}},
+		catcher{"test/stories/copies", "TestALapseListsWhatCopiesWroteOutOfTheWitnessesHearing"},
+	},
+	{
+		"copies: believe a witness that was stopped with the cluster",
+		[]edit{{"region/lease/doubted_restart.go", "|| k.config.AllWereDown", "|| true"}},
+		catcher{"test/stories/copies", "TestAStopOfTheWholeClusterListsWhatCopiesWroteMeanwhile"},
+	},
+	{
+		"copies: doubt the whole log after a stop",
+		[]edit{{"shard/mirror/losses.go", "AfterOffset: *s.firstEnd, ", ""}},
+		catcher{"test/stories/copies", "TestOnlyALongRestartThatNoWitnessKnowsOfListsALoss"},
+	},
+	{
+		"copies: let a word cover a successor that came after it",
+		[]edit{{"region/lease/words.go", " || k.retiredAfter(k.declaredAt)", ""}},
+		catcher{"test/stories/copies", "TestFormerMachinesOffDoesNotCoverALaterSuccessor"},
+	},
+	{
 		"copies: list no loss for a lapse that only the witness could speak of",
 		[]edit{{"region/lease/lapse.go", "return k.retired || now", "return k.retired || false && now"}},
 		catcher{"test/stories/copies", "TestOriginalsListTheLossThoughTheWitnessForgotTheirCopies"},

@@ -32,6 +32,8 @@ func (s *Shard) LossOfLapse(id uint64, window *pb.LossWindow) *shardpb.LossRecor
 	if record == nil || s.OpenLossUpTo(window.ToUnixMs) != "" || slices.ContainsFunc(s.state.Losses, namesIt) {
 		return nil
 	}
+	// The shard may have written on since the lapse, but has delivered none of that.
+	window.AfterOffset = min(window.AfterOffset, knownDelivered(s.state))
 	window.ToUnixMs = 0
 	record.Downtime = false
 	return record

@@ -150,16 +150,20 @@ func TestOnlyALongRestartThatNoWitnessKnowsOfListsALoss(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := NewClusterWithATenantEach(t, story.configure)
+			c.UseRightCalendar()
 			var disk *memfs.FS
 			if c.Witness != nil {
 				disk = giveTheWitnessADisk(c)
 			}
+			kept := datedWriteOfEast(c)
+			c.Run(10 * time.Second)
 			c.StopFor(story.down, c.Crash, East, West)
 			if c.Witness != nil {
 				story.meanwhile(c, disk)
 			}
 			c.DemandEveryTenantWritable()
 			Equal(c, "that a possible loss is listed", len(c.Losses(East)) > 0, story.listed)
+			Equal(c, "that a write from before the stop is in doubt", kept.isInAnyWindow(c), false)
 		})
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -91,13 +89,8 @@ func loseTheCopiesAndWestOf(c *Cluster, meanwhile func(*Cluster)) {
 	c.Recover()
 	c.EpochOfAWrite(East, "acme")
 
-	c.Kill(East)
 	c.Kill(West)
-	copy(c.Nodes[East], originals)
-	route := c.Route
-	c.Route = func(_ *sim.Machine, to machine.Peer) []*sim.Machine {
-		return slices.Concat(route(c.Witness, to), route(originals[0].Machine, to))
-	}
+	returnTo(c, originals)
 	meanwhile(c)
 	c.RestartWith(West, nil)
 	c.Run(5 * time.Second)

@@ -254,6 +254,8 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 		return &amendment{leaseRecord: c}
 	case k.amendSeats(c):
 		return &amendment{leaseRecord: c}
+	case k.mustNoteLapse(now):
+		return &amendment{leaseRecord: c} // noteLapse adds it
 	case k.lapseIsCleared(now):
 		c.Lapse = nil
 		return &amendment{leaseRecord: c}

@@ -50,6 +50,8 @@ type keeper struct {
 	voteRequested machine.Instant
 	// vouched is when the lease record last took a vouch, or else when this leadership began.
 	vouched machine.Instant
+	// lastLapsed is the last beat at which the region had no lease, or zero.
+	lastLapsed machine.Instant
 
 	// wordProposed is when the takeover on an operator's word that is being committed was proposed, or zero. See requests.go.
 	wordProposed machine.Instant
@@ -124,6 +126,9 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 		k.awake = now // silence that fell while this process slept says nothing about the others
 	}
 	k.lastBeat = now
+	if k.hasLapsed(now) {
+		k.lastLapsed = now
+	}
 	if k.share.present(now) {
 		k.share.extendUptime(asked, uptimeLasts)
 	}

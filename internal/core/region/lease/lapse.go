@@ -18,10 +18,11 @@ import (
 // lapse of the lease stays in doubt until the other region answers in the history that it had then. If a new history
 // is taken in its place first, each shard lists a possible loss, as after a doubted restart.
 
-// noteLapse adds that to an amendment. A word gives a lease without anyone having answered, so the lapse is recorded.
+// noteLapse adds that to an amendment. A word or the witness gives a lease without the other region having answered,
+// so the lapse is recorded.
 func (k *keeper) noteLapse(now machine.Instant, date time.Time, a *amendment) {
 	c, forgot := a.leaseRecord, k.remoteForgotBy(a.leaseRecord)
-	if c.GetLapse() == nil && (a.word || forgot) && k.hasLapsed(now) {
+	if c.GetLapse() == nil && (a.word || forgot) && k.hasLapsed(now) || k.mustNoteLapse(now) {
 		c.Lapse = &leasepb.Downtime{Open: true}
 		if k.share.earned != 0 {
 			c.Lapse.FromUnixMs = date.Add(-stretch(max(now.Sub(k.share.earned), 0))).UnixMilli()
@@ -41,11 +42,21 @@ func (k *keeper) hasLapsed(now machine.Instant) bool {
 	return k.retired || now >= k.share.expires && !k.unfounded() && !k.isNew()
 }
 
+// mustNoteLapse reports whether one that is not recorded has lasted long enough for a successor. A directory that has
+// had no lease since it started is judged by doubted_restart.go.
+func (k *keeper) mustNoteLapse(now machine.Instant) bool {
+	long := k.share.expires != 0 && now.Sub(k.lastLeased()) >= successorNeeds
+	return long && k.leaseRecord.GetLapse() == nil
+}
+
+// lastLeased returns about when this node's latest lease was asked for.
+func (k *keeper) lastLeased() machine.Instant { return k.share.expires.Add(-k.config.Length.lasts()) }
+
 func (k *keeper) remoteForgotBy(next *leasepb.LeaseRecord) bool {
 	return next.GetRemoteFounding().GetIncarnation() != k.leaseRecord.GetRemoteFounding().GetIncarnation()
 }
 
-// lapseIsCleared reports whether the other region has answered since the word. Its shards then tell their peers.
+// lapseIsCleared reports whether the other region has answered since. Its shards then tell their peers.
 func (k *keeper) lapseIsCleared(now machine.Instant) bool {
-	return k.leaseRecord.GetLapse() != nil && k.remoteHeard > k.wordGiven && !k.hasLapsed(now)
+	return k.leaseRecord.GetLapse() != nil && k.remoteHeard > max(k.wordGiven, k.lastLapsed) && !k.hasLapsed(now)
 }

@@ -30,6 +30,10 @@ type retirement struct {
 	witnessAnswered machine.Instant
 }
 
+// retiredAfter reports whether this history is retired, and was still given a lease after an instant. A word from
+// then says nothing of its successor's machines.
+func (k *keeper) retiredAfter(at machine.Instant) bool { return k.retired && k.lastLeased() > at }
+
 // hasRetired reports whether this region has replaced that history of the other's. One that waits speaks for nobody.
 func (k *keeper) hasRetired(history uint64) bool {
 	return !k.waiting() && slices.Contains(k.leaseRecord.GetReplacedFoundings(), history)

@@ -70,7 +70,7 @@ func (k *keeper) forgetOldWords(now machine.Instant) {
 	if !k.hasRecoveryWord(now) {
 		k.recoveryAt = 0
 	}
-	if now.Sub(k.declaredAt) >= recoveryLasts {
+	if now.Sub(k.declaredAt) >= recoveryLasts || k.retiredAfter(k.declaredAt) {
 		k.declaredAt = 0
 	}
 }
