@@ -23,9 +23,11 @@ const (
 type truth struct {
 	// written has each log's acknowledged writes, in the order of their acknowledgements.
 	written map[logName][]*written
+	// omissions has the first for each branch of a log.
+	omissions map[logName][]omission
 	// heard is when any node of a region last received anything from the other.
 	heard map[pb.Region]time.Duration
-	// disksLost is when a region last lost its disks. What it had been sent by then may never cross the link.
+	// disksLost is when a region last lost its disks.
 	disksLost map[pb.Region]time.Duration
 	// forgot says that it may have lost a revocation or a takeover with them.
 	forgot map[pb.Region]bool
@@ -38,31 +40,12 @@ type truth struct {
 func newTruth() truth {
 	return truth{
 		written:      map[logName][]*written{},
+		omissions:    map[logName][]omission{},
 		heard:        map[pb.Region]time.Duration{},
 		disksLost:    map[pb.Region]time.Duration{},
 		forgot:       map[pb.Region]bool{},
 		rolledBackTo: map[pb.Region][]time.Duration{},
 		voted:        map[pb.Region]uint64{},
-	}
-}
-
-type logName struct {
-	origin pb.Region
-	shard  uint32
-}
-
-type written struct {
-	ownership.Position
-	by *history.Call
-	// kept says that its own region had it, when that was last seen with a replica that was ready.
-	kept bool
-}
-
-func (r *run) noteWritten(call *history.Call) {
-	tenant := call.Request.Tenant()
-	if p, ok := ownership.ParseToken(tenant, call.Response.GetCommit().GetToken()); ok {
-		log := logName{p.Origin, pb.ShardOf(tenant, r.shards)}
-		r.truth.written[log] = append(r.truth.written[log], &written{Position: p, by: call})
 	}
 }
 
@@ -82,38 +65,68 @@ func (r *run) watchLag(draw *rand.Rand) {
 // checkingLag returns done, with a check before it. A status claims that at some time during the call
 // its region had all that the other had written, as long before the call as its lag.
 func (r *run) checkingLag(call *history.Call, done func(*history.Call)) func(*history.Call) {
-	replicas := r.replicas(call.Region)
-	lackedAtFirst := r.oldestLacked(call.Region, replicas)
-	answered := false
+	had, answered := inboxes{}, false
+	// A call's two ends do not show all that the region had. A replica that is held goes back to its last checkpoint,
+	// and copies of a frozen node may come and go.
 	var look func()
-	look = func() { // A replica that is held goes back to its last checkpoint, so the call's two ends do not show all that it had.
+	look = func() {
 		if !answered {
-			for id, write := range r.oldestLacked(call.Region, r.replicas(call.Region)) {
-				if write == nil || lackedAtFirst[id] != nil && write.End > lackedAtFirst[id].End {
-					lackedAtFirst[id] = write
-				}
-			}
+			had.see(r.replicas(call.Region))
 			r.world.After(lookEvery, look)
 		}
 	}
-	if r.damaging {
-		r.world.After(lookEvery, look)
-	}
+	look()
 	return func(*history.Call) {
 		answered = true
+		had.see(r.replicas(call.Region))
 		if link := call.Response.GetStatus().GetLink(); link != nil && len(r.errs) == 0 {
-			claim := call.Start - time.Duration(link.LagSeconds*float64(time.Second))
-			if heard := r.truth.heard[call.Region]; claim > heard {
-				r.failf("a lag of %.3f s, though the region last heard from the other at %v: %v", link.LagSeconds, heard, call)
-			}
-			for id, write := range r.oldestLacked(call.Region, slices.Concat(replicas, r.replicas(call.Region))) {
-				if first := lackedAtFirst[id]; write != nil && first != nil && claim > max(write.End, first.End) {
-					r.failf("a lag of %.3f s in %v, though no copy there had %v", link.LagSeconds, call, write)
-				}
-			}
+			r.checkLag(call, link.LagSeconds, had)
 		}
 		done(call)
 	}
+}
+
+func (r *run) checkLag(call *history.Call, seconds float64, had inboxes) {
+	claim := call.Start - time.Duration(seconds*float64(time.Second))
+	if heard := r.truth.heard[call.Region]; claim > heard {
+		r.failf("a lag of %.3f s, though the region last heard from the other at %v: %v", seconds, heard, call)
+	}
+	for id := range uint32(r.shards) {
+		log := logName{call.Region.Other(), id}
+		for _, w := range r.truth.written[log] {
+			if claim > w.by.End && !had.has(id, w) && !r.mayOmit(call, claim, log, w) {
+				r.failf("a lag of %.3f s in %v, though no copy there had %v", seconds, call, w.by)
+				break
+			}
+		}
+	}
+}
+
+// inboxes has, for each shard, every version of the other region's log that its replicas were seen with.
+type inboxes map[uint32][]*ownership.Log
+
+func (in inboxes) see(replicas []*shard.Shard) {
+	for _, s := range replicas {
+		in.add(s.ID, s.ShardState().Inbox)
+	}
+}
+
+func (in inboxes) add(id uint32, log *ownership.Log) {
+	covers := func(seen *ownership.Log) bool {
+		return seen.Extends(log) && !slices.ContainsFunc(log.Strandings, func(s *ownership.Stranding) bool {
+			return seen.StrandingOf(s.Incarnation, s.First) == nil || seen.StrandingOf(s.Incarnation, s.Last) == nil
+		})
+	}
+	if !slices.ContainsFunc(in[id], covers) {
+		in[id] = slices.Insert(in[id], 0, log.CloneVT())
+	}
+}
+
+// has reports whether any of them has a write, in force or in the ledger.
+func (in inboxes) has(id uint32, w *written) bool {
+	return slices.ContainsFunc(in[id], func(log *ownership.Log) bool {
+		return w.isIn(log) || log.StrandingOf(w.Incarnation, w.Offset) != nil
+	})
 }
 
 // caughtUp is for a cluster at rest. Without it, a lag that is for ever unknown would never be found untrue.
@@ -132,49 +145,4 @@ func (r *run) replicas(region pb.Region) (replicas []*shard.Shard) {
 		replicas = slices.AppendSeq(replicas, p.core.Replicas)
 	}
 	return replicas
-}
-
-// oldestLacked returns, for each shard, the other region's first write that none of the copies has,
-// in its inbox or its ledger, or nil.
-func (r *run) oldestLacked(region pb.Region, replicas []*shard.Shard) []*history.Call {
-	origin, oldest := region.Other(), make([]*history.Call, r.shards)
-	if r.truth.disksLost[origin] != 0 && len(r.rifts) > 0 {
-		return oldest // the writes of one side of a rift never cross the link, and no answer says which side made it
-	}
-	for id := range uint32(r.shards) {
-		for _, w := range r.truth.written[logName{origin, id}] {
-			holds := func(s *shard.Shard) bool {
-				log := s.ShardState().Log(origin)
-				return s.ID == id && (log.Has(w.Incarnation, w.Offset) || log.StrandingOf(w.Incarnation, w.Offset) != nil)
-			}
-			if w.by.Start > r.truth.disksLost[origin] && !slices.ContainsFunc(replicas, holds) && !r.wasLost(id, w) {
-				oldest[id] = w.by
-				break
-			}
-		}
-	}
-	return oldest
-}
-
-// wasLost reports whether a loss of disks took a write, though a repeat of it was answered after that fault began.
-func (r *run) wasLost(id uint32, w *written) bool {
-	lostAt := r.truth.disksLost[w.Origin]
-	givenUp := func(f *history.Fault) bool {
-		return f.Kind == history.GivenUp && f.Target == w.Origin.Name() && f.Start >= w.by.Start
-	}
-	if lostAt == 0 && !slices.ContainsFunc(r.history.Faults, givenUp) {
-		return false
-	}
-	ready := slices.DeleteFunc(r.replicas(w.Origin), func(s *shard.Shard) bool { return s.ID != id || !s.Status().Ready })
-	if len(ready) > 0 {
-		w.kept = slices.ContainsFunc(ready, func(s *shard.Shard) bool {
-			return s.ShardState().Outbox.Has(w.Incarnation, w.Offset)
-		})
-	}
-	// A region that was given up may have trimmed it. Once that is re-seeded, no log has it to send.
-	// So may one that wrote on old disks after a false word.
-	if lostAt == 0 || r.excused(w.by.End) && r.firstSent(w.by) > lostAt {
-		return len(ready) > 0 && !w.kept
-	}
-	return !w.kept && r.firstSent(w.by) <= lostAt
 }

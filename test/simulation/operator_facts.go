@@ -6,7 +6,6 @@ import (
 
 	"tidewell.dev/homeport/internal/operate/recovery"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/history"
 )
 
 // This file judges what a word assumes by what the simulator did to the machines, and never by what a status says.
@@ -83,9 +82,7 @@ func (r *run) disksCurrent(region pb.Region) bool {
 // mayHaveRuinedAWrite reports whether damage may have left an acknowledged write on a single node of either region.
 func (r *run) mayHaveRuinedAWrite(region pb.Region) bool {
 	ruined := func(p *process) bool { return p.sinceRest.ruined }
-	isWrite := func(call *history.Call) bool { return call != nil }
-	return slices.ContainsFunc(r.nodes[region], ruined) &&
-		slices.ContainsFunc(r.oldestLacked(region.Other(), r.replicas(region.Other())), isWrite)
+	return slices.ContainsFunc(r.nodes[region], ruined) && r.hasUncrossedWrite(region)
 }
 
 // allPresent reports whether every node that is not gone for good is at work, and hears all the others.

@@ -269,6 +269,7 @@ func (r *run) form() {
 		r.issueCredentials()
 		r.clients.createTenants()
 		r.watch()
+		r.watchLogs()
 		r.supervise()
 	}
 }
