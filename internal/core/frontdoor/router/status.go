@@ -187,7 +187,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 			"the loser's writes then go to the ledger, and its answers to repeats and conditions are undone", here, other)
 	raise(alarm.EpochsUnproved, standing.Skip.WasAbsent && !standing.LinkUp,
 		"%s had been down before it took over; if its disks are older than the last epoch bump, or it missed an earlier takeover by either region "+
-			"and some order had a wrong date, %[1]s may write under lower epochs than were used before, until it meets %[2]s", here, other)
+			"and some order had a wrong date, %[1]s may write under lower epochs than were used before. "+
+			"After a wrong date, meeting %[2]s ends that only if %[2]s remembers them", here, other)
 	raise(alarm.EpochsUnproved, standing.Recovery != nil && (standing.Skip.WasAbsent && !standing.LinkUp || status.LossesOpen > 0), "%s", standing.RecoveryAlarm(r.region))
 	raise(alarm.WordUnverified, standing.Vouched && !standing.RemoteDirectoryUp,
 		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
