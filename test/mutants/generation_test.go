@@ -28,6 +28,14 @@ var generationMutants = []mutant{
 		catcher{"test/stories/olddisks", "TestACalendarThatIsALittleAheadUsesNoGenerationBeforeItsTime"},
 	},
 	{
+		"generation: let a recovery's date overrule what the other region remembers",
+		[]edit{{
+			"region/lease/leasepb/failover_term.go", "if epochBumps <= r.GetEpochBumps() {",
+			"if epochBumps <= r.GetEpochBumps() || r.GetRecoveredIn() != 0 && epochBumps > r.EpochBumps+1000 {",
+		}},
+		catcher{"test/stories/olddisks", "TestARegionThatRemembersMendsAWrongDate"},
+	},
+	{
 		"generation: take any date",
 		[]edit{{"generation/generation.go", " && unixMs <= lastUnixMs", ""}},
 		catcher{"internal/node/api/validate", "TestAnAbsurdDateIsRefused"},
