@@ -1,10 +1,13 @@
 package mutants
 
+// longLapseUnrecorded takes out a rule that would cover for two others.
+var longLapseUnrecorded = edit{"region/lease/lapse.go", "return long &&", "return false && long &&"}
+
 // copyMutants are the bugs that show only when a node runs twice.
 var copyMutants = []mutant{
 	{
 		"copies: forget a lapse that the witness ends",
-		[]edit{{"region/lease/lapse.go", "return long &&", "return false && long &&"}},
+		[]edit{longLapseUnrecorded},
 		catcher{"test/stories/copies", "TestALapseListsWhatCopiesWroteOutOfTheWitnessesHearing"},
 	},
 	{
@@ -34,7 +37,7 @@ var copyMutants = []mutant{
 	},
 	{
 		"copies: list no loss for a lapse that only the witness could speak of",
-		[]edit{{"region/lease/lapse.go", "return k.retired || now", "return k.retired || false && now"}},
+		[]edit{longLapseUnrecorded, {"region/lease/lapse.go", "k.retired || now", "k.retired || false && now"}},
 		catcher{"test/stories/copies", "TestOriginalsListTheLossThoughTheWitnessForgotTheirCopies"},
 	},
 	{
@@ -54,7 +57,7 @@ var copyMutants = []mutant{
 	},
 	{
 		"copies: forget a lapse that a word has ended",
-		[]edit{{"region/lease/lapse.go", "(a.word || forgot)", "forgot"}},
+		[]edit{longLapseUnrecorded, {"region/lease/lapse.go", "(a.word || forgot)", "forgot"}},
 		catcher{"test/stories/copies", "TestOriginalsThatTookOverListTheLossOfWhatTheirCopiesWrote"},
 	},
 	{
