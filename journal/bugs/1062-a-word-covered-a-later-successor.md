@@ -8,6 +8,6 @@
 
 **Cost.** One more word in that case.
 
-**Tests.** `TestFormerMachinesOffDoesNotCoverALaterSuccessor`, and a planted bug.
+**Tests.** `TestFormerMachinesOffDoesNotCoverALaterSuccessor`, and a planted bug. Two stories in `copied_founding_test.go` expected the wait that such a word led to, and now expect `both_forgot`.
 
 **Found by** a reading of bug 1010's fix, made by a model.

@@ -127,7 +127,7 @@ func forgetAReplacement(t *testing.T, meanwhile func(c *Cluster, tenant string))
 		Equal(c, "that West says why it waits", c.HasAlarm(West, alarm), true)
 		return inEast
 	}
-	waitsFor("wait for the witness")
+	waitsFor("east has no lease, and so cannot confirm it")
 	// The first East's word is older than West's directory. A new one has that confirmed, which leaves it all to the shard.
 	Equal(c, "that the word is taken", c.DoAt(later[0], Vouch("region")).GetError() == nil, true)
 	inEast := waitsFor("until they have met their peer shards")

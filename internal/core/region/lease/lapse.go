@@ -22,7 +22,7 @@ import (
 // so the lapse is recorded.
 func (k *keeper) noteLapse(now machine.Instant, date time.Time, a *amendment) {
 	c, forgot := a.leaseRecord, k.remoteForgotBy(a.leaseRecord)
-	if c.GetLapse() == nil && (a.word || forgot) && k.hasLapsed(now) || k.mustNoteLapse(now) {
+	if c.GetLapse() == nil && ((a.word || forgot) && k.hasLapsed(now) || k.mustNoteLapse(now)) {
 		c.Lapse = &leasepb.Downtime{Open: true}
 		if k.share.earned != 0 {
 			c.Lapse.FromUnixMs = date.Add(-stretch(max(now.Sub(k.share.earned), 0))).UnixMilli()
