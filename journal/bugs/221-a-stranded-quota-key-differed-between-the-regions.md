@@ -6,6 +6,7 @@ If the tenant's creation was stranded too, whether the key was kept depended on 
 **The cause.** The last to be filed won, and the regions file in opposite orders.
 
 **The fix.** The later change wins (`noteStrandedQuotaKey` in `shard/quota_history.go`). Notes that 0.1.0 made are left as they are, so a cluster that met this bug has digests that differ in the table `stranded_quota_keys`, until the shard is re-seeded.
+That is open, and `TestTheNoteOfAStrandedQuotasKeyThatAnEarlierReleaseLeftIsMended` is marked. No fix was tried. That of bug 744 does not fit, since neither region can tell that its note is the wrong one.
 
 **The test** is the story `a quota whose key is used again` in `shard/kind_test.go`.
 

@@ -1,11 +1,16 @@
 package shard
 
 import (
+	"bytes"
 	"testing"
 
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // ProposeAsSecondRelease replicates a command with the marks that release 0.2.0 gave it.
@@ -36,6 +41,33 @@ func TestAShortHistoryTakesNoEpochsOfANamesake(t *testing.T) {
 	if shown := shownAfter(whole); shown != epochsShown {
 		t.Errorf("after its own, East shows %d epochs", shown)
 	}
+}
+
+// Release 0.1.0 kept whichever use of a key was filed last, which in the deposed region is the first.
+func TestTheNoteOfAStrandedQuotasKeyThatAnEarlierReleaseLeftIsMended(t *testing.T) {
+	knownissue.Expect(t, 221, "stranded_quota_keys")
+	east, west := peerShards(t)
+	east.setQuota("key", 1000)
+	east.inOneBatch(func(c *change) {
+		c.deleteRange(c.Table(schema.IdempotencyRecords)) // as after some hours
+		c.batch.Commit()
+	})
+	east.setQuota("key", 1000)
+	west.takeOver()
+	east.rejoin(west)
+	east.inOneBatch(func(c *change) {
+		start, end := c.Table(schema.StrandedQuotaKeys)
+		var noted []byte
+		var term, serial uint64
+		c.Scan(start, end, func(key, value []byte) bool {
+			noted = bytes.Clone(key)
+			keyspace.Uvarints(value, &term, &serial)
+			return false
+		})
+		c.set(noted, codec.AppendNumbers(nil, term, serial-1))
+	})
+	exchange(east, west)
+	west.sharedTables().require(t, "in East", east.sharedTables())
 }
 
 // The index has no length for a record that an earlier release stored.
