@@ -14,6 +14,7 @@ One bug is planted for each (`test/mutants/selfcheck_test.go`). `TestNoFaults` c
 `history.CreatedAgain` is gone. It let a whole identity outlive its deletion once any answer said `created` under a higher epoch, and so spared the deleted tenant's own documents.
 Two tenants can still share an identity ([950](../bugs/950-a-stranded-deletion-destroyed-the-next-tenant.md)), but not a first epoch. The workload's scopes and tags now have that, as real credentials do.
 A deletion must take everything up to its own first epoch, from answers and from files (`TestADeletionSparesOnlyALaterTenantOfItsIdentity`).
+An answer may show a later one only if disks were lost, or its creation was sent before the deletion was done.
 
 One allowance is left. Once the deletion of an identity is ordered, no tenant of it is owed its writes, since a stranded order may rightly come to delete a retry of the creation. The story of bug 950 covers that.
 

@@ -46,7 +46,8 @@ func tenantsShown(response *pb.Response) (shown []*pb.TenantScope) {
 // Deleted reports whether an operation says that the tenant of a scope is gone.
 func Deleted(o *pb.Operation, scope *pb.TenantScope) bool {
 	done := o.GetKind() == "delete" && o.State == "done"
-	return done && scope != nil && scope.Creation == o.Creation && scope.FirstEpoch <= o.FirstEpoch
+	spared := o.GetFirstEpoch() != 0 && scope.GetFirstEpoch() > o.FirstEpoch
+	return done && scope != nil && scope.Creation == o.Creation && !spared
 }
 
 // longestOrder is how long after its caller gave up an order may still be carried out.
@@ -62,6 +63,8 @@ type life struct {
 	ordered *Call
 	// done has the answers that showed such an operation done.
 	done []*Call
+	// ended is the first of those that can have spared no tenant. Both regions then know not to use the identity again.
+	ended *Call
 }
 
 // gatherLives finds the names that are judged here alone.
@@ -82,7 +85,7 @@ func (c *checker) gatherLives() {
 			lifeOf(call.Tenant(), scope.Creation).noteScoped(call)
 		}
 		if o := call.Response.GetOperation(); o.GetKind() == "delete" {
-			lifeOf(o.Tenant, o.Creation).noteOperation(call)
+			lifeOf(o.Tenant, o.Creation).noteOperation(call, c)
 		}
 	}
 }
@@ -93,13 +96,28 @@ func (l *life) noteScoped(call *Call) {
 	}
 }
 
-func (l *life) noteOperation(call *Call) {
+func (l *life) noteOperation(call *Call, c *checker) {
 	if l.ordered == nil {
 		l.ordered = call
 	}
 	if call.Response.GetOperation().State == "done" {
 		l.done = append(l.done, call)
+		if l.ended == nil && !c.mayHaveSpared(call) {
+			l.ended = call
+		}
 	}
+}
+
+// mayHaveSpared reports whether a region that knew nothing of a deletion may have made a later tenant of its identity.
+func (c *checker) mayHaveSpared(done *Call) bool {
+	o := done.Response.GetOperation()
+	return c.disksLostSince(0) || slices.ContainsFunc(c.calls, func(call *Call) bool {
+		if call.Request.GetCreateTenant().GetTenant() != o.Tenant || call.Start > done.End || call.NotApplied() {
+			return false
+		}
+		made := call.Response.GetCreateTenant().GetTenant()
+		return made == nil || made.Creation == o.Creation && made.FirstEpoch > o.FirstEpoch
+	})
 }
 
 func (c *checker) checkDeletions() {
@@ -177,7 +195,7 @@ func (c *checker) deletionBefore(call *Call, of *pb.TenantScope) *Call {
 	lostInBoth := c.disksLostIn(pb.East, since) && c.disksLostIn(pb.West, since)
 	remembered := !c.copyGivenUp(call.Region, since) || call.Final && !lostInBoth
 	for _, done := range l.done {
-		if remembered && done.End < call.Start && Deleted(done.Response.GetOperation(), of) {
+		if remembered && done.End < call.Start && (done == l.ended || Deleted(done.Response.GetOperation(), of)) {
 			return done
 		}
 	}

@@ -48,6 +48,28 @@ func TestADeletionSparesOnlyALaterTenantOfItsIdentity(t *testing.T) {
 	}
 }
 
+func TestADeletionThatIsDoneSparesNoTenantThatIsMadeAfterIt(t *testing.T) {
+	report := judge(t, func(s *story) {
+		s.deletes(3)
+		s.creates(6, 6)
+		s.westShows(6)
+	})
+	if report.Broken[ruleDeleted] == 0 {
+		t.Errorf("the identity is back, and the report is: %v", report.Err())
+	}
+}
+
+func TestADeletionWithNoFirstEpochSparesNothing(t *testing.T) {
+	report := judge(t, func(s *story) {
+		s.creates(3, 3)
+		s.deletes(0)
+		s.westShows(3)
+	})
+	if report.Broken[ruleDeleted] == 0 {
+		t.Errorf("the tenant is shown, and the report is: %v", report.Err())
+	}
+}
+
 func TestLostDisksLetNoHealthyRegionShowADeletedTenant(t *testing.T) {
 	for name, test := range map[string]struct {
 		lost             string
