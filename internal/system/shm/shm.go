@@ -83,7 +83,11 @@ func Peek(folder string) ([]byte, error) {
 	if len(files) == 0 {
 		return nil, nil
 	}
-	return os.ReadFile(files[0])
+	memory, err := os.ReadFile(files[0])
+	if errors.Is(err, fs.ErrNotExist) { // It has just been dropped.
+		return nil, nil
+	}
+	return memory, err
 }
 
 // Forget drops a folder's memory, as a boot would.
