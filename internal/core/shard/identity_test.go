@@ -98,4 +98,9 @@ func TestALateOrderDeletesATenantThatHasBeenUndoneAndMadeAgain(t *testing.T) {
 	if !west.source(west.group.Store()).isCondemned("newco", row.Identity(), row.OriginalEpoch()) {
 		t.Errorf("the tenant is %+v", row)
 	}
+	exchange(east, west) // Only its owner deletes it.
+	east.do(&shardpb.Command{Body: &shardpb.Command_Condemn{Condemn: order}})
+	if row := east.rowOf("newco"); !row.Deleted {
+		t.Errorf("its owner has %+v", row)
+	}
 }

@@ -32,7 +32,7 @@ func newSlowReset(t *testing.T) *slowReset {
 // goOn writes acme once a second, and asks each region in turn. It reports whether the consumer is still behind.
 func (c *slowReset) goOn(seconds int, document func(int) string) (behind bool) {
 	for i := range seconds {
-		c.Insist(East, Put("acme", "busy", document(i), ""), "")
+		c.Must(East, Put("acme", "busy", document(i), ""))
 		c.Run(time.Second)
 		page := c.k.page(East + pb.Region(i%2))
 		for _, item := range page.Items {
