@@ -47,8 +47,8 @@ compare:
 generate: OUTPUT := .
 generate:
 	rm -rf bin/schema && mkdir -p bin/schema
-	find internal proto -name '*.proto' -exec cp --parents --target-directory bin/schema {} +
-	sed -E -i 's/^  optional (string|bytes) /  \1 /' bin/schema/proto/homeportv1/*.proto
+	find internal proto -name '*.proto' | tar -cf - -T - | tar -xf - -C bin/schema
+	sed -E -i.orig 's/^  optional (string|bytes) /  \1 /' bin/schema/proto/homeportv1/*.proto
 	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.yaml
 	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.nocopy.yaml
 	rm -r bin/schema
