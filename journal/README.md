@@ -212,6 +212,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Seeds that asked too much](findings/seeds-that-asked-too-much.md)
 - [Strict checks of records](findings/strict-checks-of-records.md)
 - [Strict checks of waits](findings/strict-checks-of-waits.md)
+- [Strict checks of lag, epochs and losses](findings/strict-checks-of-lag-epochs-and-losses.md)
 
 ## Details
 
@@ -651,6 +652,8 @@ what that cost, which test shows it and who found it.
 - [1052. The owner's planned stop left a large forwarded write unknown](bugs/1052-the-owners-planned-stop-cut-a-large-write.md)
 - [1053. A region that lacked a founder listed no wait](bugs/1053-a-missing-founder-was-no-listed-wait.md)
 - [1060. `vouch-after` let epochs fall](bugs/1060-vouch-after-let-epochs-fall.md)
+- [1061. A lapse that the witness ended listed no loss](bugs/1061-a-lapse-that-the-witness-ended-listed-no-loss.md)
+- [1062. A word covered a successor that came after it](bugs/1062-a-word-covered-a-later-successor.md)
 - [1080. Nodes never found a leader that they followed in Raft](bugs/1080-nodes-never-found-a-leader-that-they-followed.md)
 - [1081. Only a removed voter knew of its removal, and the group elected nobody](bugs/1081-only-a-removed-voter-knew-of-its-removal.md)
 - [1090. A latecomer that came to lead listed a loss](bugs/1090-a-latecomer-that-led-listed-a-loss.md)

@@ -22,8 +22,7 @@ func statusCommand() *cobra.Command {
 		Long: `Asks each region how it is. A region is serving, fenced (it may not write), or rejoining (it was taken
 over and is catching up). Lag is the age of what it has received from the other, and is unknown
 to a region that has restarted and not yet heard from it; backlog is the events that it has yet to
-send. The state is unknown if the node that answers hears too few of the others. The command fails
-only if no region answers.`,
+send. The command fails only if no region answers.`,
 		Example: `  homeport status
   homeport status --wait 5m && homeport failback --to east
   homeport status --region west --shards`,

@@ -44,8 +44,6 @@ var findings = []finding{
 		func(r, other *status) bool { return r == nil && other.GetLink().GetUp() }},
 	{"region-died", "%[1]s does not answer.",
 		func(r, _ *status) bool { return r == nil }},
-	{"disk-lost", "%[1]s has nodes down or cut off, and the one that answers cannot tell whether the others serve.",
-		func(r, _ *status) bool { return r.State == "unknown" }},
 	{"disk-lost", "%[1]s has nodes down, and shards with no leader.",
 		func(r, _ *status) bool { return r.ShardsSilent > 0 && len(r.NodesSilent) > 0 }},
 	{"region-back", "%[1]s is fenced, and takes no writes.",

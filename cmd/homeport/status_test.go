@@ -16,7 +16,6 @@ func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
 		change        func(east, west *status)
 	}{
 		{"a node is down", "disk-lost", true, func(east, _ *status) { east.NodesSilent = []string{"east-1"} }},
-		{"only a lone node answers", "disk-lost", false, func(east, _ *status) { east.State = "unknown" }},
 		{"the witness is gone", "witness-gone", true, func(_, west *status) { west.Witness = "down" }},
 		{"writes may have been lost", "possible-loss", true, func(_, west *status) { west.LossesOpen = 1 }},
 		{"writes are stranded", "reconciling", true, func(east, _ *status) { east.StrandedOpen = 3 }},

@@ -106,10 +106,7 @@ func (s sink) byState(name, help string, states []string, value func(state strin
 
 func (s sink) region(status *pb.StatusResponse) {
 	s.byState("homeport_region_state", "1 for the region's state.", []string{"serving", "fenced", "rejoining"},
-		func(state string) float64 {
-			// Alerts ask whether every node says fenced, and one that cannot tell must not silence them.
-			return truth(status.State == state || status.State == "unknown" && state == "fenced")
-		})
+		func(state string) float64 { return truth(status.State == state) })
 	s.byState("homeport_region_witness", "1 for the witness's state, as the region sees it.", []string{"up", "down", "none"},
 		func(state string) float64 { return truth(status.Witness == state) })
 	s.gauge("homeport_region_term", "The term of the last takeover.", float64(status.Term))

@@ -7,10 +7,12 @@
 **Fix.**
 
 - A node with no lease and no word from the directory's leader says `no_nodes`, as a gateway does. The client uses it only if no other answers.
-- A node that does not hear most of the directory's nodes gives the state `unknown` in place of `fenced`.
 - An order that cannot be repeated waits for a leader that is heard, and is otherwise refused as not applied.
 
-**Cost.** A region that has really lost most of its directory's machines is `unknown` too, since the survivor cannot tell the two apart. The metric `homeport_region_state` still counts that as `fenced`, so alerts are unchanged. Clients learn of the cut when the node's lease ends, and an order in its first 1.5 s can still end unknown.
+**Taken out again.** A fourth state, `unknown`, for a node that hears too few of the others. It cannot tell whether they are dead, so a region that had really lost most machines said that too.
+0.2.0 documents three states, calls such a region `fenced`, and defines the word by the nodes that the answering one can reach. Programs may rely on that. So a cut-off node that is asked directly still says `fenced`, and names the others in `nodes_silent`. E3 in the list of promises now has that definition too.
+
+**Cost.** Clients learn of the cut when the node's lease ends, and an order in its first 1.5 s can still end unknown.
 
 **Test.** `TestANodeThatOnlyClientsReachSpeaksForNobodyElse` and `TestANewClientSendsNothingToANodeThatIsCutOffUnlessNoOtherAnswers`.
 

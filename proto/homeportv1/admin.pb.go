@@ -2269,7 +2269,7 @@ func (x *StatusRequest) GetEitherRegion() bool {
 type StatusResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region Region                 `protobuf:"varint,1,opt,name=region,proto3,enum=homeport.v1.Region" json:"region,omitempty"`
-	// "serving", "fenced" or "rejoining"; or "unknown", from a node that hears too few of the others to tell.
+	// "serving", "fenced" or "rejoining".
 	State        string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Term         uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	TenantsOwned uint64 `protobuf:"varint,4,opt,name=tenants_owned,json=tenantsOwned,proto3" json:"tenants_owned,omitempty"`

@@ -28,11 +28,6 @@ var doorMutants = []mutant{
 		catcher{"test/stories/requests", "TestALeadThatReturnsAfterAPlannedStopLeavesNoLargeWriteInDoubt"},
 	},
 	{
-		"door: call a region fenced at a node that does not hear it",
-		[]edit{{"frontdoor/router/status.go", "stopped && r.missesDirectory(status)", "false"}},
-		catcher{"test/stories/requests", "TestANodeThatOnlyClientsReachSpeaksForNobodyElse"},
-	},
-	{
 		"door: pass an order to a leader that has fallen silent",
 		[]edit{{"frontdoor/router/pass.go", "!r.directory.HearsNoLeader()", "true"}},
 		catcher{"test/stories/requests", "TestANodeThatOnlyClientsReachSpeaksForNobodyElse"},

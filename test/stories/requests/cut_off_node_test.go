@@ -15,11 +15,8 @@ func TestANodeThatOnlyClientsReachSpeaksForNobodyElse(t *testing.T) {
 	for _, n := range c.Nodes[East] {
 		self := n.Machine.Self().Peer
 		c.Blocked = func(from, to machine.Peer) bool { return from == self || to == self }
-		for range 15 {
-			Equal(c, "that it calls the region fenced", c.DoAt(n, status).GetStatus().State == "fenced", false)
-			c.Run(500 * time.Millisecond)
-		}
-		Equal(c, "the state", c.DoAt(n, status).GetStatus().State, "unknown")
+		c.Run(8 * time.Second)
+		Equal(c, "the nodes that it calls silent", len(c.DoAt(n, status).GetStatus().NodesSilent), 2)
 		for _, each := range c.Nodes[East] {
 			Equal(c, "that "+each.Name+" sends clients away", each.Core.CutOff(), each == n)
 		}

@@ -59,7 +59,7 @@ func TestARegionIsServingUntilItLosesMostOfItsMachines(t *testing.T) {
 	}
 	others[1].Machine.Pause()
 	c.Run(time.Second)
-	Equal(c, "the state, with two machines lost", state(), "unknown") // they may only be out of its reach
+	Equal(c, "the state, with two machines lost", state(), "fenced")
 }
 
 // Each node's share of the lease ends at a slightly different time.

@@ -119,34 +119,14 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 
 // state sums a region up in a word, from how many shards are in each state. No replica is ready of those with none.
 func (r *statusReporter) state(standing lease.Standing, s *survey, status *pb.StatusResponse, shards map[string]int) string {
-	stopped := !r.leased(standing, s) || shards["waiting"] > 0 || shards[""] == len(r.local.shards) ||
-		r.mostlyLost(status)
 	switch {
 	case standing.Deposed == r.region && standing.LinkUp || shards["rejoining"]+shards["reseeding"] > 0:
 		return "rejoining"
-	case stopped && r.missesDirectory(status):
-		return "unknown"
-	case stopped:
+	case !r.leased(standing, s) || shards["waiting"] > 0 || shards[""] == len(r.local.shards) || r.mostlyLost(status):
 		return "fenced"
 	default:
 		return "serving"
 	}
-}
-
-// missesDirectory reports whether this node hears no majority of the directory's. It cannot tell whether they are dead,
-// or are serving without it.
-func (r *statusReporter) missesDirectory(status *pb.StatusResponse) bool {
-	topology := r.directory.Near()
-	if topology == nil {
-		return r.directory.HearsNoLeader()
-	}
-	silent := 0
-	for _, i := range topology.Directory {
-		if slices.Contains(status.NodesSilent, topology.Members[i].Name) {
-			silent++
-		}
-	}
-	return 2*silent > len(topology.Directory)
 }
 
 // leased reports whether any node of the region holds the lease. This node's own share does not tell: a share is shortened each

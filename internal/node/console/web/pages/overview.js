@@ -54,7 +54,6 @@ function judge(cluster, concerns) {
   const returning = statuses.find(each => each.catching_up);
   const away = statuses.find(each => each.tenants_away > 0);
   if (cluster.near.status.problem) return ['bad', 'This node does not answer', 'Its region may well be serving. Any other node has the same console.'];
-  if (inState('unknown')) return ['bad', `${title(inState('unknown'))} has nodes down or cut off`, 'The one that answers cannot tell whether the others serve. Try another node’s console.'];
   if (inState('rejoining')) return ['warn', `${title(inState('rejoining'))} is rejoining`, 'It files the writes that never left it, undoes them, and catches up.'];
   if (status.deposed === cluster.there) return ['warn', `${here} has taken over from ${there}`, `Writes that never left ${there} will come to the ledger when it is back.`];
   if (inState('fenced')) return ['bad', `${title(inState('fenced'))} is fenced`, 'It takes no writes until it is sure that it has not been taken over.'];

@@ -55,7 +55,6 @@ function standing(cluster, region, known, theirs) {
   if (theirs?.epoch > known.epoch) return `has yet to learn of epoch ${theirs.epoch}`;
   const state = cluster.stateOf(region);
   if (state === 'fenced') return 'is fenced, and may have been taken over';
-  if (state === 'unknown') return 'is in an unknown state';
   if (state === 'rejoining') return 'is rejoining';
   if (known.owner === region) return takesWrites(cluster, known) ? 'takes its writes' : 'was last known to own it';
   if (!theirs) return 'follows the owner';
