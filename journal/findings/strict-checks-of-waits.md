@@ -8,7 +8,7 @@ has its true reason. The planted bugs are in [waits_test.go](../../test/mutants/
 | It could speak after | It now speaks only if |
 |---|---|
 | Any two restarts in a run with damage | One of the nodes started on a damaged log, or on ruined files |
-| Any two restarts, one of them unproved | The second began before the first node had caught up and regained its proof |
+| Any two restarts, one of them unproved | The second began before the first node had caught up and regained its proof, or another node had a damaged log |
 | Any restart beside a dead machine, between two sites | Both are voters of the directory, and the restart took over 4 s or had another fault beside it |
 | Any reboot during a restart, between two sites | The restart took over 4 s, or had another fault beside it |
 | Any restart beside a paused or cut-off machine, between two sites | Never. The replicas wait for that machine |
@@ -43,6 +43,11 @@ The rule uses no length of time. A slow machine sees a region whole less often, 
 `Attend` gave the same words after any fault. It now says nothing unless a region has had an unproved restart and a fault of a
 second machine. Even then it is silent if the witness and the other region remember, and the region has never taken over.
 No story needed a word beyond that.
+
+## What then failed
+
+Of 1,000 fresh seeds and the kept ones, two showed a rule to be too narrow, and none a needless wait. In 2080000047 a node that
+was no member had lost all its founders. In 151672001026 a running node met damage in its log as another rebooted.
 
 ## What is still wider than its reason
 

@@ -20,7 +20,7 @@ type upsets struct {
 	// recovering says that it has restarted, and has yet to catch up and regain its proof. doubted says the same of a
 	// restart that was unproved.
 	recovering, doubted bool
-	// overlapped says that it was doubted while another machine of its region was down or recovering.
+	// overlapped says that it was doubted while another machine of its region was down, recovering or damaged.
 	overlapped bool
 	// swapped says that it was put on an old or an empty disk.
 	swapped bool
@@ -103,7 +103,10 @@ func (r *run) noteWordForDisks(p *process) {
 
 func (r *run) noteOverlaps(region pb.Region) {
 	for _, p := range r.nodes[region] {
-		unsettled := func(other *process) bool { return other != p && (other.core == nil || other.sinceRest.recovering) }
+		unsettled := func(other *process) bool {
+			u := other.sinceRest // A node that meets damage in its log compares logs again, with no restart.
+			return other != p && (other.core == nil || u.recovering || u.logDamaged || u.ruined)
+		}
 		if p.sinceRest.doubted && slices.ContainsFunc(r.nodes[region], unsettled) {
 			p.sinceRest.overlapped = true
 		}
