@@ -10,6 +10,6 @@ The marks of adds and merges had the same flaw. They keep only the latest replay
 
 **Cost.** A replay reads the other items that it closes. One that is listed counts towards a mark's 33 edits.
 
-**Test.** `TestNoMixOfRetriesAndReplaysHidesANewerWrite`. Without the fix, 16 of 1,500 stories failed.
+**Test.** `TestTheReplayOfASecondAttemptHidesNoNewerWrite`, and `TestNoMixOfRetriesAndReplaysHidesANewerWrite`. Without the fix, 16 of the latter's 1,500 stories failed.
 
 **Found by** a review of the fix of 995, and that property test, both made by a model.

@@ -15,7 +15,7 @@ var attemptsMutants = []mutant{
 	{
 		"judge an earlier attempt from the later one's branch",
 		[]edit{{"shard/attempts.go", "c.replacedByReplay(item,", "c.replacedByReplay(replayed,"}},
-		mixOfAttempts,
+		catcher{"test/stories/ledger", "TestTheReplayOfASecondAttemptHidesNoNewerWrite"},
 	},
 	{
 		"mark a replay from one of its places alone",

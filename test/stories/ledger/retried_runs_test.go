@@ -70,3 +70,18 @@ func TestAStrandedRetryOfAnEarlierWriteIsNoConflict(t *testing.T) {
 		})
 	}
 }
+
+func TestTheReplayOfASecondAttemptHidesNoNewerWrite(t *testing.T) {
+	put := func(n string) *pb.Request { return Put("acme", "order", n, "key-"+n) }
+	c := NewCluster(t, WithOneLog)
+	c.Create("acme", East)
+	c.Strand("acme", put("1"), put("2"))
+	c.BringBack(East)
+	c.StrandInWest(put("3"), put("1"), put("4"))
+	c.BringBack(West)
+	for _, item := range c.Ledger(East)[2:4] {
+		c.Must(East, Resolve(item.Id, false))
+	}
+	c.Converge()
+	Equal(c, "the ledger", c.Outline(), "superseded, open written, replayed, replayed, open")
+}
