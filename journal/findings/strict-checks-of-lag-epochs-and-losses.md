@@ -12,7 +12,7 @@ Three allowances in the tests were wider than their reasons. Narrowing them foun
 
 - The writer's region has lost disks, or was given up.
 - One of its leaders was without the write, at or after the time that the status claims. A leader that Raft had replaced does not count.
-- The side that made the write makes no further one, except on a false word.
+- The side that made the write makes no further one, except on a false word, or once a takeover or an epoch bump has brought it back (seed 3044002590).
 
 `TestLagMayLeaveOutOnlyAWriteThatItsOwnLogWentOnWithout` plants four untrue statuses, each after copies and a loss. 650 fresh seeds showed no fault of the system's. Three failed a first form of the last rule, which dated a frozen node's status from the start of its call. They pass on the same nodes' code with the present form.
 

@@ -25,11 +25,16 @@ type branch struct{ history, raftTerm uint64 }
 
 func branchOf(s *shard.Shard) branch { return branch{s.History(), s.Status().RaftTerm} }
 
+// mandate changes when a side that was replaced is brought back, which takes a takeover or an epoch bump.
+type mandate struct{ term, epochBumps uint64 }
+
 type written struct {
 	ownership.Position
 	by *history.Call
 	// in is the latest branch that had the write as it was acknowledged. It is zero if none that was running had.
 	in branch
+	// under is what gave that branch the right to write.
+	under mandate
 	// absentUntil is when a leader of its own log may last have been without it, or zero.
 	absentUntil time.Duration
 }
@@ -44,6 +49,7 @@ func (r *run) noteWritten(call *history.Call) {
 	for _, s := range r.replicas(log.origin) {
 		if s.ID == log.shard && w.isIn(s.ShardState().Outbox) && branchOf(s).raftTerm > w.in.raftTerm {
 			w.in = branchOf(s)
+			w.under = mandate{s.ShardState().Term, s.ShardState().Outbox.EpochBumps}
 		}
 	}
 	r.truth.written[log] = append(r.truth.written[log], w)
@@ -104,7 +110,8 @@ func (r *run) mayOmit(status *history.Call, claim time.Duration, log logName, w 
 }
 
 func (w *written) follows(earlier *written) bool {
-	return w.in == earlier.in && w.Incarnation == earlier.Incarnation && w.Offset >= earlier.Offset
+	unbroken := w.in == earlier.in && w.under == earlier.under
+	return unbroken && w.Incarnation == earlier.Incarnation && w.Offset >= earlier.Offset
 }
 
 // checkOmissions fails the run if the very branch whose write was omitted rightly makes another afterwards. The leader

@@ -25,6 +25,7 @@ func TestLagMayLeaveOutOnlyAWriteThatItsOwnLogWentOnWithout(t *testing.T) {
 		leader   branch
 		seen     time.Duration
 		writesOn bool
+		under    mandate
 		wrong    bool
 	}{
 		"West had it for a part of the call":  {inboxEnds: []uint64{4, 5, 4}},
@@ -33,6 +34,7 @@ func TestLagMayLeaveOutOnlyAWriteThatItsOwnLogWentOnWithout(t *testing.T) {
 		"East's log has had it back since":    {leader: successor, seen: 15 * s, wrong: true},
 		"only a replaced leader lacks it":     {leader: branch{history: 1, raftTerm: 2}, seen: 19 * s, wrong: true},
 		"copies lack it, and originals write": {leader: successor, seen: 19 * s, writesOn: true, wrong: true},
+		"the originals are brought back":      {leader: successor, seen: 19 * s, writesOn: true, under: mandate{term: 9}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, log := drawRun(1, slog.DiscardHandler), logName{pb.East, 0}
@@ -53,7 +55,9 @@ func TestLagMayLeaveOutOnlyAWriteThatItsOwnLogWentOnWithout(t *testing.T) {
 			}
 			r.checkLag(&history.Call{Start: 20 * s, End: 20 * s, Region: pb.West}, 1, had)
 			if c.writesOn {
-				r.checkOmissions(log, write(6, 21*s))
+				later := write(6, 21*s)
+				later.under = c.under
+				r.checkOmissions(log, later)
 			}
 			if (len(r.errs) > 0) != c.wrong {
 				t.Errorf("the check found %v", r.errs)
