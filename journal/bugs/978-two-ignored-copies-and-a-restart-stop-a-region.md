@@ -1,5 +1,7 @@
 # 978. Two ignored copies and a restart stop a region
 
+**Partly fixed.**
+
 **How it showed.** Copies of two nodes ran beside the originals, and `duplicate_node` said that they were ignored. The third node restarted, and East was fenced until the copies were stopped and `recover` was run. No write was lost.
 
 **Cause.** Each node judged a duplicate by what it had itself just heard. One that had restarted, been drained, or lost touch with the originals, recorded the copies' later disks, and its records then outdated the originals everywhere.
@@ -14,7 +16,12 @@ A controller refuses a process whose name its own node has, or hears elsewhere (
 **An attempt that failed.** The first fix saved no addresses, and had only a node that had just started distrust a known duplicate. Its stories passed, but on real processes the case broke in 7 runs of 8:
 a drained node, or the other copy, recorded a copy before anybody had told it.
 
-A copy still takes the place of an original that no peer has heard for 2 s, since that is how a machine is replaced. If that befalls two nodes, the region asks for `recover`, as after any replacement of two.
+**A hole in the fix,** found by a second reader. Copies of added nodes found each other through hints, and stopped calling the originals. A cut between those and the third node then left nobody to tell them.
+A duplicate now goes on calling whoever told it (`TestCopiesThatHaveFoundEachOtherStayIgnoredInACut`).
+
+**What remains.** A node on an empty disk knows no addresses, and a copy that has just restarted has not been told. If the two meet first, the copy takes the name (`TestAnEmptyNodeIgnoresCopiesThatRestartWithIt`, marked). No fix was tried.
+
+A copy still takes the place of an original that no peer within its reach has heard for 2 s, since that is how a machine is replaced. If that befalls two nodes, the region asks for `recover`, as after any replacement of two.
 
 **Tests.** `TestARestartBesideTwoIgnoredCopiesStopsNothing`, `TestEveryNodeRestartsBesideIgnoredCopies`, `TestCopiesThatStartBesideANodeWhichMissesTheOriginalsAreIgnored` and `TestANewControllerIgnoresTheCopiesThatItsNodeIgnores`.
 

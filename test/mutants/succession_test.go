@@ -100,6 +100,11 @@ var successionMutants = []mutant{
 		catcher{"test/stories/copies", "TestCopiesThatStartBesideANodeWhichMissesTheOriginalsAreIgnored"},
 	},
 	{
+		"succession: let a duplicate stop asking whether its name is taken",
+		[]edit{{"raft/replica/peer.go", "p.askRefuserAgain(heartbeat)", ""}},
+		catcher{"test/stories/copies", "TestCopiesThatHaveFoundEachOtherStayIgnoredInACut"},
+	},
+	{
 		"succession: give a session to a duplicate that greets first",
 		[]edit{{"region/directory/contacts.go", " || st.runsElsewhere(from)", ""}},
 		catcher{"test/stories/copies", "TestANewControllerIgnoresTheCopiesThatItsNodeIgnores"},

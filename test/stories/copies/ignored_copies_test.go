@@ -2,29 +2,35 @@ package copies
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
 // startIgnoredCopies starts copies of nodes of East at other addresses, while the originals run.
-func startIgnoredCopies(c *Cluster, originals []*Node) {
+func startIgnoredCopies(c *Cluster, originals []*Node) (copies []*Node) {
 	for _, n := range originals {
 		twin := &Node{Name: n.Name, Peer: machine.Peer{Site: n.Peer.Site, Address: "later-" + n.Peer.Address}}
 		c.StartNode(East, twin, n.Synced())
 		c.Cleanup(twin.Kill)
+		copies = append(copies, twin)
 	}
 	c.Run(10 * time.Second)
+	return copies
 }
 
 func demandCopiesStillIgnored(c *Cluster, originals []*Node) {
 	c.Helper()
 	c.Heal()
 	c.Run(30 * time.Second)
-	for _, n := range c.Nodes[East] {
+	for _, n := range slices.Concat(c.Nodes[East], originals) {
 		Equal(c, "that "+n.Name+" has ended", n.Machine.Dead(), false)
 		Equal(c, "that "+n.Name+" takes a write", c.DoAt(n, Put("acme", "x", "2", "")).GetError() == nil, true)
 	}
@@ -94,5 +100,54 @@ func TestCopiesThatStartBesideANodeWhichMissesTheOriginalsAreIgnored(t *testing.
 	c.Blocked = func(from, to machine.Peer) bool { return IsAt(originals, from) && to == third.Peer }
 	c.Run(5 * time.Second)
 	startIgnoredCopies(c, originals)
+	demandCopiesStillIgnored(c, originals)
+}
+
+// onAddedNodes moves East from two founders to nodes that no settings name, so that copies of those find each other.
+func onAddedNodes(t *testing.T) (c *Cluster, added []*Node, third *Node) {
+	c = NewCluster(t, TwoSites)
+	c.Create("acme", East)
+	order := func(n *Node, change string) {
+		request := &pb.ChangeNodeRequest{Name: n.Name, Change: change}
+		c.Must(East, &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: request}})
+	}
+	for i, founder := range c.Nodes[East][:2] {
+		name := fmt.Sprint("east-", 3+i)
+		n := &Node{Name: name, Peer: machine.Peer{Site: machine.East, Address: name + ":1"}}
+		c.StartNode(East, n, memfs.NewCrashable())
+		c.Cleanup(n.Kill)
+		c.Run(3 * time.Second)
+		order(n, "add")
+		order(founder, "drain")
+		c.Run(15 * time.Second)
+		added = append(added, n)
+	}
+	return c, added, c.Nodes[East][2]
+}
+
+func TestCopiesThatHaveFoundEachOtherStayIgnoredInACut(t *testing.T) {
+	c, originals, third := onAddedNodes(t)
+	startIgnoredCopies(c, originals)
+	c.Blocked = func(from, to machine.Peer) bool {
+		return IsAt(originals, from) && to == third.Peer || from == third.Peer && IsAt(originals, to)
+	}
+	c.Run(10 * time.Second)
+	demandCopiesStillIgnored(c, originals)
+}
+
+// The empty node knows no address, and hears the copies before anybody has told them again.
+func TestAnEmptyNodeIgnoresCopiesThatRestartWithIt(t *testing.T) {
+	knownissue.Expect(t, 978, "takes a write is false")
+	c := NewCluster(t, TwoSites)
+	c.Create("acme", East)
+	originals, third := c.Nodes[East][:2], c.Nodes[East][2]
+	copies := startIgnoredCopies(c, originals)
+	c.Blocked = func(from, to machine.Peer) bool { return IsAt(originals, from) && !IsAt(originals, to) }
+	third.Kill()
+	c.StartNode(East, third, memfs.NewCrashable())
+	for _, n := range copies {
+		c.RestartNode(East, n)
+	}
+	c.Run(300 * time.Millisecond)
 	demandCopiesStillIgnored(c, originals)
 }

@@ -58,6 +58,13 @@ func (p *peer) refuseDuplicate(from machine.Sender) {
 	}
 }
 
+// askRefuserAgain keeps a duplicate told, once it looks for the peer elsewhere. It may have found the peer's own copy.
+func (p *peer) askRefuserAgain(heartbeat *replicapb.NodeHeartbeat) {
+	if !p.heard && p.refusedFrom != (machine.Peer{}) && p.refusedFrom != p.address {
+		p.host.m.Send(p.refusedFrom, machine.TopicHeartbeat, codec.Encode(heartbeat))
+	}
+}
+
 func (h *Host) refusalOf(refused machine.Sender) *replicapb.NodeHeartbeat {
 	return &replicapb.NodeHeartbeat{
 		Wanted: true, Refusal: true, Hears: refused.BootID, Disk: h.disks.describe(h.name), Duplicate: h.isDuplicate(),

@@ -180,6 +180,7 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 	claimed, latest := diskIDOf(heartbeat.Disk), h.disks.latest[p.name].diskID
 	if heartbeat.NameTaken && heartbeat.Hears == h.m.Self().BootID && !claimed.before(latest) {
 		h.disks.nameTakenAt = h.now
+		p.refusedFrom = from.Peer
 	}
 	if heartbeat.Refusal || h.outdated() {
 		return false

@@ -34,6 +34,8 @@ type peer struct {
 	admitsUs, hasAdmittedUs bool
 	// challengedAt is when another disk first called from another address, since the peer was last heard, or zero.
 	challengedAt ticks
+	// refusedFrom is where the peer last said that this node's name is taken, if it has. See duplicate.go.
+	refusedFrom machine.Peer
 
 	heard      bool // lately
 	hearsUs    bool
@@ -136,6 +138,7 @@ func (p *peer) heartbeat() {
 		heartbeat.Hears, heartbeat.Echo, heartbeat.Standings = p.bootID, int64(p.standings.clock), h.standingsFor(p)
 	}
 	h.m.Send(p.address, machine.TopicHeartbeat, codec.Encode(heartbeat))
+	p.askRefuserAgain(heartbeat)
 }
 
 func (h *Host) receiveNodeHeartbeat(from machine.Sender, body []byte) {
