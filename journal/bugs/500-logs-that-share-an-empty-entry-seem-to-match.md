@@ -9,13 +9,16 @@
 
 **Cause.** The fix of [bug 392](392-logs-of-two-histories-seemed-to-match.md) compares histories, and the empty entry comes before the Restart that begins a new one.
 
-**Fix.** An append that follows the first entry of a term also names its anchor: the last earlier entry that begins no term. A follower with another entry there is erased as a rival, and files its writes.
+**Fix.** Every append also names an anchor: the last earlier entry that begins no term, with a hash of the terms from there on. A follower with other entries there is erased as a rival, and files its writes.
 A log that is trimmed at the empty entry finds its anchor in `Applied.TermEnds`.
 
-**Cost.** Two numbers in the first appends of a term.
+**Two holes in the first fix.** It named an anchor only where the leader's own entry was empty, though the follower's alone may be. And it stepped over earlier empty entries without comparing them,
+though the follower may have a write there. An independent test showed the second on real processes, where the replica diverged until the checksums found it.
+
+**Cost.** Two numbers in each append.
 
 **Not chosen.** A follower could refuse a match that ends on an uncommitted empty entry. That would add a round trip to ordinary elections.
 
-**Tests.** `TestLogsThatShareOnlyATermsEmptyEntryDoNotMatch`, which plants the rival leader's message, and `TestALogThatIsTrimmedAtATermsEmptyEntryStillHasItsAnchor`. No seed or real run has shown the bug.
+**Tests.** `TestLogsThatShareOnlyATermsEmptyEntryDoNotMatch`, which plants the rival leader's message, and `TestALogThatIsTrimmedAtATermsEmptyEntryStillHasItsAnchor`. `TestAnAnchorCoversTheEmptyEntriesThatItStepsOver` has the second hole.
 
 **Found by** a review of the fix of bug 392, made by a model.

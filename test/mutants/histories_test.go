@@ -37,7 +37,7 @@ var historyMutants = []mutant{
 	},
 	{
 		"histories: match logs at a term's empty entry",
-		[]edit{{"raft/replica/false_match.go", "if hs.lacksAnchor(anchor) {", "if false {"}},
+		[]edit{{"raft/replica/false_match.go", "if hs.lacksAnchor(a, matched.index) {", "if false {"}},
 		catcher{"internal/core/raft/replica", "TestLogsThatShareOnlyATermsEmptyEntryDoNotMatch"},
 	},
 	{

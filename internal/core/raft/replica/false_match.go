@@ -13,19 +13,34 @@ import (
 //  3. c has an entry of that index and term. So a would keep all of its own before that, and follow with other records.
 //
 // So an append also names the history of the entry that it follows. That misses the empty entry with which each leader
-// begins its term, before its Restart. An append that follows such an entry therefore names its anchor too:
-// the last earlier entry that begins no term.
+// begins its term, before its Restart. Either log may have one there, so every append names an anchor too.
 
-// anchorOf returns zero if the entry begins no term.
-func (hs *historian) anchorOf(index uint64) position {
-	anchor := index
-	for hs.beginsTerm(anchor) {
-		anchor--
+// anchor describes what precedes an entry: the terms of all those from the last one that begins no term.
+type anchor struct{ index, terms uint64 }
+
+// anchorOf returns zero if nothing is known of what precedes the entry.
+func (hs *historian) anchorOf(index uint64) anchor {
+	if index == 0 || hs.termAt(index-1) == 0 {
+		return anchor{}
 	}
-	if anchor == index {
-		return position{}
+	from := index - 1
+	for hs.beginsTerm(from) {
+		from--
 	}
-	return position{hs.termAt(anchor), anchor}
+	return anchor{from, hs.termsBetween(from, index)}
+}
+
+// termsBetween returns a hash of the terms from one index to just before another, or zero if one is not known.
+func (hs *historian) termsBetween(from, end uint64) (hash uint64) {
+	const multiplier = 1_000_003
+	for index := from; index < end; index++ {
+		term := hs.termAt(index)
+		if term == 0 {
+			return 0
+		}
+		hash = hash*multiplier + term
+	}
+	return hash
 }
 
 func (hs *historian) beginsTerm(index uint64) bool {
@@ -33,10 +48,10 @@ func (hs *historian) beginsTerm(index uint64) bool {
 	return before != 0 && before != hs.termAt(index)
 }
 
-// lacksAnchor reports whether the replica has another entry in an anchor's place.
-func (hs *historian) lacksAnchor(anchor position) bool {
-	term := hs.termAt(anchor.index)
-	return term != 0 && term != anchor.term
+// lacksAnchor reports whether other entries precede an index here than its anchor describes.
+func (hs *historian) lacksAnchor(a anchor, index uint64) bool {
+	terms := hs.termsBetween(a.index, index)
+	return a.index != 0 && terms != 0 && terms != a.terms
 }
 
 // termAt returns zero unless the entry is in the log, or was trimmed and is remembered as the last of its term.
@@ -70,13 +85,13 @@ func (hs *historian) historyAt(index uint64) uint64 {
 }
 
 // matchesFalsely reports whether the last entry that Raft would find in both an append and the log is of two histories.
-func (hs *historian) matchesFalsely(m *raftpb.Message, history uint64, anchor position) bool {
+func (hs *historian) matchesFalsely(m *raftpb.Message, history uint64, a anchor) bool {
 	matched := position{m.GetLogTerm(), m.GetIndex()}
 	unreadable := hs.holder.held != nil || hs.log.hasGap() // it may not know of all its Restarts
 	if unreadable || m.GetTerm() < hs.term() || !hs.log.holds(matched) {
 		return false
 	}
-	if hs.lacksAnchor(anchor) {
+	if hs.lacksAnchor(a, matched.index) {
 		return true
 	}
 	for _, e := range m.Entries {

@@ -9,9 +9,15 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
-// a has writes that were never committed. A leader among copies of the nodes begins a term after them, and a gets only
-// that empty entry. The group's own leader begins the same term at the same index.
 func TestLogsThatShareOnlyATermsEmptyEntryDoNotMatch(t *testing.T) {
+	t.Run("the group's entry is empty too", func(t *testing.T) { shareOnlyAnEmptyEntry(t, 1) })
+	t.Run("it is the second of its term", func(t *testing.T) { shareOnlyAnEmptyEntry(t, 2) })
+	t.Run("it is a later one", func(t *testing.T) { shareOnlyAnEmptyEntry(t, 4) })
+}
+
+// a has writes that were never committed. A leader among copies of the nodes begins a term after them, and a gets only
+// that empty entry. The group's own log has the nth entry of the same term at the same index.
+func shareOnlyAnEmptyEntry(t *testing.T, nth uint64) {
 	c := running(t, 3, 1)
 	c.settle()
 	stale := c.node("a").lists[0].group
@@ -26,8 +32,9 @@ func TestLogsThatShareOnlyATermsEmptyEntryDoNotMatch(t *testing.T) {
 		leader.replicator.yieldToTerm(leader.term() + 1)
 		c.Run(5 * time.Second)
 	}
-	last := position{stale.log.last().term, c.leader(0).group.log.last().index}
+	last := position{stale.log.last().term, c.leader(0).group.log.last().index + nth - 1}
 	electAgain()
+	c.write(2)
 	begun := position{c.leader(0).group.term(), last.index + 1}
 	if !stale.log.holds(last) || !c.leader(0).group.log.holds(begun) {
 		t.Fatalf("the logs do not have %v and %v", last, begun)
@@ -51,20 +58,36 @@ func TestALogThatIsTrimmedAtATermsEmptyEntryStillHasItsAnchor(t *testing.T) {
 	c.write(3)
 	c.settle()
 	former := c.leader(0).group
-	anchor := former.log.last()
+	last := former.log.last()
 	former.replicator.yieldToTerm(former.term() + 1)
 	c.Run(5 * time.Second)
 
 	g := c.leader(0).group
-	begun, _ := g.log.Term(anchor.index + 1)
+	begun, _ := g.log.Term(last.index + 1)
 	trimmed := historian{&Group{
 		applied: g.applied,
-		log:     &raftLog{head: &replicapb.Head{BaseTerm: begun, BaseIndex: anchor.index + 1}},
+		log:     &raftLog{head: &replicapb.Head{BaseTerm: begun, BaseIndex: last.index + 1}},
 	}}
-	if got := trimmed.anchorOf(anchor.index + 1); got != anchor {
-		t.Errorf("as a leader it names %v, want %v", got, anchor)
+	want := anchor{index: last.index, terms: last.term}
+	if got := trimmed.anchorOf(last.index + 1); got != want {
+		t.Errorf("as a leader it names %v, want %v", got, want)
 	}
-	if trimmed.lacksAnchor(anchor) || !trimmed.lacksAnchor(position{anchor.term - 1, anchor.index}) {
+	other := anchor{index: last.index, terms: last.term + 1}
+	if trimmed.lacksAnchor(want, last.index+1) || !trimmed.lacksAnchor(other, last.index+1) {
 		t.Error("as a follower it does not tell its own anchor from another")
+	}
+}
+
+func TestAnAnchorCoversTheEmptyEntriesThatItStepsOver(t *testing.T) {
+	withEleventhIn := func(term uint64) historian {
+		ends := []*replicapb.Source{{Term: 4, Index: 9}, {Term: 4, Index: 10}, {Term: term, Index: 11}}
+		return historian{&Group{
+			applied: &replicapb.Applied{TermEnds: ends},
+			log:     &raftLog{head: &replicapb.Head{BaseTerm: 8, BaseIndex: 12}},
+		}}
+	}
+	leader, rival := withEleventhIn(5), withEleventhIn(4)
+	if named := leader.anchorOf(12); leader.lacksAnchor(named, 12) || !rival.lacksAnchor(named, 12) {
+		t.Errorf("%v does not tell a write from an empty entry in its place", named)
 	}
 }

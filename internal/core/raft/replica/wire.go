@@ -20,9 +20,9 @@ type envelope struct {
 	recoveryGeneration uint64
 	suspectedLoss      suspectedLoss
 	sound              bool
-	wantsSnapshot      bool     // it is held
-	restartID          uint64   // of the last Restart that it has applied, or that precedes its append
-	anchor             position // of the entry that its append follows; see false_match.go
+	wantsSnapshot      bool   // it is held
+	restartID          uint64 // of the last Restart that it has applied, or that precedes its append
+	anchor             anchor // of the entry that its append follows; see false_match.go
 }
 
 const (
@@ -64,7 +64,7 @@ func appendEnvelope(b []byte, e envelope) []byte {
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), uint64(len(m.Entries)))
 	b = codec.AppendBytes(b, m.Context)
 	if flags&flagAnchored != 0 {
-		b = codec.AppendNumbers(b, e.anchor.term, e.anchor.index)
+		b = codec.AppendNumbers(b, e.anchor.index, e.anchor.terms)
 	}
 	for _, entry := range m.Entries {
 		b = wal.AppendEntry(b, entry)
@@ -102,7 +102,7 @@ func decodeEnvelope(d *codec.Decoder, m *raftpb.Message) envelope {
 	count := d.Number()
 	m.Context = d.Bytes()
 	if flags&flagAnchored != 0 {
-		e.anchor = position{d.Number(), d.Number()}
+		e.anchor = anchor{d.Number(), d.Number()}
 	}
 	d.Require(travels(v.kind) && v.term != 0)
 	if v.kind == raftpb.MsgHeartbeat || v.kind == raftpb.MsgHeartbeatResp {
