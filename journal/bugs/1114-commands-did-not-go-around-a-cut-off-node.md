@@ -10,7 +10,9 @@
 - An order that cannot be repeated waits for a leader that is heard, and is otherwise refused as not applied.
 
 **Taken out again.** A fourth state, `unknown`, for a node that hears too few of the others. It cannot tell whether they are dead, so a region that had really lost most machines said that too.
-0.2.0 documents three states, calls such a region `fenced`, and defines the word by the nodes that the answering one can reach. Programs may rely on that. So a cut-off node that is asked directly still says `fenced`, and names the others in `nodes_silent`. E3 in the list of promises now has that definition too.
+0.2.0 documents three states, calls such a region `fenced`, and defines the word by the nodes that the answering one can reach. Programs may rely on that. So a cut-off node that is asked directly still says `fenced`, and names the others in `nodes_silent`.
+
+**Still open.** That breaks E3, by which a `fenced` region acknowledges no write. No answer keeps both, since the node sees the same whether the others are dead or only out of its reach. `TestANodeThatOnlyClientsReachDoesNotCallItsRegionFenced` is marked.
 
 **Cost.** Clients learn of the cut when the node's lease ends, and an order in its first 1.5 s can still end unknown.
 
