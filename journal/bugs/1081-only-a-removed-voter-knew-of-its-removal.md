@@ -14,9 +14,16 @@ c is also left out of the recovery generation. If a returns, it then waits for b
 
 **Cost.** None.
 
-**What still waits.** If neither b nor d has the entry, because one of them is on an old disk, the group needs a's vote. Starting
-a on an empty disk ends that.
+**What still waits.** While a is down, b and d go on counting four voters in two cases:
 
-**Test.** `TestARemovedReplicaThatRestartsDoesNotStrandTheOthers`.
+- Neither has the entry, because one of them is on an old disk.
+- c is down too, so nobody tells them of the commit. This takes no old disk.
+
+`recover` then says three times to "let east go on without its missing nodes". Each word is accepted and ends no wait, so the
+command times out. That breaks A20. Starting a on an empty disk ends the first case, and lets `recover` end the second.
+No fix has been tried.
+
+**Test.** `TestARemovedReplicaThatRestartsDoesNotStrandTheOthers`. Expected to fail:
+`TestRecoverGoesOnThoughOnlyARemovedVoterHasItsRemoval` and `TestRecoverGoesOnWithoutTheLeaderAndARemovedVoter`.
 
 **Found by** the simulator's fresh seeds, run by a model.
