@@ -93,7 +93,7 @@ Send the replay to either region; it goes to each tenant's owner. It yields to c
 {"ops": [{"put": "order:7", "value": {"crates": 14}}], "resolves": ["ID"]}
 ```
 
-This closes the named writes of the tenant's ledger as `superseded`, in the same write. Unless all are open, it is `precondition_failed`. A creation cannot be resolved.
+This closes the named writes of the tenant's ledger as `superseded`, in the same write. Unless all are open, it is `precondition_failed`. A creation cannot be resolved, nor can a write that may be of another tenant with the same name.
 `resolves` is part of what an idempotency key stands for. To the stranded writes that follow, the commit is a later write.
 
 **Only one of the two is ever made.** If a takeover strands the commit, those items are open again, and its own item shows `resolves`. Its replay or retry closes them again. So does a commit that resolves it in turn, which needs them all to be open.

@@ -63,6 +63,11 @@ var bulkMutants = []mutant{
 		ownItems,
 	},
 	{
+		"let an operator resolve a write of the tenant's namesake",
+		[]edit{{"shard/resolves.go", "c.Load(c.Item(name), item) && c.isAnothers(item, c)", "!c.Load(c.Item(name), item)"}},
+		catcher{"test/stories/deletions", "TestNoCommitResolvesAWriteOfItsTenantsNamesake"},
+	},
+	{
 		"try a creation with nobody to own the uncreated tenants",
 		[]edit{{"shard/summary.go", "if !uncreated.Exists() {", "if false {"}},
 		catcher{"test/stories/ledger", "TestASummaryTriesALostCreationInAShardThatWasNeverTakenOver"},

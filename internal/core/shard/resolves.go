@@ -41,15 +41,28 @@ func (l *ledgerWriter) judgeResolves(c *change, r *pb.CommitRequest, fingerprint
 	}
 	c.MetHidden = false
 	id, found := c.unresolvable(r.Tenant, r.Resolves, c.scope, c)
+	anothers := !found && slices.ContainsFunc(r.Resolves, c.namesAnothers)
 	switch {
 	case c.MetHidden:
 		return errRestsOnHidden()
 	case found:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED,
 			"%q is not the id of an open write in the tenant's ledger; GET /v1/stranded lists them", id)
+	case anothers:
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this resolves a write that may be of another tenant "+
+			"named %q; force that tenant's creation first if the ledger has it, "+
+			"or else commit without resolves, and discard the write", r.Tenant)
 	default:
 		return nil
 	}
+}
+
+// namesAnothers reports whether an id is that of a write which may be of the tenant's namesake. No commit may take its
+// place: a retry that reaches this tenant counts as a new write, so nothing would keep the two apart.
+func (c *change) namesAnothers(id string) bool {
+	item := &shardpb.Item{}
+	name, _, _ := ledger.ParseID(id)
+	return c.Load(c.Item(name), item) && c.isAnothers(item, c)
 }
 
 func isDisplaced(item *shardpb.Item, fingerprint uint64) bool {

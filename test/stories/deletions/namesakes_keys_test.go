@@ -75,13 +75,35 @@ func TestADecisionAboutAWriteSparesAnotherTenantsUnderTheSameKey(t *testing.T) {
 	}
 }
 
-func TestAResolvedWriteKeepsNoOtherTenantFromItsKey(t *testing.T) {
-	c := withAnnStranded(t, openingBalance())
-	c.BringBack(East)
+func inPlaceOf(item *pb.StrandedWrite) *pb.Request {
 	commit := Put("shop", "note", "1", "")
-	commit.GetCommit().Resolves = []string{c.ItemsOfShop()[1].Id}
-	c.Must(West, commit)
-	c.Must(West, openingBalance())
+	commit.GetCommit().Resolves = []string{item.Id}
+	return commit
+}
+
+func TestNoCommitResolvesAWriteOfItsTenantsNamesake(t *testing.T) {
+	t.Parallel()
+	begin := func(t *testing.T) (*Cluster, *pb.StrandedWrite) {
+		c := withAnnStranded(t, openingBalance())
+		c.BringBack(East)
+		return c, c.ItemsOfShop()[1]
+	}
+	t.Run("after its retry", func(t *testing.T) {
+		c, write := begin(t)
+		c.Must(West, openingBalance())
+		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, inPlaceOf(write))
+	})
+	t.Run("before its retry", func(t *testing.T) {
+		c, write := begin(t)
+		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, inPlaceOf(write))
+		c.Must(West, openingBalance())
+	})
+	t.Run("until its creation is forced", func(t *testing.T) {
+		c, write := begin(t)
+		c.Must(West, Force(c.ItemsOfShop()[0].Id))
+		c.Must(West, inPlaceOf(write))
+		c.Expect(pb.Code_CODE_CONFLICT, West, openingBalance())
+	})
 }
 
 func TestAPurgeLeavesAnotherTenantsStrandedEditsInOrder(t *testing.T) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -116,10 +117,12 @@ func TestATenantsTokenNeitherResolvesNorCountsTheWritesOfItsNamesake(t *testing.
 		commit.GetCommit().Tenant = name
 		return commit
 	}
-	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, asNewTenant(resolving(write)))
+	refusal := c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, asNewTenant(resolving(write)))
+	Equal(c, "the refusal tells of the namesake", strings.Contains(refusal.String(), "another tenant"), false)
 	ask := &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{Tenant: name}}
 	c.Expect(pb.Code_CODE_FORBIDDEN, West, asNewTenant(&pb.Request{Body: ask}))
 	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, resolving(creation))
+	c.Must(West, Force(creation.Id))
 	c.Must(West, resolving(write))
 }
 
