@@ -8,5 +8,8 @@ But what each said of the *other's* disk was believed. With that mended, a node 
 **Fix.** While a node is heard at one address, nothing that its namesake says of disks or of controllers is believed (`HearsElsewhere`). That is as if the message were lost, so it is safe.
 
 **Tests.** `TestAReplacedEastDoesNotWriteOnItsSuccessorsLease`, and `TestFormerMachinesDoNotTakeTheirNamesBackThroughEachOther`, which sets the calendars.
+The second passes without either half of the fix, since a node also refuses the former directory's map (`mayFollow`).
+So each half has a test of its own, which catches its planted bug: `TestWhatARunningNodesNamesakeSaysOfDisksIsNotBelieved` and
+`TestTheHintOfARunningNodesNamesakeIsNotFollowed`.
 
 **Found by** that test.

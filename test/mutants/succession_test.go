@@ -82,7 +82,7 @@ var successionMutants = []mutant{
 	{
 		"succession: believe what a running node's namesake says of disks",
 		[]edit{{"raft/replica/namesake.go", "heartbeat.PeerDisks = nil", ""}},
-		catcher{"test/stories/copies", "TestFormerMachinesDoNotTakeTheirNamesBackThroughEachOther"},
+		catcher{"internal/core/raft/replica", "TestWhatARunningNodesNamesakeSaysOfDisksIsNotBelieved"},
 	},
 	{
 		"succession: hear a duplicate that another peer ignores",
@@ -112,7 +112,7 @@ var successionMutants = []mutant{
 	{
 		"succession: follow the hint of a running node's namesake",
 		[]edit{{"region/directory/agent.go", "a.host.HearsElsewhere(from)", "false"}},
-		catcher{"test/stories/copies", "TestFormerMachinesDoNotTakeTheirNamesBackThroughEachOther"},
+		catcher{"internal/core/region/directory", "TestTheHintOfARunningNodesNamesakeIsNotFollowed"},
 	},
 	{
 		"succession: raise no epoch after a long restart that no witness knows of",

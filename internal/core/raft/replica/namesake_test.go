@@ -28,3 +28,30 @@ func TestOnlyANodeThatHasJustBeenHeardHasTakenAnothersPlace(t *testing.T) {
 		}
 	}
 }
+
+// However long it calls. Or else two former machines could take their names back through each other (bug 275).
+func TestWhatARunningNodesNamesakeSaysOfDisksIsNotBelieved(t *testing.T) {
+	c := running(t, 3, 1)
+	c.settle()
+	b, original := c.node("b").host, c.node("c")
+	namesake := original.m.Self()
+	namesake.Address = "former-" + namesake.Address
+	namesake.BootID++
+	generation := b.DiskGeneration("a")
+	tellOfALaterDisk := func(from machine.Sender, own *replicapb.Disk) {
+		later := &replicapb.Disk{Node: "a", Generation: generation + 1, Name: 1}
+		b.peer("c").admits(from, &replicapb.NodeHeartbeat{Disk: own, PeerDisks: []*replicapb.Disk{later}})
+	}
+
+	for range 100 {
+		tellOfALaterDisk(namesake, &replicapb.Disk{Generation: b.DiskGeneration("c") + 1, Name: 1})
+		if b.DiskGeneration("a") != generation {
+			t.Fatal("b has outdated a's disk on the word of c's namesake")
+		}
+		c.Run(100 * time.Millisecond)
+	}
+	tellOfALaterDisk(original.m.Self(), original.host.disks.describe("c"))
+	if b.DiskGeneration("a") != generation+1 {
+		t.Error("b does not believe the same of c itself")
+	}
+}
