@@ -678,6 +678,8 @@ what that cost, which test shows it and who found it.
 - [1141. A stranded quota's retry undid a later change](bugs/1141-a-stranded-quotas-retry-undid-a-later-change.md)
 - [1142. A later term completed a takeover](bugs/1142-a-later-term-completed-a-takeover.md)
 - [1143. A rejoin without room was said to need only time](bugs/1143-a-rejoin-without-room-was-said-to-need-only-time.md)
+- [1160. A commit resolved a write of its tenant's namesake](bugs/1160-a-commit-resolved-a-namesakes-write.md)
+- [1180. A rebuilt cluster refuses another backup of the same tenant](bugs/1180-a-rebuilt-cluster-refuses-another-backup.md)
 
 ## Old words and new
 

@@ -18,10 +18,13 @@ func takeOverInTheWrongYear(c *Cluster, survivor pb.Region) {
 }
 
 func TestARegionThatRemembersMendsAWrongDate(t *testing.T) {
-	for name, away := range map[string]struct{ leave, comeBack func(*Cluster, pb.Region) }{
-		"it lost power":         {(*Cluster).Kill, (*Cluster).StartRegion},
-		"its processes stopped": {(*Cluster).Crash, (*Cluster).StartRegion},
-		"it was frozen":         {(*Cluster).Freeze, (*Cluster).Thaw},
+	for name, away := range map[string]struct {
+		leave, comeBack func(*Cluster, pb.Region)
+		keep            pb.Region // zero where nothing forks
+	}{
+		"it lost power":         {(*Cluster).Kill, (*Cluster).StartRegion, West},
+		"its processes stopped": {(*Cluster).Crash, (*Cluster).StartRegion, West},
+		"it was frozen":         {(*Cluster).Freeze, (*Cluster).Thaw, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := TwoSitesWithATenantEach(t)
@@ -36,7 +39,7 @@ func TestARegionThatRemembersMendsAWrongDate(t *testing.T) {
 
 			away.comeBack(c, East)
 			c.Run(30 * time.Second)
-			c.RecoverKeeping(West)
+			c.RecoverKeeping(away.keep)
 			c.Converge()
 			demandOwnersAbove(c, known)
 		})
@@ -71,7 +74,7 @@ func TestWhatMendsAWrongDateThatTheOtherRegionCannot(t *testing.T) {
 				c.BlackOut(time.Second, East, West)
 			}
 			c.Run(30 * time.Second)
-			c.RecoverKeeping(East)
+			c.Recover()
 			c.Converge()
 			demandOwnersAbove(c, forgotten)
 		})
