@@ -680,6 +680,9 @@ what that cost, which test shows it and who found it.
 - [1143. A rejoin without room was said to need only time](bugs/1143-a-rejoin-without-room-was-said-to-need-only-time.md)
 - [1160. A commit resolved a write of its tenant's namesake](bugs/1160-a-commit-resolved-a-namesakes-write.md)
 - [1180. A rebuilt cluster refuses another backup of the same tenant](bugs/1180-a-rebuilt-cluster-refuses-another-backup.md)
+- [1190. A losing attempt at a creation shields a deleted tenant's writes](bugs/1190-a-losing-creation-shielded-deleted-writes.md)
+- [1191. A stranded rescue files erased writes again](bugs/1191-a-stranded-rescue-files-erased-writes-again.md)
+- [1195. A directory on old disks waits for the seats that it has left](bugs/1195-a-directory-waits-for-seats-that-it-has-left.md)
 
 ## Old words and new
 
