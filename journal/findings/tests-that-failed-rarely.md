@@ -48,3 +48,7 @@ Two findings of the reading before, from `683973ad` to `69f77db3`, were not look
 
 - The story of a slow drain has a new model of the link. With the old one it refused 59 reads from `87e0211c` on. The likely cause is larger heartbeats.
 - `lease/stranger.go` and `lease/seats.go` have outlived their models.
+
+## Not yet traced
+
+`TestAttacks/questions_for_every_shard` failed once on `bf8e9c37`, on a crowded machine. During a flood of statuses and lists of takeovers, a neighbour's read was refused as `overloaded` for want of memory.
