@@ -11,6 +11,7 @@ CI twice failed on a commit that had passed it, each time in one test on real pr
 | The same | It slept through a takeover, and did not wait for it | The test |
 | `TestStrangersWhoStallMakeRoomAndSilentOnesNeedNone` | [An interrupted poll](../bugs/367-an-interrupted-poll-let-silent-callers-in.md) | The node |
 | `TestADeposedRegionTakesOverOnAnOperatorsWord` | A `vouch region` came 0.2 s after the nodes started, and 0.5 s before their shards had leaders. An election could void such a word, and so could a second Restart from one power loss ([bug 390](../bugs/390-an-accepted-vouch-was-ignored.md)) | The node |
+| `TestTheWholeStory`, `TestOldDisksRaiseAnAlarmThatAnOperatorClears` | They demanded an overview with no concern, and CI's had one that its output did not name. Just these two fail so, every time, if under a tenth of the machine's disk is free: the console then rightly calls the nodes short of disk | The tests, which then demand that concern and no other |
 | The three that cut the link in the middle of a move | They must hit a window of 35 ms, and missed it for 90 s | Not mended |
 
 ## Rules that were wrong

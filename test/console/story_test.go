@@ -2,6 +2,7 @@ package console
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
@@ -44,6 +45,32 @@ func (s *story) holds(node, path, want string) {
 
 func (s *story) signIn(node string) { s.signInAt(s.cluster.Node(node).HTTP, s.cluster.Token) }
 
+// seeAllWell demands that the overview has no concern. The nodes share this machine's disk, so if less than a
+// tenth of that is free, it demands that concern and no other.
+func (s *story) seeAllWell() {
+	s.Helper()
+	admin := s.cluster.Client()
+	harness.Eventually(s, "all is well", func() error {
+		nodes, err := admin.Nodes(s.Context())
+		if err != nil {
+			return err
+		}
+		want := []string{"Both regions are serving, and in step Nothing needs attention."}
+		if nodes[0].DiskFreeBytes < nodes[0].DiskTotalBytes/10 {
+			want = []string{
+				"Both regions are serving But some things need attention.",
+				"East says Nodes east-0, east-1, and east-2 are short of disk",
+				"West says Nodes west-0, west-1, and west-2 are short of disk",
+			}
+		}
+		shown, err := call[[]string](s.tab, `() => [...document.querySelectorAll('.verdict, .concerns li')].map(each => each.innerText.replace(/\s+/g, ' '))`)
+		if err == nil && !slices.Equal(shown, want) {
+			return fmt.Errorf("the overview shows %q, want %q", shown, want)
+		}
+		return err
+	})
+}
+
 // An operator in West lives through East's death and return.
 func TestTheWholeStory(t *testing.T) {
 	s := begin(t, local.Options{ManualFailover: true})
@@ -64,7 +91,7 @@ func TestTheWholeStory(t *testing.T) {
 }
 
 func (s *story) glance() {
-	s.see(".verdict", "Both regions are serving, and in step")
+	s.seeAllWell()
 	s.see(".region.east", "Serving", "3 tenants owned", "3 of 3")
 	s.see(".region.west", "Serving", "You are here", "2 tenants owned")
 	s.see(".link", "Link Up", "Witness Up")
@@ -74,7 +101,7 @@ func (s *story) glance() {
 	s.see(".concerns li", "East", "east-2 is down")
 	s.see(".region.east", "2 of 3")
 	s.cluster.Must(s.cluster.Start("east-2"))
-	s.see(".verdict", "Both regions are serving, and in step")
+	s.seeAllWell()
 
 	s.click(".masthead", "Tenants")
 	s.see("tr", "acme", "East")
@@ -186,7 +213,7 @@ func (s *story) failBack() {
 	s.see("dialog", "Done", "4 of 4 tenants")
 	s.press(kb.Escape)
 	s.click(".masthead", "Overview")
-	s.see(".verdict", "Both regions are serving, and in step")
+	s.seeAllWell()
 	s.see(".region.east", "4 tenants owned")
 }
 
@@ -235,5 +262,5 @@ func TestOldDisksRaiseAnAlarmThatAnOperatorClears(t *testing.T) {
 	s.click("dialog", "Clear")
 	s.see("tr", "East", "Cleared by")
 	s.click(".masthead", "Overview")
-	s.see(".verdict", "Both regions are serving, and in step")
+	s.seeAllWell()
 }
