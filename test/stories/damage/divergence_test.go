@@ -109,6 +109,18 @@ func TestAReplicaOfTheDirectoryThatDiffersIsNamedAndRebuilt(t *testing.T) {
 	Equal(c, "what a comparison then finds", compare().String(), "")
 }
 
+// misinformAfterAnOutage has a follower miss some writes, and catch up with "wrong" wherever they say "right".
+func misinformAfterAnOutage(c *Cluster, missed func()) {
+	_, followers := c.LeaderOf(East, "acme")
+	odd := followers[0]
+	odd.Kill()
+	missed()
+	misinform(c, "right", "wrong", odd)
+	c.RestartNode(East, odd)
+	c.Run(time.Minute)
+	c.Converge()
+}
+
 // A replica that has restarted cannot tell since when it differs, nor whether it has led since.
 func TestTheWritesThatOnlyADivergedReplicaHasGoToTheLedger(t *testing.T) {
 	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
@@ -116,16 +128,11 @@ func TestTheWritesThatOnlyADivergedReplicaHasGoToTheLedger(t *testing.T) {
 	c.Must(East, Put("acme", "deleted", "1", ""))
 	c.Must(East, Put("acme", "deleted", "", ""))
 	c.Must(East, Put("acme", "shared", "1", ""))
-	_, followers := c.LeaderOf(East, "acme")
-	odd := followers[0]
-	odd.Kill()
-	c.Must(East, Put("acme", "shared", "2", ""))
-	c.Must(East, Put("acme", "right", "1", "right-1"))
-	c.Must(East, Put("acme", "right", "2", "right-2"))
-	misinform(c, "right", "wrong", odd)
-	c.RestartNode(East, odd)
-	c.Run(time.Minute)
-	c.Converge()
+	misinformAfterAnOutage(c, func() {
+		c.Must(East, Put("acme", "shared", "2", ""))
+		c.Must(East, Put("acme", "right", "1", "right-1"))
+		c.Must(East, Put("acme", "right", "2", "right-2"))
+	})
 	Equal(c, "the ledger", doubtedPuts(c), "wrong=1 wrong=2")
 }
 
@@ -133,16 +140,11 @@ func TestTheRecordsThatOnlyADivergedReplicaHasGoToTheLedger(t *testing.T) {
 	c := NewCluster(t, func(config *core.Config) { config.Shards, config.LogRetention = 1, time.Second })
 	c.Create("acme", East)
 	c.Must(East, Put("acme", "shared", "1", ""))
-	_, followers := c.LeaderOf(East, "acme")
-	odd := followers[0]
-	odd.Kill()
-	c.Must(East, Put("acme", "shared", "2", ""))
-	c.Must(East, Put("acme", "right", "1", ""))
-	c.Run(40 * time.Second)
-	misinform(c, "right", "wrong", odd)
-	c.RestartNode(East, odd)
-	c.Run(time.Minute)
-	c.Converge()
+	misinformAfterAnOutage(c, func() {
+		c.Must(East, Put("acme", "shared", "2", ""))
+		c.Must(East, Put("acme", "right", "1", ""))
+		c.Run(40 * time.Second)
+	})
 	Equal(c, "the ledger", doubtedPuts(c), "wrong=1")
 	Equal(c, "that only a record told of it", c.Ledger(West)[0].Incomplete, true)
 }
@@ -153,15 +155,10 @@ func TestRebuildingAReplicaThatMayHaveLedListsALoss(t *testing.T) {
 	c.Create("acme", East)
 	c.Must(East, Put("acme", "right", "1", ""))
 	c.Must(East, Put("acme", "wrong", "1", ""))
-	_, followers := c.LeaderOf(East, "acme")
-	odd := followers[0]
-	odd.Kill()
-	c.Must(East, Put("acme", "right", "", ""))
-	c.Run(40 * time.Second)
-	misinform(c, "right", "wrong", odd)
-	c.RestartNode(East, odd)
-	c.Run(time.Minute)
-	c.Converge()
+	misinformAfterAnOutage(c, func() {
+		c.Must(East, Put("acme", "right", "", ""))
+		c.Run(40 * time.Second)
+	})
 	for _, region := range []pb.Region{East, West} {
 		losses := c.Losses(region)
 		Equal(c, "the number of losses", len(losses), 1)

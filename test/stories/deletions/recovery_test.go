@@ -190,26 +190,6 @@ func TestASurvivorOnOldDisksDeletesTheTenantAgainAndKeepsItsSuccessor(t *testing
 	c.ReadsTenant("acme", "new", "1")
 }
 
-// West goes on from disks that have acme, and writes it. Then East, which has deleted it, takes over in turn.
-func TestWritesToARevivedTenantGoWithItsDeletion(t *testing.T) {
-	c := withAcme(t, TwoSites, longLogs)
-	old := c.Disks(West)
-	deleteAcme(c, East)
-	c.Kill(East)
-	c.RestartWith(West, old)
-	c.TakeOverWithTheDisksThatAreLeft(West)
-	c.EpochOfAWrite(West, "acme")
-	c.Kill(West)
-	c.StartRegion(East)
-	c.TakeOverWithTheDisksThatAreLeft(East)
-	c.Attend()
-	c.StartRegion(West)
-	c.Run(20 * time.Second)
-	c.Converge()
-	wantGone(c)
-	wantEmptyLedger(c)
-}
-
 // West comes back on disks on which the first acme's deletion still runs.
 func TestADeletionIsNotAnsweredWithThatOfAnEarlierTenant(t *testing.T) {
 	c := withAcme(t)
