@@ -68,6 +68,11 @@ var bulkMutants = []mutant{
 		catcher{"test/stories/deletions", "TestNoCommitResolvesAWriteOfItsTenantsNamesake"},
 	},
 	{
+		"let a resolved write keep its tenant's namesake from its key",
+		[]edit{{"shard/resolves.go", "c.ownAmong(namesakes)", "namesakes"}},
+		catcher{"internal/core/shard", "TestAResolvedWriteKeepsNoOtherTenantFromItsKey"},
+	},
+	{
 		"try a creation with nobody to own the uncreated tenants",
 		[]edit{{"shard/summary.go", "if !uncreated.Exists() {", "if false {"}},
 		catcher{"test/stories/ledger", "TestASummaryTriesALostCreationInAShardThatWasNeverTakenOver"},

@@ -47,6 +47,7 @@ func TestARestartBesideTwoIgnoredCopiesStopsNothing(t *testing.T) {
 			c.Create("acme", East)
 			originals, third := c.Nodes[East][:2], c.Nodes[East][2]
 			startIgnoredCopies(c, originals)
+			c.Must(East, Put("acme", "x", "1", ""))
 
 			c.Blocked = func(from, to machine.Peer) bool { return IsAt(originals, from) && to == third.Peer }
 			c.RestartNode(East, third)
