@@ -106,3 +106,10 @@ func TestAnAttemptThatRanOutOfTimeHidesNoCause(t *testing.T) {
 		t.Errorf("after %d attempts the error is %v", attempts.Load(), err)
 	}
 }
+
+func TestLossesAreClearedInWestWhileEastIsFenced(t *testing.T) {
+	east, west := stage(t, refusing(pb.Code_CODE_FENCED)), stage(t, echo)
+	if err := connect(t, east, west).ClearLosses(t.Context(), "a loss"); err != nil || len(seen(west...)) != 1 {
+		t.Errorf("it gave %v", err)
+	}
+}

@@ -6,6 +6,6 @@
 
 **Fix.** The flag is refused. A word that a node which is up has missed ends as `unavailable`, with its outcome unknown. `recover` lists only the steps that were taken.
 
-**Test.** `TestAWordThatARunningNodeMissedIsNotCalledDone`, and `recover.txtar`.
+**Test.** `TestAWordThatARunningNodeMissedIsNotCalledDone`, `TestAWordForShardsThatARunningNodeMissedIsNotCalledDone`, `TestRecoverListsNoRefusedStepAsGiven` and `recover.txtar`.
 
 **Found by** an independent test of the tools and a review of the code, made by a model.

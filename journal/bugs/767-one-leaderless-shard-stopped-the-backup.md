@@ -4,7 +4,7 @@
 
 **Cause.** The first error in either region's listing ended the command.
 
-**Fix.** After such an error the region is listed shard by shard. A shard that only one region lists is saved from there, with a warning. One that neither lists is named, and the backup of the others counts as incomplete.
+**Fix.** After such an error the region is listed shard by shard. A shard that only one region lists is saved from there, with a warning. One that neither lists is named, and [no backup is made](957-a-backup-without-a-shard-passed-for-whole.md).
 
 **Cost.** Such a backup begins 18 s later.
 

@@ -12,6 +12,6 @@ region that its id names.
 
 **Cost.** None. `Client.Operation` no longer asks both regions.
 
-**Test.** `TestOnlyAPinnedCallDiesWithItsRegion`.
+**Test.** `TestOnlyAPinnedCallDiesWithItsRegion` and `TestLossesAreClearedInWestWhileEastIsFenced`.
 
 **Found by** independent tests of the clients and of the tools, made by a model.

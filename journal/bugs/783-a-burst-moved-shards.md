@@ -9,6 +9,6 @@ last report of a node that fell quiet could count twice. A move for size did not
 
 **Cost.** A lasting load is relieved 15 s later.
 
-**Test.** `TestABurstOfLessThanTwentySecondsMovesNoShard`.
+**Test.** `TestABurstOfLessThanTwentySecondsMovesNoShard` and `TestANodeReportsOnceThatItHasFallenQuiet`.
 
 **Found by** an independent test of ownership, made by a model.

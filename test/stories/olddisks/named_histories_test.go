@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
@@ -50,4 +51,15 @@ func TestAWordThatARunningNodeMissedIsNotCalledDone(t *testing.T) {
 	c := withAVoterMissing(t)
 	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicCall })
 	Equal(c, "that its outcome is unknown", c.DoAt(c.Nodes[East][0], Vouch("disks")).GetError().GetOutcomeUnknown(), true)
+}
+
+// The directory takes these words, since its leader is the node that is given them.
+func TestAWordForShardsThatARunningNodeMissedIsNotCalledDone(t *testing.T) {
+	c := NewCluster(t)
+	leader := c.Leader(East, replica.DirectoryGroup)
+	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicCall })
+	for _, word := range []string{"recovery", "fork"} {
+		refusal := c.DoAt(leader, c.Dated(Vouch(word))).GetError()
+		Equal(c, "that the outcome of "+word+" is unknown", refusal.GetOutcomeUnknown(), true)
+	}
 }
