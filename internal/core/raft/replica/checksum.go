@@ -20,6 +20,7 @@ type Checksummer interface {
 	// some replicas have those in a checkpoint.
 	TakeEffects() (checksum uint64, counted bool)
 	// ChecksumOf is safe from any goroutine. It leaves out whatever sound replicas may store differently.
+	// The value is nil if it is damaged.
 	ChecksumOf(key, value []byte) uint64
 	// ChecksumOfMemory runs on the loop, and covers the state that only Settle would store.
 	ChecksumOfMemory() uint64

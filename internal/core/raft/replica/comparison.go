@@ -89,16 +89,17 @@ func (ck *checker) outcome() (found Compared, ended bool) {
 	return found, true
 }
 
-// compareIfWanted repeats a comparison unasked only once every voter is up, since it would end as the last one did, or
-// for a voter that has missed that one.
+// compareIfWanted repeats a comparison unasked only if it may end otherwise than the last one did: every voter is up,
+// or one has missed the last, or could not read all its keys then.
 func (ck *checker) compareIfWanted() {
 	wanted, allUp := ck.wantsComparison(), true
-	missed := false
+	missed, unread := false, wasUnread(ck.compared)
 	for _, node := range ck.membership().GetVoters() {
 		if node != ck.host.name {
 			s, _ := ck.prover.standingOf(node)
 			wanted = wanted || s.GetWantsComparison()
 			missed = missed || s.GetWantsComparison() && ck.partIn(s) == nil && ck.host.Up(node)
+			unread = unread || wasUnread(ck.partIn(s))
 			allUp = allUp && ck.host.Up(node)
 		}
 	}
@@ -109,10 +110,14 @@ func (ck *checker) compareIfWanted() {
 		c.pause = 0
 	case missed && c.pause != 0 && ck.host.now >= c.proposedAt+shortestComparisonPause:
 		ck.proposeComparison()
-	case c.pause == 0 || allUp && ck.host.now >= c.proposedAt+c.pause:
+	case c.pause == 0 || (allUp || unread) && ck.host.now >= c.proposedAt+c.pause:
 		c.pause = min(max(2*c.pause, shortestComparisonPause), longestComparisonPause)
 		ck.proposeComparison()
 	}
+}
+
+func wasUnread(part *replicapb.Comparison) bool {
+	return part != nil && part.Keys == 0 && !part.Scanning
 }
 
 func (ck *checker) proposeComparison() {

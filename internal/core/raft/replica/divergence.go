@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -187,14 +188,12 @@ func isContradicted(own *replicapb.Comparison, others []*replicapb.Comparison) b
 	return aloneBy((*replicapb.Comparison).GetRunning) || aloneBy((*replicapb.Comparison).GetKeys)
 }
 
-// isBacked reports whether another voter is like a replica, as far as the two could read their keys. A value that is
-// lost on all of them must not silence them.
+// isBacked reports whether another voter was found to be like a replica. Values that are damaged on both are left out,
+// since one that is lost must not silence them. A scan that has not reached the last key shows nothing.
 func isBacked(own *replicapb.Comparison, others []*replicapb.Comparison) bool {
-	return len(others) == 0 || slices.ContainsFunc(others, func(other *replicapb.Comparison) bool {
-		if own.Running != other.GetRunning() || own.Scanning || other.Scanning {
-			return false
-		}
-		return own.Keys == other.Keys || own.Keys == 0 || other.Keys == 0
+	read := func(c *replicapb.Comparison) uint64 { return cmp.Or(c.GetKeys(), c.GetSoundKeys()) }
+	return len(others) == 0 || read(own) != 0 && slices.ContainsFunc(others, func(other *replicapb.Comparison) bool {
+		return read(own) == read(other) && own.Running == other.Running
 	})
 }
 

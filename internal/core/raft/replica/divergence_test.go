@@ -290,3 +290,47 @@ func TestNoLeaderHandsOverToAReplicaThatIsYetToBeCompared(t *testing.T) {
 		t.Fatalf("a has handed over\n%s", c)
 	}
 }
+
+// upgradedWithDamage is upgraded, with one value damaged on some nodes. The logs no longer have it.
+func upgradedWithDamage(t *testing.T, damaged ...string) *cluster {
+	c := stored(t, 1)
+	c.tolerant = true
+	c.killProcess(c.nodes...)
+	for _, node := range damaged {
+		c.spoilValue(c.node(node), storeFolder, 0, c.large(0)[0])
+		c.node(node).spoil(logFolder, c.history[0][c.large(0)[0]])
+	}
+	c.checksums = true
+	c.start(c.nodes...)
+	return c
+}
+
+func TestAScanThatIsGivenUpBacksNobody(t *testing.T) {
+	for _, hanging := range [][]string{{"c"}, {"a", "b"}} {
+		c := upgraded(t)
+		c.summed("c").different = 1
+		for _, node := range hanging {
+			c.hangScans(node)
+		}
+		c.wantSilence("c", 40*time.Second)
+	}
+}
+
+func TestAScanThatMeetsDamageBacksOnlyAReplicaLikeItsOwn(t *testing.T) {
+	for name, damaged := range map[string][]string{"mended": {"b"}, "lost": {"a", "b", "c"}} {
+		withoutC := func(t *testing.T) *cluster {
+			c := upgradedWithDamage(t, damaged...)
+			c.kill(c.node("c"))
+			return c
+		}
+		t.Run(name+", alike", func(t *testing.T) {
+			c := withoutC(t)
+			c.await("their answers", 20*time.Second, func() bool { return c.answers("a") && c.answers("b") })
+		})
+		t.Run(name+", different", func(t *testing.T) {
+			c := withoutC(t)
+			c.summed("a").different = 1
+			c.wantSilence("a", 20*time.Second)
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
 // A comparison has each replica sum up all its keys. Whoever may run `verify` can ask that of every group at once. So
@@ -24,6 +25,7 @@ type keyScan struct {
 	next     []byte // nil after the last key
 	end      []byte
 	checksum uint64
+	damaged  bool // some keys were summed up without their values
 	reading  bool // off the loop
 }
 
@@ -84,13 +86,14 @@ func (h *Host) watchScans() {
 func (s *keyScan) step() error {
 	start, left := s.next, scanStepBytes
 	s.next = nil
-	return s.view.Scan(start, s.end, func(key, value []byte) bool {
+	return storage.ScanPastDamage(s.view, start, s.end, func(key, value []byte, damage *engine.Damage) bool {
 		if left <= 0 {
 			s.next = slices.Clone(key)
 			return false
 		}
 		left -= len(key) + len(value)
 		s.checksum += s.state.ChecksumOf(key, value)
+		s.damaged = s.damaged || damage != nil
 		return true
 	})
 }
@@ -102,6 +105,9 @@ func (s *keyScan) stepped(err error) {
 		s.view.Close()
 	case err != nil: // The store has noted the damage, and repair.go sees to it.
 		ck.endScan()
+	case s.next == nil && s.damaged:
+		ck.endScan()
+		ck.compared.SoundKeys = max(1, s.checksum)
 	case s.next == nil:
 		ck.endScan()
 		ck.compared.Keys = max(1, s.checksum)

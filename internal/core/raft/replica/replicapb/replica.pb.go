@@ -1625,7 +1625,9 @@ type Comparison struct {
 	// It proposed the entry.
 	Proposed bool `protobuf:"varint,5,opt,name=proposed,proto3" json:"proposed,omitempty"`
 	// Its running checksum was the proposer's, earlier in that term.
-	Agreed        bool `protobuf:"varint,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	Agreed bool `protobuf:"varint,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// Set in place of keys, if some values were damaged. It covers all but those values.
+	SoundKeys     uint64 `protobuf:"fixed64,7,opt,name=sound_keys,json=soundKeys,proto3" json:"sound_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1700,6 +1702,13 @@ func (x *Comparison) GetAgreed() bool {
 		return x.Agreed
 	}
 	return false
+}
+
+func (x *Comparison) GetSoundKeys() uint64 {
+	if x != nil {
+		return x.SoundKeys
+	}
+	return 0
 }
 
 // Handicap is what makes a replica a poor leader. See succession.go.
@@ -3269,7 +3278,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	" \x01(\v2\x1c.homeport.replica.ComparisonR\n" +
 	"comparison\x12)\n" +
 	"\x10wants_comparison\x18\v \x01(\bR\x0fwantsComparison\x12\x1a\n" +
-	"\bdiverged\x18\f \x01(\bR\bdiverged\"\xa0\x01\n" +
+	"\bdiverged\x18\f \x01(\bR\bdiverged\"\xbf\x01\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
@@ -3277,7 +3286,9 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\x06R\x04keys\x12\x1a\n" +
 	"\bscanning\x18\x04 \x01(\bR\bscanning\x12\x1a\n" +
 	"\bproposed\x18\x05 \x01(\bR\bproposed\x12\x16\n" +
-	"\x06agreed\x18\x06 \x01(\bR\x06agreed\"\xb9\x01\n" +
+	"\x06agreed\x18\x06 \x01(\bR\x06agreed\x12\x1d\n" +
+	"\n" +
+	"sound_keys\x18\a \x01(\x06R\tsoundKeys\"\xb9\x01\n" +
 	"\bHandicap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vlink_faults\x18\x02 \x01(\rR\n" +

@@ -483,6 +483,7 @@ func (m *Comparison) CloneVT() *Comparison {
 	r.Scanning = m.Scanning
 	r.Proposed = m.Proposed
 	r.Agreed = m.Agreed
+	r.SoundKeys = m.SoundKeys
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2507,6 +2508,12 @@ func (m *Comparison) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SoundKeys != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SoundKeys))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.Agreed {
 		i--
 		if m.Agreed {
@@ -4451,6 +4458,9 @@ func (m *Comparison) SizeVT() (n int) {
 	}
 	if m.Agreed {
 		n += 2
+	}
+	if m.SoundKeys != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8708,6 +8718,16 @@ func (m *Comparison) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Agreed = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoundKeys", wireType)
+			}
+			m.SoundKeys = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SoundKeys = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
