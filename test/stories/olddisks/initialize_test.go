@@ -1,6 +1,7 @@
 package olddisks
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -129,4 +130,21 @@ func TestARegionOnEmptyDisksNamesTheFounderThatItWaitsFor(t *testing.T) {
 		Equal(c, "that the wait is still listed", c.WaitsFor(East, pb.WaitFoundersMissing), false)
 		c.Must(East, Put("acme", "x", "1", ""))
 	})
+}
+
+// Bug 1211.
+func TestANodeWithNoSeatNamesOnlyTheFounderThatIsMissing(t *testing.T) {
+	c := NewClusterOf(t, 6, TwoSites)
+	for _, place := range []int{1, 4} {
+		c.RestartWith(East, nil)
+		missing := c.Nodes[East][place]
+		missing.Kill()
+		c.Run(10 * time.Second)
+		status := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
+		for _, n := range Without(c.Nodes[East], []*Node{missing}) {
+			if said := c.DoAt(n, status).String(); !strings.Contains(said, "missing of "+missing.Name+", on") {
+				t.Errorf("without %s, %s says %s", missing.Name, n.Name, said)
+			}
+		}
+	}
 }

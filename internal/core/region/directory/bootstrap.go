@@ -23,16 +23,19 @@ type bootstrapper struct {
 	asking    cooldown
 	learning  cooldown
 	reminding cooldown
+	// missedBySeats is as of the last round of questions, on a node that has no seat (unseated.go).
+	missedBySeats []string
 }
 
 // needed holds until a controller speaks, and again if one names this node for the directory and gives it
 // no replica. A controller places nothing that it is unsure of, and may need this very replica to become sure.
+// It also holds once no controller has spoken for a long time.
 func (c *bootstrapper) needed() bool {
 	own, exists := c.ownReplica()
 	if exists {
 		return len(own.Voters) == 0 && c.isForsaken()
 	}
-	return !c.agent.informed() || slices.Contains(c.seats(), c.name)
+	return !c.agent.informed() || slices.Contains(c.seats(), c.name) || c.isForsaken()
 }
 
 // isForsaken reports whether nobody has lately placed this node's replica. A directory can vanish under running nodes:
@@ -66,8 +69,12 @@ func (c *bootstrapper) tick() {
 	if remind {
 		c.m.Log().Warn("waiting for the region's directory", "held_by", seats)
 	}
+	if !slices.Contains(seats, c.name) {
+		c.tickUnseated(now)
+		return
+	}
 	// If there is a controller the agent will have found it in a few ticks, and the region need not be asked.
-	if !slices.Contains(seats, c.name) || now.Sub(c.started) < 5*tick {
+	if now.Sub(c.started) < 5*tick {
 		return
 	}
 	if c.agent.connected() {
@@ -142,7 +149,7 @@ func (c *bootstrapper) silent() (names []string, tooMany bool) {
 }
 
 // AwaitedFounders names those that may be keeping a region on empty disks from forming. Only the first seats ask who
-// is up, so any other node names all the rest. Call it on the loop.
+// is up, so any other node goes by what they say. Call it on the loop.
 func (s *Service) AwaitedFounders() []string {
 	_, led := s.Leader()
 	if led || len(s.near.clusterMap.Members) > 0 || s.IsDuplicate() || s.m.Now().Sub(s.started) <= usualFounding {
@@ -151,7 +158,10 @@ func (s *Service) AwaitedFounders() []string {
 	if !s.bootstrapper.needed() {
 		return nil
 	}
-	silent, _ := s.bootstrapper.silent()
+	silent := s.bootstrapper.missedBySeats
+	if slices.Contains(s.seats(), s.name) {
+		silent, _ = s.bootstrapper.silent()
+	}
 	return without(silent, []string{s.name})
 }
 
@@ -165,6 +175,7 @@ func (c *bootstrapper) overhear(from machine.Sender, version uint64) {
 func (c *bootstrapper) tell(to machine.Sender, ask *directorypb.Ask) {
 	own, _ := c.ownReplica()
 	t := &directorypb.Tell{Leader: c.liveLeader(), Voters: own.Voters, Version: c.near.clusterMap.Version}
+	t.AwaitedFounders = c.AwaitedFounders()
 	if ask.ClusterMap {
 		t.ClusterMap = c.near.clusterMap
 	}

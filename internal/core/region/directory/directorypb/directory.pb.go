@@ -1590,9 +1590,11 @@ type Tell struct {
 	// Of the teller's replica of the directory, if it has one.
 	Voters []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Of its cluster map.
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// Those for which it waits, in a region that has yet to form.
+	AwaitedFounders []string `protobuf:"bytes,5,rep,name=awaited_founders,json=awaitedFounders,proto3" json:"awaited_founders,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Tell) Reset() {
@@ -1651,6 +1653,13 @@ func (x *Tell) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Tell) GetAwaitedFounders() []string {
+	if x != nil {
+		return x.AwaitedFounders
+	}
+	return nil
 }
 
 // Exchange travels on TopicTopology.
@@ -2250,13 +2259,14 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\"&\n" +
 	"\x03Ask\x12\x1f\n" +
 	"\vcluster_map\x18\x01 \x01(\bR\n" +
-	"clusterMap\"\x91\x01\n" +
+	"clusterMap\"\xbc\x01\n" +
 	"\x04Tell\x12?\n" +
 	"\vcluster_map\x18\x01 \x01(\v2\x1e.homeport.directory.ClusterMapR\n" +
 	"clusterMap\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\x87\x02\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12)\n" +
+	"\x10awaited_founders\x18\x05 \x03(\tR\x0fawaitedFounders\"\x87\x02\n" +
 	"\bExchange\x12\x17\n" +
 	"\x04pull\x18\x01 \x01(\x06H\x00R\x04pull\x88\x01\x01\x121\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x19.homeport.directory.DeltaR\x06deltas\x12\x18\n" +
