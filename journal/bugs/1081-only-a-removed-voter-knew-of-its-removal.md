@@ -12,18 +12,19 @@ c is also left out of the recovery generation. If a returns, it then waits for b
 **Fix.** A replica takes the commit from any other whose membership is that very entry of its own log, after the same Restarts
 (`commitShownBy` in `replica/membership_change.go`). It does so before it concludes, or begins a recovery generation.
 
+If c is down too, nobody can tell of the commit. On `vouch disks`, whichever of b and d has the best log then takes the removal
+in it to be committed, unless either has seen a later term (`presumeRemoval`).
+
 **Cost.** None.
 
-**What still waits.** While a is down, b and d go on counting four voters in two cases:
+**What still waits.** While a is down, b and d go on counting four voters if neither has the entry, because one of them is on
+an old disk. `recover` then says three times to "let east go on without its missing nodes". Each word is accepted and ends no
+wait, so the command times out. That breaks A20. Starting a on an empty disk ends it.
 
-- Neither has the entry, because one of them is on an old disk.
-- c is down too, so nobody tells them of the commit. This takes no old disk.
+**Rejected.** b could write that membership afresh, as `revive` does. Its log would then outrank a's, which has acknowledged
+writes that b lacks. If d died and a returned before the Restart, those would be given up without need.
 
-`recover` then says three times to "let east go on without its missing nodes". Each word is accepted and ends no wait, so the
-command times out. That breaks A20. Starting a on an empty disk ends the first case, and lets `recover` end the second.
-No fix has been tried.
-
-**Test.** `TestARemovedReplicaThatRestartsDoesNotStrandTheOthers`. Expected to fail:
-`TestRecoverGoesOnThoughOnlyARemovedVoterHasItsRemoval` and `TestRecoverGoesOnWithoutTheLeaderAndARemovedVoter`.
+**Test.** `TestARemovedReplicaThatRestartsDoesNotStrandTheOthers`, `TestRecoverGoesOnWithoutTheLeaderAndARemovedVoter` and
+`TestAPresumedRemovalLosesNothingIfTheOthersReturn`. Expected to fail: `TestRecoverGoesOnThoughOnlyARemovedVoterHasItsRemoval`.
 
 **Found by** the simulator's fresh seeds, run by a model.

@@ -7,6 +7,12 @@ var waitMutants = []mutant{
 		[]edit{{"region/directory/service.go", "HeardAt(s.status.Leader); up {", "HeardAt(s.status.Leader); up && false {"}},
 		catcher{"test/stories/copies", "TestNodesFindALeaderThatOnlyItsHeartbeatsLeadTo"},
 	},
+	oneEdit("waits: rejoin a directory though one of its seats is silent",
+		"region/directory/unseated.go", "t == nil || len(t.Voters) > 0", "len(t.GetVoters()) > 0",
+		catcher{"test/stories/olddisks", "TestFormerSeatsStayOutWhileASeatMayRememberTheMove"}),
+	oneEdit("waits: presume a removal that a later leader may have undone",
+		"raft/replica/membership_change.go", " || r.Term > last.term", "",
+		catcher{"internal/core/raft/replica", "TestHalfOfTheVotersPresumeARemovalOnlyOnAWordAndWithTheBestLog"}),
 	{
 		"waits: go on by a membership that Raft has not heard of",
 		[]edit{{"raft/replica/compare.go", "vf.log.head.Commit = vf.memberKeeper.commitShownBy(p.informant)", ""}},

@@ -79,7 +79,6 @@ func TestRecoverGoesOnThoughOnlyARemovedVoterHasItsRemoval(t *testing.T) {
 
 // Two of the three new voters run, but they still count four.
 func TestRecoverGoesOnWithoutTheLeaderAndARemovedVoter(t *testing.T) {
-	knownissue.Expect(t, 1081, stillWaits)
 	c, _, removed := interruptARemoval(t, onItsOwnDisk)
 	removed.Kill()
 	demandOneRecover(c)

@@ -89,6 +89,7 @@ func (vf *verifier) compare() {
 	if vf.historian.lastReplica() {
 		vf.historian.revive()
 	}
+	vf.memberKeeper.presumeRemoval()
 	if vf.compared && !vf.log.last().before(vf.bestLog) {
 		vf.eraseIfLeftOut()
 		return

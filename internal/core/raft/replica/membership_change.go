@@ -13,7 +13,7 @@ import (
 // A new membership takes effect at each replica when that replica learns that it is committed. If the
 // leader is lost just then, the replicas disagree about who votes. Raft stays safe, but it may elect
 // nobody: a replica that does not think itself a voter never campaigns, and if its log is the longest
-// it refuses its vote to all who do. The three rules in this file keep that from happening.
+// it refuses its vote to all who do. The rules in this file keep that from happening.
 
 // withholdUncommitted cuts an append down to its committed entries, unless this replica knows that it is a voter.
 //
@@ -62,6 +62,38 @@ func (mk *memberKeeper) commitShownBy(r *replicapb.Report) uint64 {
 		return mk.log.head.Commit
 	}
 	return max(mk.log.head.Commit, r.Membership.Index)
+}
+
+// presumeRemoval commits a removal that is in this replica's log, on an operator's word, if just half of the voters
+// are up and all of those stay.
+//
+// Suppose that c dies too, in the example above. b and d are a majority once the entry is committed, and nobody is left
+// to say that it is. If their disks are current, the best of their logs has all that is committed, and a later leader
+// would have needed the vote of one. So a and c cannot do the same with another removal. If a disk may be old, the group
+// reports a loss, as it would had they heard of the commit.
+func (mk *memberKeeper) presumeRemoval() {
+	membership, pending := mk.committedMembership()
+	last := mk.log.last()
+	if len(pending) != 1 || !mk.Vouched() || mk.lead != nil || mk.log.hasGap() || mk.term() > last.term {
+		return
+	}
+	down := slices.DeleteFunc(without(membership.GetVoters(), mk.host.name), mk.host.Up)
+	up, removed := without(membership.GetVoters(), down...), without(membership.GetVoters(), pending[0].Voters...)
+	if len(up) != len(down) || !slices.Contains(up, mk.host.name) || len(removed) != 1 || !slices.Contains(down, removed[0]) {
+		return
+	}
+	for _, node := range without(up, mk.host.name) {
+		r := mk.verifier.answer(node)
+		alike := r.GetMembership() != nil && mk.sharesHistory(r)
+		if !alike || r.Term > last.term || last.before(lastOf(r)) {
+			return
+		}
+	}
+	mk.logger().Warn("taking a voter's removal to be committed, as vouched for", "voter", removed[0])
+	mk.verifier.suspect()
+	mk.log.head.Commit = pending[0].Index
+	mk.log.saveHead()
+	mk.publish()
 }
 
 // sharesHistory reports whether the positions up to another replica's membership mean the same entries to it as to this

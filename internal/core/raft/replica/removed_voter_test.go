@@ -97,3 +97,42 @@ func TestOnlyTheSameEntryOfTheSameHistoryShowsACommit(t *testing.T) {
 		t.Error("a report shows a commit beyond a Restart that it lacks")
 	}
 }
+
+func TestHalfOfTheVotersPresumeARemovalOnlyOnAWordAndWithTheBestLog(t *testing.T) {
+	for name, doubt := range map[string]func(b *Group, ofD *replicapb.Report){
+		"":                func(*Group, *replicapb.Report) {},
+		"no word":         func(b *Group, _ *replicapb.Report) { b.host.disksWord.until = 0 },
+		"a later term":    func(_ *Group, r *replicapb.Report) { r.Term++ },
+		"a longer log":    func(b *Group, r *replicapb.Report) { r.LastIndex = b.log.last().index + 1 },
+		"another history": func(_ *Group, r *replicapb.Report) { r.Lineage = append(r.Lineage, 7) },
+	} {
+		c := removeUnannounced(t, func(*cluster) {})
+		c.start(c.node("b"), c.node("d"))
+		c.Run(5 * time.Second)
+		b := c.node("b").lists[0].group
+		b.host.VouchDisks(func(uint64) bool { return true })
+		doubt(b, b.verifier.answer("d"))
+		b.memberKeeper.presumeRemoval()
+		if voters := b.describe().Voters; (len(voters) == 3) != (name == "") {
+			t.Errorf("with the doubt %q, b counts %v", name, voters)
+		}
+	}
+}
+
+// The two that were taken for gone return at any moment after the word.
+func TestAPresumedRemovalLosesNothingIfTheOthersReturn(t *testing.T) {
+	for after := time.Duration(0); after < 3*time.Second; after = 2*after + 5*time.Millisecond {
+		c := removeUnannounced(t, func(*cluster) {})
+		left := []*node{c.node("b"), c.node("d")}
+		c.start(left...)
+		c.Run(5 * time.Second)
+		c.vouch(left...)
+		c.Run(after)
+		if after > time.Second {
+			c.write(1)
+		}
+		c.start(c.node("a"), c.node("c"))
+		c.write(1)
+		c.settle()
+	}
+}
