@@ -16,6 +16,9 @@ and their statuses listed none of the directory's waits.
 **Not done.** `Resolve` could go by the heartbeats for every node. But the lease takes the directory's seats from it, and
 judges by those whether a predecessor may run.
 
+If the kept copy's `founders` still name the dead copies, neither side has an address of the other. In the simulator the
+originals then go on without it, and it lists `voters_missing`. It needs the right `founders`, as it has in the test.
+
 **Test.** `TestNodesFindALeaderThatOnlyItsHeartbeatsLeadTo`.
 
 **Found by** the simulator's fresh seeds, run by a model.

@@ -9,6 +9,7 @@ A new controller had the same flaw: it gave a name's session to whichever proces
 
 **Fix.** A peer that hears the original tells the duplicate, whose heartbeats say so for a second. Nobody records its disk meanwhile.
 Each node also saves where it last heard each peer, and another disk at another address must call for 2 s before it is heard (`replica/duplicate.go`).
+A node that has saved no address for a peer goes by where it would call that peer.
 A controller refuses a process whose name its own node has, or hears elsewhere (`runsElsewhere`).
 
 **Cost.** A node that comes back at another address, on an unproved disk, is heard 2 s later. It also waits for as long as any peer that it reaches hears the former process.
@@ -19,10 +20,10 @@ a drained node, or the other copy, recorded a copy before anybody had told it.
 **A hole in the fix,** found by a second reader. Copies of added nodes found each other through hints, and stopped calling the originals. A cut between those and the third node then left nobody to tell them.
 A duplicate now goes on calling whoever told it (`TestCopiesThatHaveFoundEachOtherStayIgnoredInACut`).
 
-**What remains.** A node on an empty disk knows no addresses, and a copy that has just restarted has not been told. If the two meet first, the copy takes the name (`TestAnEmptyNodeIgnoresCopiesThatRestartWithIt`, marked). No fix was tried.
+**What remains.** A node on an empty disk knows only the founders' addresses, and a copy that has just restarted has not been told. If the two meet first, the copy of an added node takes the name (`TestAnEmptyNodeIgnoresCopiesOfAddedNodes`, marked). No fix was tried for that.
 
 A copy still takes the place of an original that no peer within its reach has heard for 2 s, since that is how a machine is replaced. If that befalls two nodes, the region asks for `recover`, as after any replacement of two.
 
-**Tests.** `TestARestartBesideTwoIgnoredCopiesStopsNothing`, `TestEveryNodeRestartsBesideIgnoredCopies`, `TestCopiesThatStartBesideANodeWhichMissesTheOriginalsAreIgnored` and `TestANewControllerIgnoresTheCopiesThatItsNodeIgnores`.
+**Tests.** `TestAnEmptyNodeIgnoresCopiesThatRestartWithIt`, `TestARestartBesideTwoIgnoredCopiesStopsNothing`, `TestEveryNodeRestartsBesideIgnoredCopies`, `TestCopiesThatStartBesideANodeWhichMissesTheOriginalsAreIgnored` and `TestANewControllerIgnoresTheCopiesThatItsNodeIgnores`.
 
 **Found by** an independent test of the core, made by a model.

@@ -136,12 +136,20 @@ func TestCopiesThatHaveFoundEachOtherStayIgnoredInACut(t *testing.T) {
 	demandCopiesStillIgnored(c, originals)
 }
 
-// The empty node knows no address, and hears the copies before anybody has told them again.
 func TestAnEmptyNodeIgnoresCopiesThatRestartWithIt(t *testing.T) {
-	knownissue.Expect(t, 978, "takes a write is false")
 	c := NewCluster(t, TwoSites)
 	c.Create("acme", East)
-	originals, third := c.Nodes[East][:2], c.Nodes[East][2]
+	restartCopiesWithAnEmptyNode(c, c.Nodes[East][:2], c.Nodes[East][2])
+}
+
+// Its settings have the addresses of founders only.
+func TestAnEmptyNodeIgnoresCopiesOfAddedNodes(t *testing.T) {
+	knownissue.Expect(t, 978, "takes a write is false")
+	restartCopiesWithAnEmptyNode(onAddedNodes(t))
+}
+
+// restartCopiesWithAnEmptyNode has that node hear the copies before anybody has told them again.
+func restartCopiesWithAnEmptyNode(c *Cluster, originals []*Node, third *Node) {
 	copies := startIgnoredCopies(c, originals)
 	c.Blocked = func(from, to machine.Peer) bool { return IsAt(originals, from) && !IsAt(originals, to) }
 	third.Kill()

@@ -24,6 +24,10 @@ func (p *peer) mayBeDuplicate(from machine.Sender, heartbeat *replicapb.NodeHear
 	if diskIDOf(heartbeat.Disk) == record.diskID {
 		return false
 	}
+	if record.address == "" { // This node may be on an empty disk, and then has only its settings to go by.
+		expected, _ := h.config.Resolve(p.name)
+		record.address = expected.Address
+	}
 	moved := record.address != "" && record.address != from.Address
 	if moved {
 		p.challengedAt = cmp.Or(p.challengedAt, h.now)
