@@ -9,4 +9,4 @@ Each has a marked story.
 | 153673000190 | The regions' tables of namesakes stay different, after a takeover strands a rescue: [bug 1191](../bugs/1191-a-stranded-rescue-files-erased-writes-again.md) |
 | 160673000208 | The cluster does not settle, on disks from before its directory moved: [bug 1195](../bugs/1195-a-directory-waits-for-seats-that-it-has-left.md) |
 
-151671100041 [has been traced](seeds-that-asked-too-much.md), and still fails.
+151671100041 [has been traced](seeds-that-asked-too-much.md) to [bug 1212](../bugs/1212-a-lost-entry-holds-up-a-drain.md), which has a marked story too.
