@@ -22,6 +22,9 @@ A duplicate now goes on calling whoever told it (`TestCopiesThatHaveFoundEachOth
 
 **What remains.** A node on an empty disk knows only the founders' addresses, and a copy that has just restarted has not been told. If the two meet first, the copy of an added node takes the name (`TestAnEmptyNodeIgnoresCopiesOfAddedNodes`, marked). No fix was tried for that.
 
+Copies of two added nodes also take the names if they start while the third node is cut from the originals, which end at the heal (`TestCopiesThatRestartInACutStayIgnored`, marked; 4 of 4 runs on real processes, with no write lost).
+Who told a copy is kept only in memory, and the copies seem to find each other before they call an original. To call each peer's saved address too was not tried, since a copy of a whole region would then call its originals.
+
 A copy still takes the place of an original that no peer within its reach has heard for 2 s, since that is how a machine is replaced. If that befalls two nodes, the region asks for `recover`, as after any replacement of two.
 
 **Tests.** `TestAnEmptyNodeIgnoresCopiesThatRestartWithIt`, `TestARestartBesideTwoIgnoredCopiesStopsNothing`, `TestEveryNodeRestartsBesideIgnoredCopies`, `TestCopiesThatStartBesideANodeWhichMissesTheOriginalsAreIgnored` and `TestANewControllerIgnoresTheCopiesThatItsNodeIgnores`.

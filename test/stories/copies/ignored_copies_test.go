@@ -126,11 +126,27 @@ func onAddedNodes(t *testing.T) (c *Cluster, added []*Node, third *Node) {
 	return c, added, c.Nodes[East][2]
 }
 
-func TestCopiesThatHaveFoundEachOtherStayIgnoredInACut(t *testing.T) {
+// cutBesideCopiesOfAddedNodes cuts the third node from the originals.
+func cutBesideCopiesOfAddedNodes(t *testing.T) (c *Cluster, originals, copies []*Node) {
 	c, originals, third := onAddedNodes(t)
-	startIgnoredCopies(c, originals)
+	copies = startIgnoredCopies(c, originals)
 	c.Blocked = func(from, to machine.Peer) bool {
 		return IsAt(originals, from) && to == third.Peer || from == third.Peer && IsAt(originals, to)
+	}
+	c.Run(10 * time.Second)
+	return c, originals, copies
+}
+
+func TestCopiesThatHaveFoundEachOtherStayIgnoredInACut(t *testing.T) {
+	c, originals, _ := cutBesideCopiesOfAddedNodes(t)
+	demandCopiesStillIgnored(c, originals)
+}
+
+func TestCopiesThatRestartInACutStayIgnored(t *testing.T) {
+	knownissue.Expect(t, 978, "has ended is true|takes a write is false")
+	c, originals, copies := cutBesideCopiesOfAddedNodes(t)
+	for _, n := range copies {
+		c.RestartNode(East, n)
 	}
 	c.Run(10 * time.Second)
 	demandCopiesStillIgnored(c, originals)
