@@ -5,9 +5,12 @@ If the tenant's creation was stranded too, whether the key was kept depended on 
 
 **The cause.** The last to be filed won, and the regions file in opposite orders.
 
-**The fix.** The later change wins (`noteStrandedQuotaKey` in `shard/quota_history.go`). Notes that 0.1.0 made are left as they are, so a cluster that met this bug has digests that differ in the table `stranded_quota_keys`, until the shard is re-seeded.
-That is open, and `TestTheNoteOfAStrandedQuotasKeyThatAnEarlierReleaseLeftIsMended` is marked. No fix was tried. That of bug 744 does not fit, since neither region can tell that its note is the wrong one.
+**The fix.** The later change wins (`noteStrandedQuotaKey` in `shard/quota_history.go`).
 
-**The test** is the story `a quota whose key is used again` in `shard/kind_test.go`.
+A note that 0.1.0 left is mended by the search of [bug 744](744-undone-handovers-left-digests-different.md) (`shard/short_histories.go`). Neither region can tell alone that its note is wrong, so a shard that has had entries stranded fetches its peer's, and takes those that are later.
+
+**The cost.** Each new leader of such a shard makes one exchange and one command for each 128 notes.
+
+**The tests** are the story `a quota whose key is used again` in `shard/kind_test.go`, `TestTheNoteOfAStrandedQuotasKeyThatAnEarlierReleaseLeftIsMended`, and a planted bug.
 
 **Found by** reading the tables to declare them, and shown by the test that every kind leaves the regions with the same tables.

@@ -11,6 +11,11 @@ var shortHistoryMutants = []mutant{
 		[]edit{{"shard/short_histories.go", "return proto.Equal(", "return e.Epoch == own[0].Epoch || proto.Equal("}},
 		catcher{"internal/core/shard", "TestAShortHistoryTakesNoEpochsOfANamesake"},
 	},
+	{
+		"histories: keep the earlier note of a stranded quota",
+		[]edit{{"shard/short_histories.go", "own != nil &&", "false &&"}},
+		catcher{"internal/core/shard", "TestTheNoteOfAStrandedQuotasKeyThatAnEarlierReleaseLeftIsMended"},
+	},
 }
 
 func init() { mutants = append(mutants, shortHistoryMutants...) }

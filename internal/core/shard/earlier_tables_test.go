@@ -10,7 +10,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // ProposeAsSecondRelease replicates a command with the marks that release 0.2.0 gave it.
@@ -20,14 +19,17 @@ func (s *Shard) ProposeAsSecondRelease(c *shardpb.Command) error {
 	return s.replicate(c, nil, s.needOfCommand(c))
 }
 
+func extension(theirs *shardpb.Histories) *shardpb.Command {
+	return &shardpb.Command{Body: &shardpb.Command_ExtendHistories{ExtendHistories: theirs}}
+}
+
 func TestAShortHistoryTakesNoEpochsOfANamesake(t *testing.T) {
 	east, west := peerShards(t)
 	withALongHistory(east, west)
 	east.inOneBatch(func(c *change) { east.applier.effects.setHistory(c, "acme", lastOf(c.history("acme"), 20)) })
 	east.reload()
 	shownAfter := func(theirs *pb.Tenant) int {
-		extend := &shardpb.Command_ExtendHistories{ExtendHistories: &shardpb.Histories{Tenants: []*pb.Tenant{theirs}}}
-		east.do(&shardpb.Command{Body: extend})
+		east.do(extension(&shardpb.Histories{Tenants: []*pb.Tenant{theirs}}))
 		return len(east.source(east.group.Store()).history("acme"))
 	}
 	whole := &pb.Tenant{Name: "acme", History: west.source(west.group.Store()).keptHistory("acme")}
@@ -45,7 +47,6 @@ func TestAShortHistoryTakesNoEpochsOfANamesake(t *testing.T) {
 
 // Release 0.1.0 kept whichever use of a key was filed last, which in the deposed region is the first.
 func TestTheNoteOfAStrandedQuotasKeyThatAnEarlierReleaseLeftIsMended(t *testing.T) {
-	knownissue.Expect(t, 221, "stranded_quota_keys")
 	east, west := peerShards(t)
 	east.setQuota("key", 1000)
 	east.inOneBatch(func(c *change) {
@@ -67,7 +68,22 @@ func TestTheNoteOfAStrandedQuotasKeyThatAnEarlierReleaseLeftIsMended(t *testing.
 		c.set(noted, codec.AppendNumbers(nil, term, serial-1))
 	})
 	exchange(east, west)
-	west.sharedTables().require(t, "in East", east.sharedTables())
+	right := west.sharedTables()
+	wanted, _, _ := east.ShortHistories(nil)
+	ofEast, _ := east.Histories(wanted)
+	ofWest, _ := west.Histories(wanted)
+	east.do(extension(ofWest))
+	west.do(extension(ofEast))
+	right.require(t, "in East", east.sharedTables())
+	right.require(t, "in West", west.sharedTables())
+
+	east.inOneBatch(func(c *change) {
+		c.deleteRange(c.Table(schema.StrandedQuotaKeys))
+		c.batch.Commit()
+	})
+	purged := east.sharedTables()
+	east.do(extension(ofWest))
+	purged.require(t, "after a late answer", east.sharedTables())
 }
 
 // The index has no length for a record that an earlier release stored.

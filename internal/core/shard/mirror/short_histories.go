@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/shard"
@@ -17,8 +18,8 @@ type historyPass struct {
 	// strandings counts those that the outbox had when the pass began.
 	strandings int
 	unfinished bool
-	// from is the first tenant of the page that is due at dueAt.
-	from  string
+	// from is the first key of the page that is due at dueAt.
+	from  []byte
 	dueAt machine.Instant
 }
 
@@ -32,10 +33,10 @@ func (s *stream) mendHistories() {
 	s.histories.dueAt = s.m.Now().Add(historiesWait)
 	page := &mirrorpb.ShortHistories{Shard: s.shard.ID, From: s.histories.from}
 	var ok bool
-	s.mirror.readers.read(func() { page.Tenants, page.Next, ok = s.shard.ShortHistories(page.From) }, func() {
+	s.mirror.readers.read(func() { page.Wanted, page.Next, ok = s.shard.ShortHistories(page.From) }, func() {
 		switch {
 		case !ok || s.peer == nil:
-		case len(page.Tenants) == 0:
+		case page.Wanted.SizeVT() == 0:
 			s.histories.pass(page)
 		default:
 			s.peer.send(machine.TopicMirror, &mirrorpb.Envelope{ShortHistories: page})
@@ -44,8 +45,8 @@ func (s *stream) mendHistories() {
 }
 
 func (p *historyPass) pass(page *mirrorpb.ShortHistories) {
-	if p.unfinished && page.From == p.from {
-		*p = historyPass{strandings: p.strandings, unfinished: page.Next != "", from: page.Next}
+	if p.unfinished && bytes.Equal(page.From, p.from) {
+		*p = historyPass{strandings: p.strandings, unfinished: len(page.Next) > 0, from: page.Next}
 	}
 }
 
@@ -61,7 +62,7 @@ func (s *stream) hearShortHistories(from *peer, page *mirrorpb.ShortHistories) {
 		return
 	}
 	var ok bool
-	s.mirror.readers.read(func() { page.Answer, ok = s.shard.Histories(page.Tenants) }, func() {
+	s.mirror.readers.read(func() { page.Answer, ok = s.shard.Histories(page.Wanted) }, func() {
 		if ok {
 			from.send(machine.TopicMirror, &mirrorpb.Envelope{ShortHistories: page})
 		}

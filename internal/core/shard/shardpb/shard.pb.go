@@ -2193,10 +2193,11 @@ func (x *Word) GetUnixMs() int64 {
 	return 0
 }
 
-// Histories has some tenants' names and epochs.
+// Histories has some tenants' names and epochs, and some notes of stranded changes of quota.
 type Histories struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenants       []*homeportv1.Tenant   `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	QuotaNotes    []*Histories_QuotaNote `protobuf:"bytes,2,rep,name=quota_notes,json=quotaNotes,proto3" json:"quota_notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2234,6 +2235,13 @@ func (*Histories) Descriptor() ([]byte, []int) {
 func (x *Histories) GetTenants() []*homeportv1.Tenant {
 	if x != nil {
 		return x.Tenants
+	}
+	return nil
+}
+
+func (x *Histories) GetQuotaNotes() []*Histories_QuotaNote {
+	if x != nil {
+		return x.QuotaNotes
 	}
 	return nil
 }
@@ -7687,6 +7695,59 @@ func (x *Claims) GetNext() string {
 	return ""
 }
 
+type Histories_QuotaNote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Within its table.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Histories_QuotaNote) Reset() {
+	*x = Histories_QuotaNote{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Histories_QuotaNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Histories_QuotaNote) ProtoMessage() {}
+
+func (x *Histories_QuotaNote) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Histories_QuotaNote.ProtoReflect.Descriptor instead.
+func (*Histories_QuotaNote) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *Histories_QuotaNote) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Histories_QuotaNote) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
@@ -7868,9 +7929,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vholds_lease\x18\x03 \x01(\bR\n" +
 	"holdsLease\"\x1f\n" +
 	"\x04Word\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\":\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\xb5\x01\n" +
 	"\tHistories\x12-\n" +
-	"\atenants\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\atenants\"H\n" +
+	"\atenants\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\atenants\x12D\n" +
+	"\vquota_notes\x18\x02 \x03(\v2#.homeport.shard.Histories.QuotaNoteR\n" +
+	"quotaNotes\x1a3\n" +
+	"\tQuotaNote\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"H\n" +
 	"\bKeepFork\x12\x12\n" +
 	"\x04over\x18\x01 \x01(\x06R\x04over\x12(\n" +
 	"\x04word\x18\x02 \x01(\v2\x14.homeport.shard.WordR\x04word\"t\n" +
@@ -8451,7 +8517,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
@@ -8527,22 +8593,23 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*TenantDictionary)(nil),           // 71: homeport.shard.TenantDictionary
 	(*ClaimRule)(nil),                  // 72: homeport.shard.ClaimRule
 	(*Claims)(nil),                     // 73: homeport.shard.Claims
-	(*homeportv1.CommitRequest)(nil),   // 74: homeport.v1.CommitRequest
-	(*homeportv1.DeletionStep)(nil),    // 75: homeport.v1.DeletionStep
-	(*homeportv1.TenantScope)(nil),     // 76: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 77: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 78: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 79: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 80: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 81: homeport.ownership.ShardState
-	(*homeportv1.Tenant)(nil),          // 82: homeport.v1.Tenant
-	(*homeportv1.Op)(nil),              // 83: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 84: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 85: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 86: homeport.v1.Loss
+	(*Histories_QuotaNote)(nil),        // 74: homeport.shard.Histories.QuotaNote
+	(*homeportv1.CommitRequest)(nil),   // 75: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 76: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 77: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 78: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 79: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 80: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 81: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 82: homeport.ownership.ShardState
+	(*homeportv1.Tenant)(nil),          // 83: homeport.v1.Tenant
+	(*homeportv1.Op)(nil),              // 84: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 85: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 86: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 87: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	74,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	75,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -8561,7 +8628,7 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	21,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	21,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	75,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	76,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
 	35,  // 20: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
 	24,  // 21: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
 	21,  // 22: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
@@ -8577,129 +8644,130 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	71,  // 32: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
 	5,   // 33: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	4,   // 34: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	76,  // 35: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	76,  // 36: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	77,  // 35: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	77,  // 36: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
 	3,   // 37: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	77,  // 38: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	78,  // 39: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	77,  // 40: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	79,  // 41: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	80,  // 42: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	77,  // 43: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	81,  // 44: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	78,  // 38: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	79,  // 39: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	78,  // 40: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	80,  // 41: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	81,  // 42: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	78,  // 43: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	82,  // 44: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	15,  // 45: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
 	16,  // 46: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	82,  // 47: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
-	16,  // 48: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	16,  // 49: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	16,  // 50: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	30,  // 51: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	77,  // 52: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	59,  // 53: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	49,  // 54: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	49,  // 55: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	49,  // 56: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	56,  // 57: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	29,  // 58: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	29,  // 59: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	47,  // 60: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 61: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	83,  // 62: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	45,  // 63: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	77,  // 64: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
-	46,  // 65: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	47,  // 66: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	84,  // 67: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	37,  // 68: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	39,  // 69: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	49,  // 70: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	40,  // 71: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	59,  // 72: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	59,  // 73: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	32,  // 74: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
-	41,  // 75: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	49,  // 76: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	66,  // 77: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	49,  // 78: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	72,  // 79: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	73,  // 80: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	77,  // 81: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
-	31,  // 82: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
-	33,  // 83: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
-	33,  // 84: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	77,  // 85: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	59,  // 86: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
-	1,   // 87: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
-	31,  // 88: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
-	21,  // 89: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	59,  // 90: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	38,  // 91: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	38,  // 92: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 93: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	42,  // 94: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	42,  // 95: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	77,  // 96: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	42,  // 97: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	77,  // 98: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	77,  // 99: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	42,  // 100: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	44,  // 101: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	59,  // 102: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	59,  // 103: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	77,  // 104: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	77,  // 105: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	77,  // 106: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	77,  // 107: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	77,  // 108: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	85,  // 109: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	48,  // 110: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	30,  // 111: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	77,  // 112: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	85,  // 113: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	48,  // 114: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	81,  // 115: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	43,  // 116: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	77,  // 117: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	50,  // 118: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
-	85,  // 119: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	53,  // 120: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	54,  // 121: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	59,  // 122: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	81,  // 123: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	65,  // 124: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	66,  // 125: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	66,  // 126: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	68,  // 127: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	67,  // 128: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	64,  // 129: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	63,  // 130: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	59,  // 131: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	59,  // 132: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	59,  // 133: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	60,  // 134: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	60,  // 135: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	59,  // 136: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	61,  // 137: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	34,  // 138: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	36,  // 139: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	36,  // 140: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	84,  // 141: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	58,  // 142: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	23,  // 143: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	57,  // 144: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	59,  // 145: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	62,  // 146: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	59,  // 147: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	59,  // 148: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	84,  // 149: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	72,  // 150: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	86,  // 151: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	68,  // 152: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	153, // [153:153] is the sub-list for method output_type
-	153, // [153:153] is the sub-list for method input_type
-	153, // [153:153] is the sub-list for extension type_name
-	153, // [153:153] is the sub-list for extension extendee
-	0,   // [0:153] is the sub-list for field type_name
+	83,  // 47: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
+	74,  // 48: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
+	16,  // 49: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	16,  // 50: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	16,  // 51: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	30,  // 52: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	78,  // 53: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	59,  // 54: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	49,  // 55: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	49,  // 56: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	49,  // 57: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	56,  // 58: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	29,  // 59: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	29,  // 60: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	47,  // 61: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 62: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	84,  // 63: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	45,  // 64: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	78,  // 65: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	46,  // 66: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	47,  // 67: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	85,  // 68: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	37,  // 69: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	39,  // 70: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	49,  // 71: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	40,  // 72: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	59,  // 73: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	59,  // 74: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	32,  // 75: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
+	41,  // 76: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	49,  // 77: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	66,  // 78: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	49,  // 79: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	72,  // 80: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	73,  // 81: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	78,  // 82: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	31,  // 83: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
+	33,  // 84: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
+	33,  // 85: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
+	78,  // 86: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	59,  // 87: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	1,   // 88: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
+	31,  // 89: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
+	21,  // 90: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	59,  // 91: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	38,  // 92: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	38,  // 93: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 94: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	42,  // 95: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	42,  // 96: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	78,  // 97: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	42,  // 98: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	78,  // 99: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	78,  // 100: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	42,  // 101: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	44,  // 102: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	59,  // 103: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	59,  // 104: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	78,  // 105: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	78,  // 106: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	78,  // 107: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	78,  // 108: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	78,  // 109: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	86,  // 110: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	48,  // 111: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	30,  // 112: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	78,  // 113: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	86,  // 114: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	48,  // 115: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	82,  // 116: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	43,  // 117: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	78,  // 118: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	50,  // 119: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	86,  // 120: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	53,  // 121: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	54,  // 122: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	59,  // 123: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	82,  // 124: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	65,  // 125: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	66,  // 126: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	66,  // 127: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	68,  // 128: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	67,  // 129: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	64,  // 130: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	63,  // 131: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	59,  // 132: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	59,  // 133: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	59,  // 134: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	60,  // 135: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	60,  // 136: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	59,  // 137: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	61,  // 138: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	34,  // 139: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	36,  // 140: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	36,  // 141: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	85,  // 142: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	58,  // 143: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	23,  // 144: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	57,  // 145: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	59,  // 146: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	62,  // 147: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	59,  // 148: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	59,  // 149: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	85,  // 150: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	72,  // 151: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	87,  // 152: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	68,  // 153: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	154, // [154:154] is the sub-list for method output_type
+	154, // [154:154] is the sub-list for method input_type
+	154, // [154:154] is the sub-list for extension type_name
+	154, // [154:154] is the sub-list for extension extendee
+	0,   // [0:154] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -8763,7 +8831,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   72,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

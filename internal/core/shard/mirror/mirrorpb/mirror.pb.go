@@ -194,10 +194,11 @@ func (x *Envelope) GetShortHistories() *ShortHistories {
 type ShortHistories struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The first tenant that was looked at, and the first that was not, if any.
-	From          string             `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	Next          string             `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
-	Tenants       []string           `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// The portable keys at which this page begins and the next, if any.
+	From []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Next []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// It has only names and keys.
+	Wanted        *shardpb.Histories `protobuf:"bytes,6,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	Answer        *shardpb.Histories `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -240,23 +241,23 @@ func (x *ShortHistories) GetShard() uint32 {
 	return 0
 }
 
-func (x *ShortHistories) GetFrom() string {
+func (x *ShortHistories) GetFrom() []byte {
 	if x != nil {
 		return x.From
 	}
-	return ""
+	return nil
 }
 
-func (x *ShortHistories) GetNext() string {
+func (x *ShortHistories) GetNext() []byte {
 	if x != nil {
 		return x.Next
 	}
-	return ""
+	return nil
 }
 
-func (x *ShortHistories) GetTenants() []string {
+func (x *ShortHistories) GetWanted() *shardpb.Histories {
 	if x != nil {
-		return x.Tenants
+		return x.Wanted
 	}
 	return nil
 }
@@ -1442,12 +1443,12 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x05stuck\x18\xcc\x03 \x03(\rR\x05stuck\x12\x1b\n" +
 	"\brescuing\x18\xcd\x03 \x03(\rR\brescuing\x12\x19\n" +
 	"\akeeping\x18\xca\x05 \x03(\rR\akeeping\x12I\n" +
-	"\x0fshort_histories\x18\xe8\x05 \x01(\v2\x1f.homeport.mirror.ShortHistoriesR\x0eshortHistories\"\x9b\x01\n" +
+	"\x0fshort_histories\x18\xe8\x05 \x01(\v2\x1f.homeport.mirror.ShortHistoriesR\x0eshortHistories\"\xb4\x01\n" +
 	"\x0eShortHistories\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\tR\x04next\x12\x18\n" +
-	"\atenants\x18\x04 \x03(\tR\atenants\x121\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\x121\n" +
+	"\x06wanted\x18\x06 \x01(\v2\x19.homeport.shard.HistoriesR\x06wanted\x121\n" +
 	"\x06answer\x18\x05 \x01(\v2\x19.homeport.shard.HistoriesR\x06answer\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -1590,28 +1591,29 @@ var file_internal_core_shard_mirror_mirrorpb_mirror_proto_depIdxs = []int32{
 	5,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
 	2,  // 2: homeport.mirror.Envelope.referrals:type_name -> homeport.mirror.Referral
 	1,  // 3: homeport.mirror.Envelope.short_histories:type_name -> homeport.mirror.ShortHistories
-	17, // 4: homeport.mirror.ShortHistories.answer:type_name -> homeport.shard.Histories
-	18, // 5: homeport.mirror.Hello.shard_state:type_name -> homeport.ownership.ShardState
-	6,  // 6: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.LagProbe
-	6,  // 7: homeport.mirror.Hello.received:type_name -> homeport.mirror.LagProbe
-	19, // 8: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
-	20, // 9: homeport.mirror.Hello.standing:type_name -> homeport.shard.PeerStanding
-	21, // 10: homeport.mirror.ParcelContents.batch:type_name -> homeport.shard.Batch
-	21, // 11: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
-	10, // 12: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
-	9,  // 13: homeport.mirror.LagProbesAnswer.shards:type_name -> homeport.mirror.ShardLagProbes
-	6,  // 14: homeport.mirror.ShardLagProbes.received:type_name -> homeport.mirror.LagProbe
-	6,  // 15: homeport.mirror.ShardLagProbes.delivered:type_name -> homeport.mirror.LagProbe
-	22, // 16: homeport.mirror.RemoteWrite.request:type_name -> homeport.v1.Request
-	22, // 17: homeport.mirror.RemoteBody.request:type_name -> homeport.v1.Request
-	23, // 18: homeport.mirror.RemoteAnswer.response:type_name -> homeport.v1.Response
-	24, // 19: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
-	25, // 20: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 4: homeport.mirror.ShortHistories.wanted:type_name -> homeport.shard.Histories
+	17, // 5: homeport.mirror.ShortHistories.answer:type_name -> homeport.shard.Histories
+	18, // 6: homeport.mirror.Hello.shard_state:type_name -> homeport.ownership.ShardState
+	6,  // 7: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.LagProbe
+	6,  // 8: homeport.mirror.Hello.received:type_name -> homeport.mirror.LagProbe
+	19, // 9: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
+	20, // 10: homeport.mirror.Hello.standing:type_name -> homeport.shard.PeerStanding
+	21, // 11: homeport.mirror.ParcelContents.batch:type_name -> homeport.shard.Batch
+	21, // 12: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
+	10, // 13: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
+	9,  // 14: homeport.mirror.LagProbesAnswer.shards:type_name -> homeport.mirror.ShardLagProbes
+	6,  // 15: homeport.mirror.ShardLagProbes.received:type_name -> homeport.mirror.LagProbe
+	6,  // 16: homeport.mirror.ShardLagProbes.delivered:type_name -> homeport.mirror.LagProbe
+	22, // 17: homeport.mirror.RemoteWrite.request:type_name -> homeport.v1.Request
+	22, // 18: homeport.mirror.RemoteBody.request:type_name -> homeport.v1.Request
+	23, // 19: homeport.mirror.RemoteAnswer.response:type_name -> homeport.v1.Response
+	24, // 20: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
+	25, // 21: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_mirror_mirrorpb_mirror_proto_init() }
