@@ -39,15 +39,19 @@ func landmarkOf(t *pb.Tenant) string {
 	if len(t.History) == 0 {
 		return ""
 	}
-	return spellChange(t.History[max(0, len(t.History)-landmarkAge)])
+	return spellHistory(t)[max(0, len(t.History)-landmarkAge)]
 }
 
-func spellChange(change *pb.EpochChange) string {
-	return fmt.Sprintf("%d@%d", change.Epoch, change.UnixMs)
+func spellHistory(t *pb.Tenant) []string {
+	changes := make([]string, len(t.History))
+	for i, change := range t.History {
+		changes[i] = fmt.Sprintf("%d@%d", change.Epoch, change.UnixMs)
+	}
+	return changes
 }
 
 func (saved *line) sharesLandmark(t *pb.Tenant) bool {
-	return slices.ContainsFunc(t.History, func(c *pb.EpochChange) bool { return spellChange(c) == saved.Landmark })
+	return slices.Contains(spellHistory(t), saved.Landmark)
 }
 
 // again returns a tenant as its owner has it now, and never another of its name.
@@ -60,16 +64,23 @@ func (c Cluster) again(ctx context.Context, was *pb.Tenant) (*pb.Tenant, error) 
 }
 
 // restoreKey is the idempotency key with which a restore creates a saved tenant. A repeat knows its own work by that.
-func (saved *line) restoreKey() string {
+func (saved *line) restoreKey() string { return saved.restoreKeyAt(saved.Landmark) }
+
+func (saved *line) restoreKeyAt(landmark string) string {
 	if saved.Creation == nil {
 		return fmt.Sprintf("restore-%d-%d", saved.Epoch, saved.Seq)
 	}
-	return fmt.Sprintf("restore-%s-%d-%s", saved.FirstHome, *saved.Creation, cmp.Or(saved.Landmark, saved.Token))
+	return fmt.Sprintf("restore-%s-%d-%s", saved.FirstHome, *saved.Creation, cmp.Or(landmark, saved.Token))
 }
 
-// isRestoredAs reports whether a restore of the saved tenant created this one.
+// isRestoredAs reports whether a restore of the saved tenant created this one. That may have been of an earlier or a
+// later backup, whose landmark is another change in the saved history.
 func (saved *line) isRestoredAs(t *pb.Tenant) bool {
-	return t.Creation == shard.CreationOf(&pb.CreateTenantRequest{Tenant: t.Name, IdempotencyKey: saved.restoreKey()})
+	createdAt := func(landmark string) bool {
+		request := &pb.CreateTenantRequest{Tenant: t.Name, IdempotencyKey: saved.restoreKeyAt(landmark)}
+		return t.Creation == shard.CreationOf(request)
+	}
+	return createdAt(saved.Landmark) || slices.ContainsFunc(saved.History, createdAt)
 }
 
 // sharesCreation reports whether the same request created the saved tenant and this one.

@@ -4,22 +4,50 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/knownissue"
 )
 
+// savedAfter returns a backup's line for a tenant that has had an epoch each millisecond, from a time on.
+func savedAfter(t *testing.T, epochs, fromUnixMs int64) *line {
+	tenant := &pb.Tenant{Name: "shop", Home: pb.East, FirstHome: pb.East, Creation: 7}
+	for i := max(0, epochs-2*landmarkAge); i < epochs; i++ {
+		tenant.History = append(tenant.History, &pb.EpochChange{Epoch: uint64(i + 1), UnixMs: fromUnixMs + i})
+	}
+	saved, err := parseLine(ownLine(tenant, snapshot.Point{Epoch: uint64(epochs)}, true))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return saved
+}
+
+func restoredFrom(saved *line) *pb.Tenant {
+	request := &pb.CreateTenantRequest{Tenant: saved.Tenant, IdempotencyKey: saved.restoreKey()}
+	return &pb.Tenant{Name: saved.Tenant, Creation: shard.CreationOf(request)}
+}
+
+func demandKnownToEachOther(t *testing.T, monday, tuesday *line) {
+	t.Helper()
+	if !monday.isRestoredAs(restoredFrom(tuesday)) || !tuesday.isRestoredAs(restoredFrom(monday)) {
+		t.Fatalf("of the backups at epochs %d and %d, one does not know the tenant that the other created",
+			monday.Epoch, tuesday.Epoch)
+	}
+}
+
 func TestATenantThatOneBackupCreatedIsKnownToAnother(t *testing.T) {
-	knownissue.Expect(t, 1180, "does not know the tenant")
-	savedAfter := func(epochs uint64) *line {
-		tenant := &pb.Tenant{}
-		for epoch := range epochs {
-			tenant.History = append(tenant.History, &pb.EpochChange{Epoch: epoch + 1})
+	for epochs := int64(1); epochs < 50; epochs++ {
+		for more := range int64(landmarkAge) {
+			monday := savedAfter(t, epochs, 1000)
+			demandKnownToEachOther(t, monday, savedAfter(t, epochs+more, 1000))
+			if monday.isRestoredAs(restoredFrom(savedAfter(t, epochs+more, 1001))) {
+				t.Fatalf("a backup at epoch %d takes a namesake with the same creation for its own", epochs)
+			}
 		}
-		return &line{Creation: new(uint64(7)), FirstHome: "east", Landmark: landmarkOf(tenant)}
 	}
-	monday, tuesday := savedAfter(20), savedAfter(21)
-	creation := shard.CreationOf(&pb.CreateTenantRequest{Tenant: "shop", IdempotencyKey: tuesday.restoreKey()})
-	if !monday.isRestoredAs(&pb.Tenant{Name: "shop", Creation: creation}) {
-		t.Error("Monday's backup does not know the tenant that Tuesday's created")
-	}
+}
+
+func TestBackupsThatAreManyEpochsApartKnowEachOthersTenant(t *testing.T) {
+	knownissue.Expect(t, 1180, "does not know the tenant")
+	demandKnownToEachOther(t, savedAfter(t, 20, 1000), savedAfter(t, 20+landmarkAge, 1000))
 }

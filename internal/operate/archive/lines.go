@@ -31,12 +31,13 @@ type line struct {
 	Home       string
 	Epoch, Seq uint64
 	MaxBytes   *uint64
-	// These four tell a backup's tenant from others of its name (identity.go).
+	// These five tell a backup's tenant from others of its name (identity.go).
 	// Exports lack them, as do backups from before 0.3.0.
 	FirstHome string
 	Creation  *uint64
 	Token     string
 	Landmark  string
+	History   []string
 	// LeftOut says why a backup lacks the tenant.
 	LeftOut string
 
@@ -69,6 +70,8 @@ func (l *line) member(name string) any {
 		return &l.Token
 	case "landmark":
 		return &l.Landmark
+	case "history":
+		return &l.History
 	case "left_out":
 		return &l.LeftOut
 	case "key":
@@ -112,7 +115,8 @@ func ownLine(t *pb.Tenant, at snapshot.Point, ofBackup bool) []byte {
 	}
 	if ofBackup {
 		b = fmt.Appendf(b, `,"creation":%d,"first_home":"%s","token":"%s"`, t.Creation, t.FirstHome.Name(), at.Token)
-		b = fmt.Appendf(b, `,"landmark":"%s"`, landmarkOf(t))
+		history, _ := json.Marshal(spellHistory(t))
+		b = fmt.Appendf(b, `,"landmark":"%s","history":%s`, landmarkOf(t), history)
 	}
 	return append(b, "}\n"...)
 }
@@ -246,7 +250,7 @@ func parseLine(text []byte) (*line, error) {
 		l.home, err = pb.ParseRegion(l.Home)
 	case l.Home != "" || l.Epoch != 0 || l.Seq != 0 || l.MaxBytes != nil:
 		err = errors.New(`a record takes no "home", "epoch", "seq" or "max_bytes"; give its tenant a line of its own`)
-	case l.Creation != nil || l.FirstHome != "" || l.Token != "" || l.Landmark != "":
+	case l.Creation != nil || l.FirstHome != "" || l.Token != "" || l.Landmark != "" || l.History != nil:
 		err = errors.New(`a record takes no "creation"`)
 	case (l.Value == nil) == (l.Text == ""):
 		err = errors.New(`a record needs one of "value" and "text"`)
