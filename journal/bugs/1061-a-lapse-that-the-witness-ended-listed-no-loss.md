@@ -8,7 +8,7 @@ If the originals took over instead, wrote, and changed leaders, one was listed. 
 
 **Fix.** A directory records a lapse once it has had no grant for 5 s, which is less than a successor needs (`mustNoteLapse`). Only a later answer of the other region clears it. The window begins no later than the last entry that the other region is known to have had.
 
-**What stands.** Originals that keep their lease from the witness throughout have no lapse. To them that run is a plain loss of West's disks. It takes the false word, and `docs/promises.md` lists it.
+**What stands.** Originals that keep their lease from the witness throughout have no lapse. To them that run is a plain loss of West's disks. That is [bug 1220](1220-leased-originals-list-no-loss-of-their-copies-writes.md).
 
 **Cost.** Two commits of the directory for each such lapse. If the other region loses power or disks before it next answers, a possible loss is listed for both regions' logs.
 

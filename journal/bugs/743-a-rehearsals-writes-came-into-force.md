@@ -14,7 +14,8 @@ And a side on old disks that served on a false vouch passed for current, so the 
 
 **Cost.** Former machines that were left running, and meet the other region just after it has restarted, need `recover --keep` too. So do disks from before a recovery, if the other region has lost power as well.
 
-**What stands.** If the rehearsal's own machines stay up, and meet a region that has just lost power, they confirm it. That is a region's return on old disks while the other remembers, which must need nobody. `homeport rehearse` renames the copies, and so rules it out.
+**Still open.** If the rehearsal's own machines stay up, and meet a region that has just lost power, they confirm it. That is a region's return on old disks while the other remembers, which must need nobody. `homeport rehearse` renames the copies, and so rules it out.
+Calling it a fork was tried, with no side prevailing unasked. West then waited, but so did the true return in `TestFormerDisksGiveWayUnaskedToAShardThatServesSinceALaterRecovery`, which breaks A20. The two runs have the same steps, so no rule can part them.
 
 So it is with copies of one region that went on by `vouch region`, and took nothing over. That word was false of them, and they look like a region that wrote its own tenants in a cut.
 A choice would have no right answer there, since both sides' writes must stay.
@@ -23,6 +24,6 @@ A choice would have no right answer there, since both sides' writes must stay.
 The takeover's word had given those up, so this was no fork. It now is one, if the takeover is open, follows a recovery that the other side never saw, and its shard has since restarted on unproved disks (`doubtsTakeover`).
 Any restart counts if the other side has run all along. A true survivor that was recovered alone, and loses power again before the rejoin, has the same disks. It needed `recover` already, and now needs `--keep`. The status names it.
 
-**Tests.** `test/stories/olddisks/unrenamed_rehearsal_test.go`.
+**Tests.** `test/stories/olddisks/unrenamed_rehearsal_test.go`, whose last two are marked.
 
 **Found by** the project's own review of its admitted limits, made by a model.

@@ -5,10 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -25,13 +28,16 @@ func datedWriteOfEast(c *Cluster) datedWrite {
 	return datedWrite{c.Must(East, Put("acme", "lost", "1", "")).GetCommit(), c.Today()}
 }
 
+func (w datedWrite) isOfTheTenantsAndTimeOf(loss *pb.Loss) bool {
+	at := w.at.UnixMilli()
+	return slices.Contains(loss.Tenants, "acme") && loss.Window.FromUnixMs < at && at <= loss.Window.ToUnixMs
+}
+
 func (w datedWrite) demandListed(c *Cluster) {
 	c.Helper()
 	position, _ := ownership.ParseToken("acme", w.Token)
 	covers := func(loss *pb.Loss) bool {
-		window, at := loss.Window, w.at.UnixMilli()
-		inWindow := window.AfterOffset < position.Offset && window.FromUnixMs < at && at <= window.ToUnixMs
-		return loss.Region == East && slices.Contains(loss.Tenants, "acme") && inWindow
+		return loss.Region == East && loss.Window.AfterOffset < position.Offset && w.isOfTheTenantsAndTimeOf(loss)
 	}
 	if losses := c.Losses(East); !slices.ContainsFunc(losses, covers) {
 		c.Fatalf("no window has offset %d at %d: %v", position.Offset, w.at.UnixMilli(), losses)
@@ -102,12 +108,16 @@ func loseCopiesThatTheWitnessMissed(t *testing.T, meanwhile func(*Cluster)) {
 	returnTo(c, originals)
 	c.Heal()
 	meanwhile(c)
+	recoverWithAnEmptyWest(c)
+	lost.demandListed(c)
+}
+
+func recoverWithAnEmptyWest(c *Cluster) {
 	c.RestartWith(West, nil)
 	c.Run(5 * time.Second)
 	c.Recover()
 	c.DemandEveryTenantWritable()
 	c.Converge()
-	lost.demandListed(c)
 }
 
 // returnTo powers East's copies off, and lets the originals reach everyone again.
@@ -118,4 +128,67 @@ func returnTo(c *Cluster, originals []*Node) {
 	c.Route = func(_ *sim.Machine, to machine.Peer) []*sim.Machine {
 		return slices.Concat(route(c.Witness, to), route(originals[0].Machine, to))
 	}
+}
+
+// loseCopiesOfLeasedOriginals has the originals keep their lease throughout. To them, West has only lost its disks.
+func loseCopiesOfLeasedOriginals(c *Cluster) datedWrite {
+	originals := slices.Clone(c.Nodes[East])
+	c.ReplaceAtTheSameAddressesOn((*Node).Synced, originals, &[]*Node{{Machine: c.Witness}})
+	apart := c.Route
+	c.Route = func(from *sim.Machine, to machine.Peer) []*sim.Machine {
+		isOriginal := slices.ContainsFunc(originals, func(n *Node) bool { return n.Machine == from })
+		if to.Site == machine.Witness && !isOriginal {
+			return nil
+		}
+		return apart(from, to)
+	}
+	c.Recover()
+	lost := datedWriteOfEast(c)
+	Equal(c, "that the originals hold a lease", HoldsLease(originals), true)
+
+	c.Kill(West)
+	c.Route = apart
+	returnTo(c, originals)
+	recoverWithAnEmptyWest(c)
+	Equal(c, "that the copies' write is in force", c.InForce(East, "acme", "lost"), false)
+	return lost
+}
+
+var withAndWithoutAWitness = map[string]func(*core.Config){"a witness": ManualFailover, "two sites": TwoSites}
+
+func TestOriginalsThatKeptTheirLeaseListWhatCopiesWrote(t *testing.T) {
+	for name, sites := range withAndWithoutAWitness {
+		t.Run(name, func(t *testing.T) {
+			knownissue.Expect(t, 1220, "no window has offset")
+			c := NewClusterWithATenantEach(t, sites)
+			loseCopiesOfLeasedOriginals(c).demandListed(c)
+		})
+	}
+}
+
+func TestTheOtherRegionsLossHasTheTenantAndTimeOfWhatCopiesWrote(t *testing.T) {
+	for name, sites := range withAndWithoutAWitness {
+		t.Run(name, func(t *testing.T) {
+			c := NewClusterWithATenantEach(t, sites)
+			lost := loseCopiesOfLeasedOriginals(c)
+			for _, region := range []pb.Region{East, West} {
+				Equal(c, "that a loss has them", slices.ContainsFunc(c.Losses(region), lost.isOfTheTenantsAndTimeOf), true)
+				Equal(c, "the alarm", c.HasAlarm(region, "may have been lost"), true)
+			}
+		})
+	}
+}
+
+// The copies reach nobody, so no machine of the cluster sees any fault.
+func TestWhatCopiesWroteOnANetworkOfTheirOwnIsListed(t *testing.T) {
+	knownissue.Expect(t, 1220, "no window has offset")
+	c := NewClusterWithATenantEach(t)
+	c.Converge()
+	copies := c.Elsewhere(map[pb.Region][]*memfs.FS{East: c.Disks(East), West: c.Disks(West)})
+	lost := datedWriteOfEast(copies)
+	copies.Kill(East)
+	copies.Kill(West)
+	c.Run(copies.Now() - c.Now())
+	c.DemandEveryTenantWritable()
+	lost.demandListed(c)
 }

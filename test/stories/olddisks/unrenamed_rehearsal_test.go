@@ -9,8 +9,11 @@ import (
 	"tidewell.dev/homeport/internal/operate/recovery"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
+
+const rehearsalInForce = "that the rehearsal's write is in force"
 
 // Nobody has written since the copy, so the rehearsal's disks lack nothing that West has.
 func TestTheWritesOfARehearsalComeIntoForceOnlyIfItsSideIsChosen(t *testing.T) {
@@ -33,7 +36,7 @@ func TestTheWritesOfARehearsalComeIntoForceOnlyIfItsSideIsChosen(t *testing.T) {
 			}
 			c.Attend()
 			c.Run(30 * time.Second)
-			Equal(c, "that the rehearsal's write is in force", c.InForce(West, "zenith", "rehearsed"), false)
+			Equal(c, rehearsalInForce, c.InForce(West, "zenith", "rehearsed"), false)
 			if story.westRestarts {
 				c.RestartWith(West, c.Disks(West))
 				c.Run(30 * time.Second)
@@ -59,7 +62,7 @@ func TestTheWritesOfARehearsalDoNotComeIntoForceAfterAVouch(t *testing.T) {
 	c.RestartWith(East, copies)
 	c.Attend()
 	c.Run(40 * time.Second)
-	Equal(c, "that the rehearsal's write is in force", c.InForce(West, "zenith", "rehearsed"), false)
+	Equal(c, rehearsalInForce, c.InForce(West, "zenith", "rehearsed"), false)
 }
 
 // rehearseEastAlone recovers copies of East's disks on a network of their own, where they take over and write.
@@ -113,7 +116,7 @@ func TestTheWritesOfARehearsalThatTookOverDoNotComeIntoForce(t *testing.T) {
 			c.RestartWith(East, copies)
 			c.Attend()
 			c.Run(time.Minute)
-			Equal(c, "that the rehearsal's write is in force", c.InForce(West, "zenith", "rehearsed"), false)
+			Equal(c, rehearsalInForce, c.InForce(West, "zenith", "rehearsed"), false)
 			Equal(c, "that the survivor is advised", c.HasAlarm(East, "Keep east, unless"), true)
 			_, err := c.RunRecover(story.keep)
 			Equal(c, "how the command ends", err, nil)
@@ -173,4 +176,44 @@ func TestAChoiceIsRefusedWhereNothingHasForked(t *testing.T) {
 	c.Recover()
 	_, err = c.RunRecover(West)
 	Equal(c, "that it is refused afterwards", errors.Is(err, recovery.ErrNothingToKeep), true)
+}
+
+// Step for step, this is also a real recovery, after which West is put back on its former disks. That needs nobody.
+func TestARehearsalThatStaysUpDoesNotPrevailOverARegionThatLostPower(t *testing.T) {
+	knownissue.Expect(t, 743, rehearsalInForce+" is true")
+	c := NewClusterWithATenantEach(t)
+	c.Converge()
+	east, west := c.Disks(East), c.Disks(West)
+	c.Must(West, InBoth("zenith", "real"))
+	realWest := c.Disks(West)
+	c.RestartWith(East, east)
+	c.RestartWith(West, west)
+	c.Recover()
+	c.Insist(West, InBoth("zenith", "rehearsed"), "")
+
+	c.RestartWith(West, realWest)
+	c.Run(time.Minute)
+	Equal(c, rehearsalInForce, c.InForce(West, "zenith", "rehearsed"), false)
+}
+
+// Step for step, this is also a region that loses power twice in a cut. Both regions' writes must then stay.
+func TestTheWritesOfARehearsalThatWentOnByAVouchDoNotComeIntoForce(t *testing.T) {
+	knownissue.Expect(t, 743, rehearsalInForce+" is true")
+	c := NewClusterWithATenantEach(t, TwoSites)
+	c.Converge()
+	c.Cut()
+	c.RestartWith(East, c.Disks(East))
+	c.Run(10 * time.Second)
+	word := FormerMachinesOff()
+	word.GetVouch().For = "region"
+	c.Must(East, word)
+	c.Insist(East, Put("acme", "rehearsed", "1", ""), "")
+	c.Must(West, Put("zenith", "real", "1", ""))
+
+	c.RestartWith(East, c.Disks(East))
+	c.Heal()
+	c.Recover()
+	c.Converge()
+	Equal(c, "that the real write is in force", c.InForce(East, "zenith", "real"), true)
+	Equal(c, rehearsalInForce, c.InForce(West, "acme", "rehearsed"), false)
 }
