@@ -1,6 +1,6 @@
 # 1190. A losing attempt at a creation shields a deleted tenant's writes
 
-**Open.** It breaks X1.
+It broke X1.
 
 **How it showed.** In seed 160673000272, the ledger and the log still gave three of a tenant's documents after its deletion was `done`. It takes these steps:
 
@@ -11,8 +11,12 @@
 
 **Cause.** The two attempts have one identity, and a deletion reaches only its own first epoch and those below. `firstEpochFor` in `shard/sweep.go` gives a write to whichever attempt began last before the write's epoch. After the raise that is the loser's, so the sweep spares the write.
 
-**The fix to try.** Give a write to the tenant in the row if that tenant has had the write's epoch (`hasHadEpoch`). The loser's own writes are then spared as before. A trial of that passes the story, and has had no other test. It needs the gate `beforeThirdRelease`. It does not cover a write that is filed after the purge has dropped the row and its history. For that, an undone creation should claim only the epochs that it may have had (`mayHaveHad`).
+**Fix.** An attempt in the ledger has no claim to a write of a later epoch that the row's tenant has had, unless the write follows it there (`isOfWinner`). The loser's own writes are spared as before. Entries of the released versions apply as before.
 
-**Test.** `TestADeletionTakesWritesThatFollowALosingAttemptAtItsCreation`, marked.
+**Cost.** A read of the tenant's history for each such write.
+
+**What stands.** By reading, a write that a returning disk hands over is still spared in this case, and waits for an operator's discard. It has no branch to say which attempt it followed, and the purge drops the tenant's history. To erase it on a guess could lose the other attempt's write.
+
+**Test.** `TestADeletionTakesWritesThatFollowALosingAttemptAtItsCreation`.
 
 **Found by** a random run of the simulator, made by a model.

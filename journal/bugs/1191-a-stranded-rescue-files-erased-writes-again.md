@@ -1,6 +1,6 @@
 # 1191. A stranded rescue files erased writes again
 
-**Open.** It breaks E5, and the count of X3. No write is lost, and the ledgers and records stay equal.
+It broke E5, and the count of X3. No write is lost, and the ledgers and records stay equal.
 
 **How it showed.** In seed 153673000190, the regions' digests of the table `namesakes` stayed different. One region's audit trail also counted 19 erased writes twice. It takes these steps:
 
@@ -9,8 +9,12 @@
 
 **Cause.** A rescue is never retracted, and is enacted again when it is stranded. `enactRescue` in `shard/rescue.go` skips only the items that the ledger still has. So the deposed region files the erased ones a second time, while the survivor files them once. An erasure leaves an item's name among the namesakes, so one region lists each name twice. The story fails on `569d8299` too.
 
-**The fix to try.** Have `enactRescue` skip a doomed item whose name is already among its namesakes. A trial of that passes the story, and has had no other test. It needs the gate `beforeThirdRelease`. Merely dropping repeats in `addNamesake` would mend the digests, and leave the count wrong.
+**Fix.** A rescue skips a doomed write whose name is already among its namesakes (`wasFiled`). Entries of the released versions apply as before.
 
-**Test.** `TestAStrandedRescueDoesNotFileAnErasedWriteAgain`, marked.
+**Cost.** One more look at a Bloom filter for each rescued write.
+
+**Not chosen.** Merely dropping repeats in `addNamesake` would mend the digests, and leave the count wrong.
+
+**Test.** `TestAStrandedRescueDoesNotFileAnErasedWriteAgain`.
 
 **Found by** a random run of the simulator, made by a model.

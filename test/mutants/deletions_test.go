@@ -70,7 +70,7 @@ var deletionMutants = []mutant{
 		"shard/kind_erasure.go", "	k.enact(c, l, origin, 0, e)\n", "",
 		catcher{"internal/core/shard", "TestEveryKindLeavesTheRegionsWithTheSameTables"}),
 	oneEdit("erase the stranded writes of another tenant of the name",
-		"shard/sweep.go", "return s.isCondemned(name, of, firstEpochFor(item, of, creations, tenant))", "return true",
+		"shard/sweep.go", "return s.isCondemned(name, of, s.firstEpochFor(item, of, creations, tenant))", "return true",
 		catcher{deletionStories, "TestADeletionSparesTheStrandedWritesOfAnotherTenantOfTheName"}),
 	oneEdit("drop the dictionaries of another tenant of the name",
 		"shard/sweep.go", "			keepDictionariesOf(p, item.Write)\n", "",

@@ -692,7 +692,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: file a rescued write once for each replica",
-		[]edit{{"shard/rescue.go", "slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })", "r.Items"}, {"shard/rescue.go", "c.Get(c.Item(ledger.NameOf(item))) == nil", "true"}},
+		[]edit{{"shard/rescue.go", "slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })", "r.Items"}, {"shard/rescue.go", "c.Get(c.Item(name)) != nil", "false"}},
 		catcher{"test/stories/damage", "TestWritesAfterALostEntryGoToTheLedger"},
 	},
 	{

@@ -263,7 +263,8 @@ func (l *ledgerWriter) enactRescue(c *change, e *shardpb.Entry) {
 	c.keepDeferred(e.Deferred)
 	for _, item := range e.Rescued {
 		l.addToFiled(c, item)
-		if item = item.CloneVT(); c.Get(c.Item(ledger.NameOf(item))) == nil && !c.Hides(c.Item(ledger.NameOf(item))) {
+		if !l.wasFiled(c, item) {
+			item = item.CloneVT()
 			c.restated = true
 			stamp(item.Write, ledger.PositionOf(item))
 			l.addItem(c, item)
@@ -273,6 +274,19 @@ func (l *ledgerWriter) enactRescue(c *change, e *shardpb.Entry) {
 			}
 		}
 	}
+}
+
+// wasFiled reports whether the ledger has an item, or has erased it. An erasure leaves its name among its namesakes.
+func (l *ledgerWriter) wasFiled(c *change, item *shardpb.Item) bool {
+	name := ledger.NameOf(item)
+	if c.Get(c.Item(name)) != nil || c.Hides(c.Item(name)) {
+		return true
+	}
+	if c.beforeThirdRelease || ledger.IsCreation(item) {
+		return false
+	}
+	namesakes := l.findNamesakes(c, keyspace.HashKey(item.Write.Tenant, replayKey(item)))
+	return slices.ContainsFunc(namesakes, func(other []byte) bool { return slices.Equal(other, name) }) && c.isDoomed(item)
 }
 
 // addToFiled gives the ledger's item what only another copy of it says. Both regions may rescue one write at once, from

@@ -29,7 +29,7 @@ func (s *source) doomedUnder(name string, tenant *keyspace.Row) func(*shardpb.It
 			return true
 		}
 		if of := tenantAmong(creations, item); of.Known() {
-			return s.isCondemned(name, of, firstEpochFor(item, of, creations, tenant))
+			return s.isCondemned(name, of, s.firstEpochFor(item, of, creations, tenant))
 		}
 		ofTombstone := tenant.Deleted && tenant.FirstEpoch <= madeUnder(item)
 		if !ofTombstone && !s.beforeThirdRelease && s.mayBeOfSpared(creations, item) {
@@ -57,7 +57,9 @@ func (s *source) isOneWith(tenant *keyspace.Row, creation *shardpb.Item) bool {
 }
 
 // firstEpochFor returns the last epoch at which an item's tenant may have begun, or zero if no creation of it is known.
-func firstEpochFor(item *shardpb.Item, of keyspace.Identity, creations []*shardpb.Item, row *keyspace.Row) uint64 {
+func (s *source) firstEpochFor(
+	item *shardpb.Item, of keyspace.Identity, creations []*shardpb.Item, row *keyspace.Row,
+) uint64 {
 	if ledger.IsCreation(item) {
 		return originalEpoch(item)
 	}
@@ -66,11 +68,19 @@ func firstEpochFor(item *shardpb.Item, of keyspace.Identity, creations []*shardp
 		epoch = row.OriginalEpoch()
 	}
 	for _, creation := range creations {
-		if keyspace.IdentityOf(creation.Write) == of && mayPrecede(creation, item) {
+		if keyspace.IdentityOf(creation.Write) == of && mayPrecede(creation, item) && !s.isOfWinner(item, row, creation) {
 			epoch = max(epoch, originalEpoch(creation))
 		}
 	}
 	return epoch
+}
+
+// isOfWinner reports whether a write was made to the row's tenant after that had passed a rival attempt at its creation.
+func (s *source) isOfWinner(write *shardpb.Item, row *keyspace.Row, rival *shardpb.Item) bool {
+	if s.beforeThirdRelease || row.Identity() != keyspace.IdentityOf(rival.Write) || ledger.Follows(write, rival) {
+		return false
+	}
+	return beganAt(rival) < madeUnder(write) && s.hasHadEpoch(write.Write.Tenant, row, madeUnder(write))
 }
 
 // mayBeOfSpared reports whether a write that does not say whose it is may be of one of the ledger's creations whose

@@ -7,13 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
 // Each region takes one attempt at a creation. West's has the higher epoch and loses, so East's is raised past it.
 func TestADeletionTakesWritesThatFollowALosingAttemptAtItsCreation(t *testing.T) {
-	knownissue.Expect(t, 1190, "that the ledger shows the document is true")
 	c := withAcme(t, TwoSites, longLogs)
 	c.Cut()
 	c.Must(East, CreationUnder("shop", "shop", East))
@@ -39,7 +37,6 @@ func TestADeletionTakesWritesThatFollowALosingAttemptAtItsCreation(t *testing.T)
 
 // East files a disk's writes of a deleted tenant, and erases them. A takeover then strands both entries.
 func TestAStrandedRescueDoesNotFileAnErasedWriteAgain(t *testing.T) {
-	knownissue.Expect(t, 1191, "east has digest:.*, west has digest:")
 	c := withAcme(t)
 	c.Attend()
 	disks := c.LoseInBothRegions(func() { c.Must(East, secretPut("acme", "lost")) })
