@@ -64,7 +64,7 @@ var bulkMutants = []mutant{
 	},
 	{
 		"let an operator resolve a write of the tenant's namesake",
-		[]edit{{"shard/resolves.go", "c.Load(c.Item(name), item) && c.isAnothers(item, c)", "!c.Load(c.Item(name), item)"}},
+		[]edit{{"shard/resolves.go", "s.Load(s.Item(name), item) && s.isAnothers(item, now)", "!s.Load(s.Item(name), item)"}},
 		catcher{"test/stories/deletions", "TestNoCommitResolvesAWriteOfItsTenantsNamesake"},
 	},
 	{

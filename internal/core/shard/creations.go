@@ -55,9 +55,17 @@ func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *
 // goesByName reports whether a write is for whichever tenant has its name. So it is if the two tenants' creators and
 // its own sender have all given nothing but that name. Its replay then does only what its sender's retry would. The
 // tenants stay two: neither gets the other's secrets or settings, sees its items, or is deleted with it.
+//
+// The discard of the write's creation ends that, unless a commit has taken the write's place, and so excludes it.
 func (s *source) goesByName(write *shardpb.Item, tenant *keyspace.Row) bool {
-	return s.wentByName(write, tenant) &&
-		s.UnmadeCreation(s.original(write), s.WatchOf(write.Write.Tenant)).GetState() != ledger.Discarded
+	if !s.wentByName(write, tenant) {
+		return false
+	}
+	write = s.original(write)
+	if write.Displaced && !s.beforeThirdRelease {
+		return true
+	}
+	return s.UnmadeCreation(write, s.WatchOf(write.Write.Tenant)).GetState() != ledger.Discarded
 }
 
 // awaitsRejoinToGoByName reports whether a write would enter another tenant, whose deletion may be stranded. That

@@ -41,7 +41,7 @@ func (l *ledgerWriter) judgeResolves(c *change, r *pb.CommitRequest, fingerprint
 	}
 	c.MetHidden = false
 	id, found := c.unresolvable(r.Tenant, r.Resolves, c.scope, c)
-	anothers := !found && slices.ContainsFunc(r.Resolves, c.namesAnothers)
+	anothers := !found && c.namesAnothers(r.Resolves, c)
 	switch {
 	case c.MetHidden:
 		return errRestsOnHidden()
@@ -57,12 +57,14 @@ func (l *ledgerWriter) judgeResolves(c *change, r *pb.CommitRequest, fingerprint
 	}
 }
 
-// namesAnothers reports whether an id is that of a write which may be of the tenant's namesake. No commit may take its
+// namesAnothers reports whether any id is that of a write which may be of the tenant's namesake. No commit may take its
 // place: a retry that reaches this tenant counts as a new write, so nothing would keep the two apart.
-func (c *change) namesAnothers(id string) bool {
-	item := &shardpb.Item{}
-	name, _, _ := ledger.ParseID(id)
-	return c.Load(c.Item(name), item) && c.isAnothers(item, c)
+func (s *source) namesAnothers(ids []string, now present) bool {
+	return slices.ContainsFunc(ids, func(id string) bool {
+		item := &shardpb.Item{}
+		name, _, _ := ledger.ParseID(id)
+		return s.Load(s.Item(name), item) && s.isAnothers(item, now)
+	})
 }
 
 func isDisplaced(item *shardpb.Item, fingerprint uint64) bool {
@@ -101,11 +103,13 @@ func (s *source) unresolvable(tenant string, ids []string, scope *pb.TenantScope
 	return "", false
 }
 
-// excludedByResolves reports whether a stranded write resolves one that is closed, or repeats one that is displaced.
+// excludedByResolves reports whether a stranded write resolves one that is closed or another tenant's, or repeats one
+// that is displaced.
 func (s *source) excludedByResolves(item *shardpb.Item, now present) bool {
 	w := item.Write
 	_, found := s.unresolvable(w.Tenant, w.Resolves, nil, now)
-	return found || s.repeatsDisplaced(item, now)
+	anothers := !found && s.namesAnothers(w.Resolves, now) && !s.isAnothers(item, now)
+	return found || anothers || s.repeatsDisplaced(item, now)
 }
 
 // repeatsDisplaced reports whether a commit has taken the place of another item of the same write. That closed all that
