@@ -44,6 +44,9 @@ func (r *reading) readChanges(q *pb.ShardChangesRequest, scope *pb.TenantScope) 
 	if e := r.regaining(r.view.Region.Other()); e != nil {
 		return e.Response()
 	}
+	if w := f.place.Walk; w.GetMoment() != "" && f.wants(w.Tenant) { // Its consumer is there, even if the walk must wait.
+		r.shard.Moments.keep(f.walksMoment())
+	}
 	f.place.Backlog = false
 	switch fate := f.fateOfPlace(); {
 	case fate == ownership.NotYet:

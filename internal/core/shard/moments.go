@@ -77,6 +77,13 @@ func (ms *Moments) borrow(name momentName) *moment {
 	return h
 }
 
+// keep counts a moment as read.
+func (ms *Moments) keep(name momentName) {
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	ms.read(name)
+}
+
 func (ms *Moments) read(name momentName) *moment {
 	for _, h := range slices.Backward(ms.held) {
 		if h.momentName == name {
@@ -105,8 +112,15 @@ func (ms *Moments) hold(h *moment) bool {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	now := ms.m.Now()
+	rests := func(other *moment) bool { return now.Sub(other.readAt) >= momentRest }
+	if !ms.allows(h) {
+		ms.drop(func(other *moment) bool { return rests(other) && h.countsWith(other) })
+	}
+	if !ms.allows(h) {
+		return false
+	}
 	if !ms.fits(h) {
-		ms.drop(func(other *moment) bool { return now.Sub(other.readAt) >= momentRest && (other.scoped || !h.scoped) })
+		ms.drop(func(other *moment) bool { return rests(other) && (other.scoped || !h.scoped) })
 	}
 	if !ms.fits(h) {
 		return false
@@ -123,13 +137,23 @@ func (ms *Moments) hold(h *moment) bool {
 
 // fits gives half of the memory to tenants' own tokens and half to all others, so that no tenant can stop a backup.
 func (ms *Moments) fits(h *moment) bool {
-	bytes, own := ms.bytesOf(h.scoped), 0
+	bytes := ms.bytesOf(h.scoped)
+	return bytes == 0 || bytes+h.bytes <= ms.memoryBytes/2
+}
+
+// allows reports whether a moment's tenant may have one more.
+func (ms *Moments) allows(h *moment) bool {
+	own := 0
 	for _, other := range ms.held {
-		if other.scoped && h.scoped && other.tenant == h.tenant {
+		if h.countsWith(other) {
 			own++
 		}
 	}
-	return bytes == 0 || bytes+h.bytes <= ms.memoryBytes/2 && own < ownMoments
+	return own < ownMoments
+}
+
+func (h *moment) countsWith(other *moment) bool {
+	return h.scoped && other.scoped && h.tenant == other.tenant
 }
 
 func (ms *Moments) bytesOf(scoped bool) (bytes int) {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -17,30 +19,41 @@ type slowReset struct {
 }
 
 func newSlowReset(t *testing.T) *slowReset {
-	c := NewCluster(t, WithOneLog, shortLogs)
-	c.Create("acme", East)
-	for _, prefix := range "abcdefghijklmnopqrst" {
-		records := fill("acme", 100, "1")
-		for _, op := range records.GetCommit().Ops {
-			op.Key = string(prefix) + op.Key
+	return slowResetOf(NewCluster(t, WithOneLog, shortLogs), 20, "acme")
+}
+
+// slowResetOf gives each tenant so many hundreds of records.
+func slowResetOf(c *Cluster, hundreds int, tenants ...string) *slowReset {
+	for _, tenant := range tenants {
+		c.Create(tenant, East)
+		for i := range hundreds {
+			records := fill(tenant, 100, "1")
+			for _, op := range records.GetCommit().Ops {
+				op.Key = string(rune('a'+i)) + op.Key
+			}
+			c.Must(East, records)
 		}
-		c.Must(East, records)
 	}
 	return &slowReset{Cluster: c, k: follow(c, &pb.ChangesRequest{Limit: 5})}
 }
 
-// goOn writes acme once a second, and asks each region in turn. It reports whether the consumer is still behind.
+// turn takes a page, from each region in turn. It reports whether the consumer is still behind.
+func (c *slowReset) turn(i int) (behind bool) {
+	page := c.k.page(East + pb.Region(i%2))
+	for _, item := range page.Items {
+		if item.Kind == pb.ChangeReset {
+			c.resets++
+		}
+	}
+	return page.Behind
+}
+
+// goOn writes acme and takes a page, once a second. It reports whether the consumer is still behind.
 func (c *slowReset) goOn(seconds int, document func(int) string) (behind bool) {
 	for i := range seconds {
 		c.Must(East, Put("acme", "busy", document(i), ""))
 		c.Run(time.Second)
-		page := c.k.page(East + pb.Region(i%2))
-		for _, item := range page.Items {
-			if item.Kind == pb.ChangeReset {
-				c.resets++
-			}
-		}
-		behind = page.Behind
+		behind = c.turn(i)
 	}
 	return behind
 }
@@ -82,5 +95,44 @@ func TestASlowResetKeepsOnlySoManyWrites(t *testing.T) {
 	Equal(c.Cluster, "that the consumer is behind", c.goOn(250, counting), false)
 	Equal(c.Cluster, "the number of resets", c.resets, 2)
 	c.Converge()
+	c.k.equalsStore(East)
+}
+
+// Bug 1260.
+func TestAResetOutlastsAnotherTenantsBacklog(t *testing.T) {
+	c := slowResetOf(NewCluster(t, WithOneLog), 10, "acme")
+	c.Create("abbey", East) // It is reset first.
+	c.Converge()
+	c.goOn(5, counting)
+	for i := range 300 {
+		c.Must(East, Put("abbey", "busy", counting(i), ""))
+	}
+	for i := range 45 {
+		c.Run(time.Second)
+		c.turn(i)
+	}
+	Equal(c.Cluster, "that the consumer is behind", c.goOn(80, counting), false)
+	Equal(c.Cluster, "the number of resets", c.resets, 2)
+	c.Converge()
+	c.k.equalsStore(East)
+}
+
+// Bug 1260.
+func TestResetsThatTakeTurnsAllEnd(t *testing.T) {
+	tenants := []string{"acme", "birch", "cedar", "dune", "elm", "fern"}
+	c := slowResetOf(NewCluster(t, func(config *core.Config) { config.Shards = 8 }), 3, tenants...)
+	c.Converge()
+	for i := 0; c.turn(i); i++ {
+		if c.resets > len(tenants) || i > 100 {
+			t.Fatalf("%d pages have had %d resets", i, c.resets)
+		}
+		if i < 15 {
+			for _, tenant := range tenants {
+				c.Must(East, Put(tenant, "busy", counting(i), ""))
+			}
+			c.Run(limits.MomentIdle * 2 / 3)
+		}
+	}
+	Equal(c.Cluster, "the number of resets", c.resets, len(tenants))
 	c.k.equalsStore(East)
 }

@@ -104,6 +104,27 @@ func TestATenantsOwnSnapshotsCannotStopABackup(t *testing.T) {
 	Equal(c, "an operator's page", recordsOf(c.DoAt(leader, snapshot(&pb.SnapshotRequest{Hold: true}))), "a=4 ")
 }
 
+// Bug 1261.
+func TestATenantsOwnSnapshotsGiveWayOnlyToEachOther(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	tokens := map[string]func(*pb.Request) *pb.Request{}
+	for _, tenant := range []string{"acme", "birch"} {
+		c.Create(tenant, East)
+		tokens[tenant] = c.TokenOf(East, "of-"+tenant, tenant)
+	}
+	leader, _ := c.LeaderOf(East, "acme")
+	writeAndRead := func(q *pb.SnapshotRequest, value int) *pb.Response {
+		c.Must(East, Put(q.Tenant, "a", fmt.Sprint(value), ""))
+		return c.DoAt(leader, tokens[q.Tenant](&pb.Request{Body: &pb.Request_Snapshot{Snapshot: q}}))
+	}
+	held := writeAndRead(&pb.SnapshotRequest{Tenant: "acme", Hold: true}, 1).GetSnapshot()
+	for i := range 10 {
+		c.Run(time.Second)
+		Equal(c, "the neighbour's page", recordsOf(writeAndRead(&pb.SnapshotRequest{Tenant: "birch", Hold: true}, i)), fmt.Sprintf("a=%d ", i))
+	}
+	Equal(c, "the held page", recordsOf(writeAndRead(&pb.SnapshotRequest{Tenant: "acme", Moment: held.Moment}, 2)), "a=1 ")
+}
+
 func TestASlowReaderLosesItsMomentBeforeTheDiskFills(t *testing.T) {
 	c := NewCluster(t, func(config *core.Config) { config.LogRetention = time.Second })
 	c.Create("acme", East)

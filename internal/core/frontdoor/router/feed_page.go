@@ -210,7 +210,19 @@ func (p *feedPage) take(q *pb.ShardChangesRequest, response *pb.Response) {
 	}
 }
 
+// keepMoments tells the shards whose turn did not come that their walks go on. It asks them for nothing.
+func (p *feedPage) keepMoments() {
+	for _, turn := range p.queue {
+		if w := p.cursor.places[turn.place].Walk; w.GetMoment() != "" {
+			place := &pb.FeedPlace{Walk: &pb.FeedWalk{Tenant: w.Tenant, Moment: w.Moment}}
+			q := &pb.ShardChangesRequest{Shard: uint32(p.cursor.first + turn.place), Tenant: p.q.Tenant, Place: place, Items: 1}
+			p.ask(p.actor, &pb.Request{Scope: p.scope, Body: &pb.Request_ShardChanges{ShardChanges: q}}, func(*pb.Response) {})
+		}
+	}
+}
+
 func (p *feedPage) endRound() {
+	p.keepMoments()
 	p.rounds.leave(p.account)
 	patience := p.wait()
 	if p.refusal != nil {
