@@ -182,6 +182,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 
 ### What the checks found
 
+- [Tests without their fixes](findings/tests-without-their-fixes.md): seventeen fixes taken out again, and the parts whose loss no test noticed
 - [Tests that failed rarely](findings/tests-that-failed-rarely.md): what repeats on crowded cores showed, and the checker's rules that are now too loose
 - [What the models found](findings/what-the-models-found.md): seven small models, and a mutant for each rule
 - [Bugs found by simulation](findings/bugs-found-by-simulation.md): each with its seed, and those not mended
@@ -683,6 +684,13 @@ what that cost, which test shows it and who found it.
 - [1190. A losing attempt at a creation shields a deleted tenant's writes](bugs/1190-a-losing-creation-shielded-deleted-writes.md)
 - [1191. A stranded rescue files erased writes again](bugs/1191-a-stranded-rescue-files-erased-writes-again.md)
 - [1195. A directory on old disks waits for the seats that it has left](bugs/1195-a-directory-waits-for-seats-that-it-has-left.md)
+- [1200. A discarded creation let a resolved write be made](bugs/1200-a-discarded-creation-let-a-resolved-write-be-made.md)
+- [1210. A failed scan counted as agreement](bugs/1210-a-failed-scan-counted-as-agreement.md)
+- [1211. Running founders were called missing](bugs/1211-running-founders-were-called-missing.md)
+- [1212. A lost entry holds up a drain](bugs/1212-a-lost-entry-holds-up-a-drain.md)
+- [1220. Originals that keep their lease list no loss of their copies' writes](bugs/1220-leased-originals-list-no-loss-of-their-copies-writes.md)
+- [1260. A reset waited for its turn until its moment was dropped](bugs/1260-a-reset-waited-until-its-moment-was-dropped.md)
+- [1261. A tenant's snapshots ended its neighbours'](bugs/1261-a-tenants-snapshots-ended-its-neighbours.md)
 
 ## Old words and new
 
