@@ -157,26 +157,37 @@ func (c *Cluster) WaitsFor(region pb.Region, code string) bool {
 // Today is the date by the operator's calendar, which is right unless it has stopped.
 func (c *Cluster) Today() time.Time { return cmp.Or(c.StoppedDate, RightCalendar.Add(c.Now())) }
 
-// Recover does as `homeport recover`, until every tenant is writable, and returns what its words assumed. It says nothing
+// Recover demands that one run of `homeport recover` succeeds, and returns what its words assumed. It says nothing
 // to a cluster that recovers by itself. It takes over from a region whose nodes are all dead or frozen.
 func (c *Cluster) Recover() []recovery.Assumption {
 	c.Helper()
 	return c.RecoverKeeping(0)
 }
 
-// RecoverKeeping is the same with --keep. Where the command would stop to ask again, it is run again.
-func (c *Cluster) RecoverKeeping(keep pb.Region) (assumed []recovery.Assumption) {
+// RecoverKeeping is the same with --keep.
+func (c *Cluster) RecoverKeeping(keep pb.Region) []recovery.Assumption {
 	c.Helper()
-	for range 3 {
-		more, err := c.RunRecover(keep)
-		assumed = append(assumed, more...)
-		if err == nil {
-			return assumed
-		}
-		c.Logf("recover: %v", err)
+	assumed, err := c.RunRecover(keep)
+	c.demandRecovered(assumed, err)
+	return assumed
+}
+
+// RecoverThoughItStops is Recover for a story that meets a known issue: if the command stops with those words, it is
+// run once more.
+func (c *Cluster) RecoverThoughItStops(saying string) {
+	c.Helper()
+	assumed, err := c.RunRecover(0)
+	if err != nil && strings.Contains(err.Error(), saying) {
+		assumed, err = c.RunRecover(0)
 	}
-	c.Fatalf("the cluster did not recover, after assuming %q: %v", assumed, c.Statuses())
-	return nil
+	c.demandRecovered(assumed, err)
+}
+
+func (c *Cluster) demandRecovered(assumed []recovery.Assumption, err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatalf("the cluster did not recover, after assuming %q: %v: %v", assumed, err, c.Statuses())
+	}
 }
 
 // RunRecover is one run of the command, by an operator who agrees to the first plan that has lasted.

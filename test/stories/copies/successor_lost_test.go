@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/operate/recovery"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -83,7 +85,14 @@ func loseCopiesAndWest(t *testing.T, meanwhile func(*Cluster)) {
 	loseTheCopiesAndWestOf(NewClusterWithATenantEach(t, ManualFailover), meanwhile)
 }
 
-func loseTheCopiesAndWestOf(c *Cluster, meanwhile func(*Cluster)) {
+func TestOneRecoverIsEnoughForOriginalsThatWereRetired(t *testing.T) {
+	knownissue.Expect(t, 1240, recovery.ErrChanged.Error())
+	c := NewClusterWithATenantEach(t, ManualFailover)
+	returnToTheOriginalsAndEmptyWest(c, func(*Cluster) {})
+	c.Recover()
+}
+
+func returnToTheOriginalsAndEmptyWest(c *Cluster, meanwhile func(*Cluster)) {
 	originals := slices.Clone(c.Nodes[East])
 	c.ReplaceAtTheSameAddressesOn((*Node).Synced, originals, new([]*Node))
 	c.Recover()
@@ -94,7 +103,11 @@ func loseTheCopiesAndWestOf(c *Cluster, meanwhile func(*Cluster)) {
 	meanwhile(c)
 	c.RestartWith(West, nil)
 	c.Run(5 * time.Second)
-	c.Recover()
+}
+
+func loseTheCopiesAndWestOf(c *Cluster, meanwhile func(*Cluster)) {
+	returnToTheOriginalsAndEmptyWest(c, meanwhile)
+	c.RecoverThoughItStops(recovery.ErrChanged.Error()) // bug 1240
 	c.DemandEveryTenantWritable()
 
 	isOfEast := func(loss *pb.Loss) bool {

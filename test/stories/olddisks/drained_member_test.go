@@ -58,8 +58,6 @@ func TestRecoverPlacesAShardThatHasNoReplicaLeftThoughAMemberIsDead(t *testing.T
 	restartEmpty(c.Cluster, c.Machines[East])
 	c.Run(20 * time.Second)
 	Equal(c.Cluster, "that the wait is listed", c.WaitsFor(East, pb.WaitVotersMissing), true)
-	// Several runs would last until the dead member is replaced, which ends the wait too.
-	_, err := c.RunRecover(0)
-	Equal(c.Cluster, "the command's error", err, nil)
+	c.Recover()
 	c.Converge()
 }

@@ -10,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -95,7 +96,7 @@ func TestRecoverEndsRandomCombinationsOfFaults(t *testing.T) {
 				m.happen(c)
 				c.Run(time.Duration(draw.IntN(3)) * 5 * time.Second)
 			}
-			c.Recover()
+			c.RecoverThoughItStops(unshownTakeoverOfShards) // bug 1241
 			for _, tenant := range []string{"acme", "bolt"} {
 				writers := c.Statuses().Writers()
 				owner := c.Tenant(writers[0], tenant).GetOwner()
@@ -104,4 +105,18 @@ func TestRecoverEndsRandomCombinationsOfFaults(t *testing.T) {
 			}
 		})
 	}
+}
+
+const unshownTakeoverOfShards = "shards take over with the records that they have, and you were not shown"
+
+func TestOneRecoverIsEnoughToTakeOverFromAnEmptiedRegionInACut(t *testing.T) {
+	knownissue.Expect(t, 1241, unshownTakeoverOfShards)
+	c := NewClusterOf(t, 5, ManualFailover)
+	c.Create("bolt", West)
+	c.Must(West, InBoth("bolt", "kept"))
+	c.Cut()
+	c.ReaddressFounders()
+	c.RestartWith(West, nil)
+	c.RestartWith(East, c.Disks(East))
+	c.Recover()
 }
