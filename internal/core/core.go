@@ -7,6 +7,7 @@ package core
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/alarm"
@@ -258,6 +259,12 @@ func (c *Core) Replicas(visit func(*shard.Shard) bool) { c.router.Replicas(visit
 
 // DirectoryDiffers reports whether this node's replica of the directory differs from another. It runs on the loop.
 func (c *Core) DirectoryDiffers() bool { return c.directory.Differs() }
+
+// KnowsMember reports whether this node's cluster map has a member of that name, for a look inside.
+func (c *Core) KnowsMember(name string) bool {
+	near := c.directory.Near()
+	return near != nil && slices.ContainsFunc(near.Members, func(m directory.Member) bool { return m.Name == name })
+}
 
 // Operation returns one as this node's replica of the directory has it, or nil, for a look inside. It runs on the loop.
 func (c *Core) Operation(id string) *pb.Operation { return c.driver.Operation(id).GetOperation() }

@@ -76,9 +76,8 @@ func (r *run) correctAddresses(region pb.Region) {
 	for _, p := range r.running(region) {
 		inTouch := p.core.Ready() && p.standing().LinkUp && p.core.Vitals().HoldsLease
 		stale := !slices.Equal(p.startedWith, addressesIn(r.config(p)))
-		idle := len(p.core.Vitals().Replicas) == 0 // It may be no member, and then nobody has a reason to call it.
 		unknown := func(other *process) bool {
-			return other != p && !r.canCall(p, other) && (idle || !r.canCall(other, p))
+			return other != p && !r.canCall(p, other) && (r.mayBeNoMember(p) || !r.canCall(other, p))
 		}
 		if !inTouch && stale && slices.ContainsFunc(slices.Concat(r.running(pb.East), r.running(pb.West)), unknown) {
 			r.log.Warn("STEP", "does", "correct the addresses of "+p.label)
@@ -86,6 +85,13 @@ func (r *run) correctAddresses(region pb.Region) {
 			r.revive(p)
 		}
 	}
+}
+
+// mayBeNoMember reports whether nobody need call a node: it holds no replica, and another of its region has a cluster map
+// that lacks it.
+func (r *run) mayBeNoMember(p *process) bool {
+	omits := func(other *process) bool { return other != p && !other.core.KnowsMember(p.name) }
+	return len(p.core.Vitals().Replicas) == 0 && slices.ContainsFunc(r.running(p.region()), omits)
 }
 
 // canCall reports whether a node's settings have another's address. Across the link, any running node will do.

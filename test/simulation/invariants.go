@@ -268,6 +268,9 @@ func (t tapped) Handle(topic machine.Topic, receive func(machine.Sender, []byte)
 		if from.Site == machine.Site(t.p.region().Other()) {
 			t.r.truth.heard[t.p.region()] = t.r.world.Now()
 		}
+		if t.p.hasMetDamage() { // It may have caught up by the next watch.
+			t.r.noteOverlaps(t.p.region())
+		}
 		t.p.relaying = topic == machine.TopicCall || topic == machine.TopicRemoteWrite
 		receive(from, body)
 		t.p.relaying = false

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"cmp"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -9,10 +11,10 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// afflictEast runs one ordeal on three nodes a region. The cluster must then recover, as in any run.
+// afflictEast runs one ordeal on three nodes a region, by default. The cluster must then recover, as in any run.
 func afflictEast(t *testing.T, s setting, ordeal func(*fault)) {
 	t.Parallel()
-	s.nodesPerRegion, s.shards, s.tenants = 3, 1, 2
+	s.nodesPerRegion, s.shards, s.tenants = cmp.Or(s.nodesPerRegion, 3), 1, 2
 	s.replaceAfter, s.logRetention, s.logBudgetBytes = time.Hour, time.Hour, 1<<30
 	s.requestGap = 100 * time.Millisecond
 	r := newRun(1, slog.DiscardHandler, func(*rand.Rand) setting { return s })
@@ -47,6 +49,20 @@ func TestTheOperatorOfTwoSitesSpeaksOnlyForAReason(t *testing.T) {
 			f.restartRegion(after, 0)
 		}
 	}
+	rebootBesideDamage := func(first func(f *fault, damaged *process)) func(*fault) {
+		return func(f *fault) {
+			damaged, rebooted := f.nodes[f.region][0], f.nodes[f.region][1]
+			damaged.sinceRest.logDamaged = true
+			first(f, damaged)
+			f.kill(rebooted, true)
+			f.revive(rebooted)
+			f.world.Run(long)
+			// No word is allowed until two machines have restarted.
+			f.kill(f.nodes[f.region][2], false)
+			f.revive(f.nodes[f.region][2])
+			f.world.Run(3 * time.Second)
+		}
+	}
 	for name, c := range map[string]struct {
 		damaging, word bool
 		ordeal         func(*fault)
@@ -69,6 +85,15 @@ func TestTheOperatorOfTwoSitesSpeaksOnlyForAReason(t *testing.T) {
 			}
 			f.restartRegion(long, 0)
 		}},
+		"a reboot beside damage that nobody has met": {ordeal: rebootBesideDamage(func(*fault, *process) {})},
+		"a reboot after damage was mended": {ordeal: rebootBesideDamage(func(f *fault, damaged *process) {
+			f.kill(damaged, false)
+			f.revive(damaged)
+			f.world.Run(3 * time.Second)
+		})},
+		"a reboot as a running node meets damage": {word: true, ordeal: rebootBesideDamage(func(_ *fault, damaged *process) {
+			clear(damaged.watermark[:8])
+		})},
 		"a restart after a needless word for the disks": {ordeal: func(f *fault) {
 			f.order(f.region, vouchFor("disks"))
 			f.world.Run(disksWordLasts)
@@ -86,9 +111,10 @@ func TestTheOperatorOfTwoSitesSpeaksOnlyForAReason(t *testing.T) {
 	}
 }
 
-// East's new settings name West's nodes, so West must learn where East is from its calls.
+// East's new settings name West's nodes, so West must learn where East is from its calls. Of seven members, some
+// hold no replica.
 func TestNobodyCorrectsAnAddressThatANodeCanLearn(t *testing.T) {
-	afflictEast(t, setting{manualFailover: true}, func(f *fault) {
+	moveEast := func(f *fault) {
 		for _, p := range f.nodes[pb.East] {
 			f.kill(p, false)
 			p.peer.Address = "later-" + p.peer.Address
@@ -104,5 +130,10 @@ func TestNobodyCorrectsAnAddressThatANodeCanLearn(t *testing.T) {
 				t.Errorf("%s was restarted", p.name)
 			}
 		}
-	})
+	}
+	for _, nodes := range []int{3, 7} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			afflictEast(t, setting{nodesPerRegion: nodes, manualFailover: true}, moveEast)
+		})
+	}
 }

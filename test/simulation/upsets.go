@@ -20,7 +20,7 @@ type upsets struct {
 	// recovering says that it has restarted, and has yet to catch up and regain its proof. doubted says the same of a
 	// restart that was unproved.
 	recovering, doubted bool
-	// overlapped says that it was doubted while another machine of its region was down, recovering or damaged.
+	// overlapped says that it was doubted while another machine of its region was down, recovering or mending its log.
 	overlapped bool
 	// swapped says that it was put on an old or an empty disk.
 	swapped bool
@@ -58,6 +58,12 @@ func (u *upsets) noteRestart(unproved bool) {
 }
 
 func (p *process) hasProof() bool { return [8]byte(p.watermark[:]) != [8]byte{} }
+
+// hasMetDamage reports whether a node has given up its proof for damage to its log, and has yet to catch up. That takes
+// no restart.
+func (p *process) hasMetDamage() bool {
+	return (p.sinceRest.logDamaged || p.sinceRest.ruined) && !p.hasProof()
+}
 
 func (r *run) noteRestart(p *process) {
 	u := &p.sinceRest
@@ -104,8 +110,7 @@ func (r *run) noteWordForDisks(p *process) {
 func (r *run) noteOverlaps(region pb.Region) {
 	for _, p := range r.nodes[region] {
 		unsettled := func(other *process) bool {
-			u := other.sinceRest // A node that meets damage in its log compares logs again, with no restart.
-			return other != p && (other.core == nil || u.recovering || u.logDamaged || u.ruined)
+			return other != p && (other.core == nil || other.sinceRest.recovering || other.hasMetDamage())
 		}
 		if p.sinceRest.doubted && slices.ContainsFunc(r.nodes[region], unsettled) {
 			p.sinceRest.overlapped = true
