@@ -58,3 +58,20 @@ With it `25bedfdd` passes that seed, so nothing was hidden. The checker also no 
 
 Seed 600109149 stranded a branch that had left another branch. The checker took its fork for a position of the trunk, and so did not see that a record was left by the replay of an earlier branch, which a later one may follow.
 A write of a higher epoch now counts as later too (`mayFollowEarlierBranch`).
+
+## Later writes that an item must report
+
+`laterWrite` and `writeUnderReplays` gave up in two cases. The reason for both is that a surviving write may be the replay or the retry of a stranded one.
+
+| They gave up on | They now give up only if | Further demands in the 217 kept seeds |
+|---|---|---|
+| Any branch whose region lost disks | The write may remake an item of another line, a request, or an incomplete item | 19,699 |
+| A write with a stranded one's content | It may be of that one's intent, which must have a replay or an unanswered attempt to account for a write that no answer names | 28 |
+
+All those demands were met. `TestOnlyAWriteThatMayRemakeAnItemIsNoConflict` plants four hidden writes, and the earlier rules saw none.
+
+## What is still wider than its reason
+
+- A delete that no answer names may be of several intents. If one is a stranded write's, or a stranded write of that content has no known intent, it is excused. The record cannot tell them apart.
+- After lost disks, an item of any other line counts, since the record does not show which lines were one branch.
+- `checkResolution` judges no replay in a run that lost disks. Only the conflicts of open items are judged there.

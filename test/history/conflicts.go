@@ -40,7 +40,7 @@ func (t *tenant) laterWrite(w *write, key string, seq uint64) *write {
 	if !sure || last.seq() <= w.line.fork {
 		return nil
 	}
-	if slices.ContainsFunc(w.line.writes[:w.seq-w.line.fork-1], last.write.mayRepeat) || t.doubtful(w.line) {
+	if t.mayRemakeAny(last.write, w.line.writes[:w.seq-w.line.fork-1]) || t.mayRemakeUnplaced(last.write, w) {
 		return nil
 	}
 	return last.write
@@ -49,20 +49,40 @@ func (t *tenant) laterWrite(w *write, key string, seq uint64) *write {
 // writeUnderReplays returns a client's write to a record since w's branch left the trunk, if only replays have
 // replaced it up to a position of the trunk. Whoever forced those has not looked at w.
 func (t *tenant) writeUnderReplays(w *write, key string, seq uint64) *write {
-	for underReplay := false; !t.doubtful(w.line); underReplay = true {
+	for underReplay := false; ; underReplay = true {
 		last, sure := t.trunk.at(key, seq)
 		switch {
 		case !sure || last.seq() <= w.line.fork:
 			return nil
 		case t.replayedItem(last.write) != nil:
 			seq = last.seq() - 1
-		case underReplay && len(t.itemsLike(last.write)) == 0:
+		case underReplay && !t.mayRemakeAny(last.write, t.itemsLike(last.write)) && !t.mayRemakeUnplaced(last.write, w):
 			return last.write
 		default:
 			return nil
 		}
 	}
-	return nil
+}
+
+// mayRemakeAny reports whether a surviving write may be the replay or the retry of one of those. Like content is not
+// enough: some call of that one's must be able to account for it.
+func (t *tenant) mayRemakeAny(survivor *write, those []*write) bool {
+	return slices.ContainsFunc(those, func(w *write) bool {
+		return survivor.mayRepeat(w) && (survivor.intent != nil || w.intent == nil || t.mayHaveUnnamedWrite(w.intent))
+	})
+}
+
+// mayRemakeUnplaced reports whether a surviving write may remake an earlier write of w's branch that is not on w's line.
+// Lost disks can break a branch into several lines, and leave of a write only a request or some records in the ledger.
+func (t *tenant) mayRemakeUnplaced(survivor, w *write) bool {
+	if !t.doubtful(w.line) {
+		return false
+	}
+	elsewhere := slices.DeleteFunc(t.itemsLike(survivor), func(other *write) bool { return other.line == w.line })
+	isRemnant := func(item *pb.StrandedWrite) bool {
+		return (item.Incomplete || item.OutcomeUnknown) && contentOf(opsOf(item)) == contentOf(survivor.ops)
+	}
+	return t.mayRemakeAny(survivor, elsewhere) || slices.ContainsFunc(slices.Concat(t.ledger, t.requests), isRemnant)
 }
 
 // mayRepeat reports whether two writes may be of one intent.

@@ -39,6 +39,9 @@ func (in *intent) open() bool {
 	return slices.ContainsFunc(in.causes(), func(c *Call) bool { return c.Response.GetCommit() == nil })
 }
 
+// mayHaveUnnamedWrite is open, but allows for an attempt that old disks have brought back.
+func (t *tenant) mayHaveUnnamedWrite(in *intent) bool { return in.open() || t.oldDisksMayRevive(in) }
+
 // matchIntents says who asked for each write. An acknowledgement or the ledger's key settles it.
 // Otherwise the content does, unless it is not unique, as with deletes.
 func (t *tenant) matchIntents() {
@@ -238,7 +241,7 @@ func (t *tenant) checkUnmatched(unmatched []*write, byContent map[string][]*inte
 		if pools[content] == nil {
 			pools[content] = &pool{}
 			for _, in := range byContent[content] {
-				if in.open() || t.oldDisksMayRevive(in) {
+				if t.mayHaveUnnamedWrite(in) {
 					pools[content].causes = append(pools[content].causes, in.causes()...)
 					if in.survivor() == nil {
 						pools[content].spare++
