@@ -55,6 +55,7 @@ They get a second run only after that bug's own message (`RecoverThoughItStops`)
 
 Of 1,000 fresh seeds and the kept ones, two showed a rule to be too narrow, and none a needless wait. In 2080000047 a node that
 was no member had lost all its founders. In 151672001026 a running node met damage in its log as another rebooted.
+That seed now passes even with no allowance for damage, so it no longer shows the reason.
 
 ## What is still wider than its reason
 
