@@ -10,6 +10,8 @@
 
 **What stands.** A write that only the second takeover stranded is `written` after a later retry of one that the first had stranded. That retry was answered after it. 0.2.0's `docs/api.md` has this rule, and the model of the ledger demands it. `docs/ledger.md` had left it out.
 
+**Open.** If the second write is retried before the first, the third is `written`, even after one takeover. The first's retry has then replaced a write that is later than its own, and the third goes by that judgement. `TestRetriesOutOfOrderMakeNoConflictForALaterWrite` is marked.
+
 **Test.** `TestARunOfWritesReplaysInOrderWhateverBecameOfItsRetriesAndReplays` draws mixes of retries, replays and two or three takeovers. Without the fix, 189 of 1,500 failed.
 
 **Found by** an independent test of the tools and the ledger, made by a model.

@@ -8,7 +8,7 @@
 
 **Cost.** One more entry in the log.
 
-**What stands.** The retry is in force until its first attempt arrives, since until then the survivor cannot tell it from a new change (B15). The limits in 134 stand too.
+**What stands.** The retry is in force until its first attempt arrives, since until then the survivor cannot tell it from a new change (B15). It could only refuse every keyed change after the first until the rejoin, which may never come. `TestTheRetryOfAStrandedQuotaUndoesNoLaterOneBeforeTheRejoin` is marked. The limits in 134 stand too.
 
 **Tests.** `TestARetryUndoesNoLaterQuotaHoweverTheRejoinGoes` tries every order of two retries and two new changes. `stranded_quota_test.go` has the stories.
 

@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -77,4 +78,38 @@ func (r *reading) showsEffectOf(item *shardpb.Item) bool {
 		}
 	}
 	return len(d.ShownOps) > 0 || item.LogOffset <= r.view.Outbox.Trimmed && !ledger.IsCreation(item)
+}
+
+// isDivergedToken reports whether only a diverged leader can have given a tenant a token for a place that is in force:
+// the ledger has its write from there, and the group's entry is not the tenant's. If that is the tenant's too, two
+// writes have one token, and nothing tells their holders apart.
+func (r *reading) isDivergedToken(tenant string, p ownership.Position) bool {
+	diverged := func(l *shardpb.LossRecord) bool { return l.Loss.GetCause() == causeDivergence }
+	return slices.ContainsFunc(r.view.losses, diverged) && r.lacksWriteFrom(tenant, p) && r.isAnothersPlace(tenant, p)
+}
+
+// lacksWriteFrom reports whether the ledger has a write that was set aside from an offset, and not made again since.
+func (r *reading) lacksWriteFrom(tenant string, p ownership.Position) bool {
+	var names [][]byte
+	r.firstOfEachEpoch(tenant, func(first, _ []byte) {
+		write := &shardpb.Entry{Kind: shardpb.Kind_KIND_WRITE, Tenant: tenant, Epoch: ledger.EpochOf(first)}
+		place := ownership.Position{Origin: p.Origin, Offset: p.Offset}
+		names = append(names, ledger.NameOf(ledger.PlacedItem(place, write)))
+	})
+	return slices.ContainsFunc(r.itemsNamed(names), func(item *shardpb.Item) bool {
+		return item.Origin == p.Origin && item.LogOffset == p.Offset && item.RemadeBy == 0
+	})
+}
+
+// isAnothersPlace reports whether an entry that is in force is surely not a tenant's.
+func (r *reading) isAnothersPlace(tenant string, p ownership.Position) bool {
+	if row := r.storedRow(tenant); row.LastOrigin == p.Origin && row.LastOffset < p.Offset {
+		return true
+	}
+	if p.Offset <= r.view.Log(p.Origin).Trimmed {
+		return false
+	}
+	s, e := sourceOf(r.Apart()), &shardpb.Entry{} // It may be trimmed meanwhile.
+	s.Check(e.UnmarshalVT(s.ItemAt(&keyspace.Cursor{Series: s.Log(p.Origin)}, p.Offset)))
+	return s.Err == nil && e.Kind == shardpb.Kind_KIND_WRITE && e.Tenant != "" && e.Tenant != tenant
 }

@@ -135,6 +135,9 @@ func (r *reading) await(tenant, token string) *pb.Error {
 	case ownership.Lost:
 		return lostToken()
 	default:
+		if r.isDivergedToken(tenant, p) {
+			return lostToken()
+		}
 		return nil
 	}
 }

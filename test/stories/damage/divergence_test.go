@@ -168,24 +168,43 @@ func TestRebuildingAReplicaThatMayHaveLedListsALoss(t *testing.T) {
 	}
 }
 
-// Both followers misapply the write alike, and so outvote the leader that acknowledged it.
-func TestTheTokenOfAWriteThatOnlyADivergedLeaderMadeIsRefused(t *testing.T) {
-	knownissue.Expect(t, 1121, "the answer to its token is CODE_NOT_FOUND")
-	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
+// outvoteALeader has both followers misread a text in a write alike, and so outvote the leader that acknowledged it.
+func outvoteALeader(t *testing.T, text, as string) (c *Cluster, token string) {
+	c = NewCluster(t, func(config *core.Config) { config.Shards = 1 })
 	c.Create("acme", East)
+	c.Create("shop", East)
 	leader, followers := c.LeaderOf(East, "acme")
 	c.Cut()
-	misinform(c, "right", "wrong", followers...)
-	token := c.Must(East, Put("acme", "right", "1", "right-1")).GetCommit().Token
+	misinform(c, text, as, followers...)
+	token = c.Must(East, Put("acme", "right", "1", "right-1")).GetCommit().Token
 	leader.Kill()
 	c.Run(5 * time.Second)
+	c.Sent = nil
 	c.RestartNode(East, leader)
 	c.Run(time.Minute)
 	c.Heal()
 	c.Eventually("the write is filed", func() bool { return len(c.Ledger(West)) > 0 })
 	Equal(c, "the ledger", doubtedPuts(c), "right=1")
+	return c, token
+}
+
+func TestTheTokenOfAWriteThatOnlyADivergedLeaderMadeIsRefused(t *testing.T) {
+	knownissue.Expect(t, 1121, "the answer to its token is CODE_NOT_FOUND")
+	c, token := outvoteALeader(t, "right", "wrong")
 	answer := c.Do(East, Get("acme", "right", token)).GetError().GetCode()
 	Equal(c, "the answer to its token", answer, pb.Code_CODE_LOST)
+}
+
+func TestADivergedLeadersTokenIsRefusedIfItsPlaceIsAnotherTenants(t *testing.T) {
+	c, token := outvoteALeader(t, "acme", "shop")
+	for _, region := range []pb.Region{East, West} {
+		refusal := c.Do(region, Get("acme", "right", token)).GetError()
+		Equal(c, "the answer to its token", refusal.GetCode(), pb.Code_CODE_LOST)
+		c.Expect(pb.Code_CODE_NOT_FOUND, region, Get("acme", "right", refusal.Token))
+		c.Must(region, Get("shop", "right", c.Must(region, Get("shop", "right", "")).GetGet().Token))
+	}
+	c.Must(East, Get("acme", "later", c.Must(East, Put("acme", "later", "1", "")).GetCommit().Token))
+	c.Expect(pb.Code_CODE_LOST, East, Get("acme", "right", token))
 }
 
 func doubtedPuts(c *Cluster) string {

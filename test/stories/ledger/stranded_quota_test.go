@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -47,6 +48,15 @@ func TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt(t *testing.T) {
 			c.WantQuota("acme", story.want)
 		})
 	}
+}
+
+func TestTheRetryOfAStrandedQuotaUndoesNoLaterOneBeforeTheRejoin(t *testing.T) {
+	knownissue.Expect(t, 1141, "the quota after the retry is 100")
+	c := strandQuotas(t, KeyedQuota("first", 100))
+	c.Must(West, KeyedQuota("later", 7))
+	c.Do(West, KeyedQuota("first", 100))
+	tenant := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: "acme"}}}
+	Equal(c, "the quota after the retry", c.Must(West, tenant).GetTenant().GetMaxBytes(), 7)
 }
 
 func TestTheRetriesOfTwoStrandedQuotasDoNotOutrankAThird(t *testing.T) {
