@@ -40,7 +40,7 @@ Large forwarded writes go by another connection than small ones, and so do large
 
 | What is shared | How | Whoever takes too much |
 |---|---|---|
-| Requests and their answers: an eighth of the node's budget | Reserved before the work, and settled when the answer's size is known. One tenant can hold half, or three fifths with its writes of over 32 KiB, which are counted apart. One credential can hold three quarters, or seven eighths with tenants that hold under 16 KiB each. A request that another node sheds keeps its part for a second | Waits for up to 2.5 s, or for 5 s and more beyond that if it is over 32 KiB, and then is `overloaded`. On a stream, a small request is refused at once, and so is a read whose answer turns out not to fit. Such an answer fills its quota account's share for a second. If it is that of a replay or a discard, the outcome is `unknown`, and a repeat gets the answer |
+| Requests and their answers: an eighth of the node's budget | Reserved before the work, and settled when the answer's size is known. One tenant can hold half, or three fifths with its writes of over 32 KiB, which are counted apart. One credential can hold three quarters, six sevenths with tenants that hold under 46 KiB each, or seven eighths with those under 16 KiB. A request that another node sheds keeps its part for a second | Waits for up to 2.5 s, or for 5 s and more beyond that if it is over 32 KiB, and then is `overloaded`. On a stream, a small request is refused at once, and so is a read whose answer turns out not to fit. Such an answer fills its quota account's share for a second. If it is that of a replay or a discard, the outcome is `unknown`, and a repeat gets the answer |
 | Requests that other nodes pass on, from either region: another eighth | Likewise, at the node that serves them, until their answers have left | Is `overloaded`. A write of over 32 KiB first waits at its sender, and is sent again every 0.1 s until its time is over |
 | Connections that have shown a token, with their headers, messages half sent and answers not taken: another eighth of a budget of up to 1 GiB, rising to 704 MiB at 4 GiB, and 800 MiB at most | A quiet connection is charged 50 KiB, each unary gRPC call 32 more and each stream 16, besides their headers, and each refusal that gRPC has yet to send 64. A node of 4 GiB holds 10,000 of any kind. A gRPC connection that takes no answers is not read from | Beyond a quarter of this in messages half sent, a credential's large messages are read one at a time, and one that stalls gives way after 0.1 s. If it is all taken, the credential that holds most has connections closed, the largest first |
 | Strangers' connections: 64 MiB, or a quarter as much as the last row if that is more. A node with under 512 MiB has as much as the last row | Likewise, by address. They cannot displace any other connection | See new connections |

@@ -12,6 +12,7 @@ CI twice failed on a commit that had passed it, each time in one test on real pr
 | `TestStrangersWhoStallMakeRoomAndSilentOnesNeedNone` | [An interrupted poll](../bugs/367-an-interrupted-poll-let-silent-callers-in.md) | The node |
 | `TestADeposedRegionTakesOverOnAnOperatorsWord` | A `vouch region` came 0.2 s after the nodes started, and 0.5 s before their shards had leaders. An election could void such a word, and so could a second Restart from one power loss ([bug 390](../bugs/390-an-accepted-vouch-was-ignored.md)) | The node |
 | `TestTheWholeStory`, `TestOldDisksRaiseAnAlarmThatAnOperatorClears` | They demanded an overview with no concern, and CI's had one that its output did not name. Just these two fail so, every time, if under a tenth of the machine's disk is free: the console then rightly calls the nodes short of disk | The tests, which then demand that concern and no other |
+| `TestAttacks/questions_for_every_shard` | The remains of an earlier attack shrank the flooding token's share, and [one list was taken for a flood](../bugs/1230-one-list-was-taken-for-a-flood.md) | The node |
 | The three that cut the link in the middle of a move | They must hit a window of 35 ms, and missed it for 90 s | Not mended |
 
 ## Rules that were wrong
@@ -49,7 +50,3 @@ Two findings of the reading before, from `683973ad` to `69f77db3`, were not look
 
 - The story of a slow drain has a new model of the link. With the old one it refused 59 reads from `87e0211c` on. The likely cause is larger heartbeats.
 - `lease/stranger.go` and `lease/seats.go` have outlived their models.
-
-## Not yet traced
-
-`TestAttacks/questions_for_every_shard` failed once on `bf8e9c37`, on a crowded machine. During a flood of statuses and lists of takeovers, a neighbour's read was refused as `overloaded` for want of memory.

@@ -44,11 +44,37 @@ func TestASmallWriteIsServedBesideLargeOnesAndANeighboursFlood(t *testing.T) {
 	caller.send(commitOf(1, 4, 1_000_000))
 	caller.send(commitOf(2, 4, 1_000_000))
 	await(func() bool { return backend.submitted.Load() == 2 })
-	for s.memory.Reserve(quota.Holding{Account: quota.AccountOf("hog", "hog"), Bytes: 16 << 10}) {
-	}
+	takeShare(s, quota.AccountOf("hog", "hog"))
 	caller.send(commitOf(3, 1, 1))
 	if refusal := caller.answers(t, 1)[3].GetError(); refusal != nil {
 		t.Errorf("the small write got %v", refusal)
+	}
+}
+
+// The credential's two floods take its share. Another's then takes half of the rest, which leaves it over that share.
+func TestAListIsServedBesideItsOwnCredentialsFloodAndAnothers(t *testing.T) {
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+	caller := dialFrames(t, s, tenantToken)
+	takeShare(s, quota.AccountOf("shop", "statuses"))
+	takeShare(s, quota.AccountOf("shop", "takeovers"))
+	takeShare(s, quota.AccountOf("hog", "hog"))
+	for name, read := range map[string]*pb.Request{
+		"list":     {Body: &pb.Request_List{List: &pb.ListRequest{Tenant: "acme"}}},
+		"get many": {Body: &pb.Request_GetMany{GetMany: &pb.GetManyRequest{Tenant: "acme", Keys: []string{"k"}}}},
+		"snapshot": {Body: &pb.Request_Snapshot{Snapshot: &pb.SnapshotRequest{Tenant: "acme"}}},
+	} {
+		caller.send(read, commitOf(1, 1, 1))
+		for id, answer := range caller.answers(t, 2) {
+			if refusal := answer.GetError(); refusal != nil {
+				t.Errorf("of a %s and a write, request %d got %v", name, id, refusal)
+			}
+		}
+	}
+}
+
+// takeShare holds all that a flood could.
+func takeShare(s *Server, account quota.Account) {
+	for s.memory.Reserve(quota.Holding{Account: account, Bytes: 16 << 10}) {
 	}
 }
 

@@ -25,6 +25,10 @@ type Memory struct {
 // reserve what it has left free, so it can be over its share without having asked for more. Its quiet tenants must not pay for that.
 const quietBytes = 16 << 10
 
+// A single list weighs more than quietBytes. So an account within modestBytes, which is two reads of the heaviest usual
+// kind, may take its credential to six sevenths. That leaves room for the quiet ones, however many such accounts flood.
+const modestBytes = 2 * (requestBytes + waitingBytes + listBytes)
+
 // NewMemory returns so many bytes to share.
 func NewMemory(limit int) *Memory { return &Memory{limit: limit} }
 
@@ -90,8 +94,11 @@ func (m *Memory) fits(h Holding) bool {
 		return true // or the largest ledger page could never be had from the smallest node
 	}
 	free := m.limit - m.held - h.Bytes
-	if tenant+h.Bytes <= quietBytes {
+	switch {
+	case tenant+h.Bytes <= quietBytes:
 		return credential+h.Bytes <= 7*free
+	case tenant+h.Bytes <= modestBytes:
+		return credential+h.Bytes <= 6*free
 	}
 	return 2*(tenant+h.Bytes)+credential+h.Bytes <= 3*free
 }

@@ -191,3 +191,11 @@ func TestQuietTenantsLeaveAnEighthHoweverManyTheyAre(t *testing.T) {
 		t.Errorf("they hold %d bytes", m.Held())
 	}
 }
+
+func TestModestTenantsLeaveRoomForAQuietOne(t *testing.T) {
+	m := NewMemory(64 * mib)
+	flood(m, "shop", 3000)
+	if !m.Fits(Holding{AccountOf("shop", "neighbour"), requestBytes}) {
+		t.Errorf("they hold %d bytes", m.Held())
+	}
+}
