@@ -162,8 +162,20 @@ func (n *node) deliver(calls []*call, responses [][]byte) {
 
 // takeBack fails the present attempt of the chosen calls. Those that were sent may have been applied.
 func (n *node) takeBack(chosen func(k *call, sent bool) bool, why func(*call) *pb.Error) {
-	var unsent, sent []*call
+	unsent, sent := n.withdraw(chosen)
+	for _, k := range unsent {
+		k.unsent(why(k))
+	}
+	for _, k := range sent {
+		k.noteStray()
+		k.refused(why(k))
+	}
+}
+
+// withdraw removes the chosen calls from the node, and returns them.
+func (n *node) withdraw(chosen func(k *call, sent bool) bool) (unsent, sent []*call) {
 	n.mu.Lock()
+	defer n.mu.Unlock()
 	n.queue = slices.DeleteFunc(n.queue, func(k *call) bool {
 		if !chosen(k, false) {
 			return false
@@ -180,14 +192,7 @@ func (n *node) takeBack(chosen func(k *call, sent bool) bool, why func(*call) *p
 			sent = append(sent, k)
 		}
 	}
-	n.mu.Unlock()
-	for _, k := range unsent {
-		k.unsent(why(k))
-	}
-	for _, k := range sent {
-		k.noteStray()
-		k.refused(why(k))
-	}
+	return unsent, sent
 }
 
 // retire closes the connection for good, and fails the attempts under way.

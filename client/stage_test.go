@@ -23,6 +23,7 @@ const adminToken = "the admin's token"
 // cluster gives only in rare moments. A script that returns nil never answers.
 type actor struct {
 	address   string
+	server    *api.Server
 	stop      func()
 	routes    *pb.RoutesResponse
 	frozen    atomic.Bool // nothing that it writes arrives
@@ -48,15 +49,15 @@ func stage(t testing.TB, script func(*pb.Request) *pb.Response) []*actor {
 			t.Fatal(err)
 		}
 		a := &actor{address: listener.Addr().String(), routes: routes, script: script}
-		server := api.New(api.Config{
+		a.server = api.New(api.Config{
 			Backend: a, Cluster: a.cluster, AdminToken: adminToken, MemoryBytes: 1 << 30,
 			Registry: prometheus.NewRegistry(), Log: slog.Default(),
 		})
-		go server.ServeGRPCOn(freezable{listener, &a.frozen})
+		go a.server.ServeGRPCOn(freezable{listener, &a.frozen})
 		a.stop = sync.OnceFunc(func() {
 			now, cancel := context.WithCancel(context.Background())
 			cancel()
-			server.Shutdown(now)
+			a.server.Shutdown(now)
 		})
 		t.Cleanup(a.stop)
 		actors, routes.Nodes = append(actors, a), append(routes.Nodes, &pb.RouteNode{Grpc: a.address})
@@ -110,6 +111,13 @@ func (a *actor) play(script func(*pb.Request) *pb.Response) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.script = script
+}
+
+// drain begins a planned stop of each actor.
+func drain(actors []*actor) {
+	for _, a := range actors {
+		a.server.Drain(0)
+	}
 }
 
 // seen returns the requests that reached the actors, but for routes, and forgets them.

@@ -94,7 +94,14 @@ func (n *node) connect(ctx context.Context) error {
 	n.greeted.Store(true)
 	group.Go(func() error { return n.receive(c) })
 	n.send(ctx, c) // If it fails, receive does too, and may hear why.
-	return group.Wait()
+	err = group.Wait()
+	if farewell, told := errors.AsType[*pb.Error](err); told && farewell.Detail == frames.AllAnswered {
+		_, untaken := n.withdraw(func(_ *call, sent bool) bool { return sent })
+		for _, k := range untaken {
+			k.refused(n.refusalOf(err))
+		}
+	}
+	return err
 }
 
 func (n *node) receive(c *connection) error {

@@ -22,6 +22,9 @@ const (
 	Preface = Protocol + "\n"
 	// Gateway opens a stream that many callers share. A token that the gateway has seen accepted may follow it, after a space.
 	Gateway = "Gateway"
+	// AllAnswered is the detail of a last frame which says that every request that the node took has been answered. No other
+	// request of the stream will ever be applied. Clients compare these words, so they must not change.
+	AllAnswered = "this node is stopping, and did not take the request; try another"
 	// SmallBytes is the most that a frame of such a stream may take before the stream has carried a valid token.
 	SmallBytes = 64 << 10
 	// HeaderBytes precede each frame. They are its length, big-endian, with the top bit set for an Error.

@@ -123,7 +123,7 @@ func (e *exchange) reviewUntilEnded() {
 	}
 }
 
-// close ends the stream once all its requests are answered.
+// close ends the stream once all its requests are answered. The server must be draining, or the client have sent its last.
 func (e *exchange) close() {
 	e.mu.Lock()
 	e.closing = true

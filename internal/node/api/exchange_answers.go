@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -19,7 +20,10 @@ const (
 	messageBytes = 1 << 20
 )
 
-var errUnread = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the client stopped reading its answers")
+var (
+	errUnread      = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the client stopped reading its answers")
+	errAllAnswered = pb.Errorf(pb.Code_CODE_UNAVAILABLE, frames.AllAnswered)
+)
 
 func (e *exchange) refuse(id uint64, refusal *pb.Error) {
 	response := refusal.Response()
@@ -191,7 +195,7 @@ func (e *exchange) timeout() time.Duration {
 	return sendGap - e.server.now().Sub(e.lastSent)
 }
 
-// sendMessage sends the head of the queue. It returns io.EOF once the stream has nothing more to do.
+// sendMessage sends the head of the queue. It returns an error once the stream has nothing more to do.
 func (e *exchange) sendMessage() error {
 	var answers, changes int
 	if p := e.take(); p != nil {
@@ -214,8 +218,12 @@ func (e *exchange) sendMessage() error {
 	e.open, e.lastSent = e.open-answers, e.server.now()
 	e.openChanges -= changes
 	signal(e.room)
-	if e.ended || e.closing && e.open == 0 {
+	switch {
+	case e.ended:
 		return io.EOF
+	case e.closing && e.open == 0:
+		// A request is open before it is admitted, and a server that is stopping admits none. So none can start from here on.
+		return errAllAnswered
 	}
 	return nil
 }

@@ -149,7 +149,10 @@ func (s *Server) caller(ctx context.Context) (*pb.Credential, *pb.Error) {
 func (s *Server) exchangeOverGRPC(_ any, stream grpc.ServerStream) error {
 	from := connectionOf(stream.Context())
 	err := s.exchange(stream.Context(), grpcWire{stream, callOf(stream.Context())}, from.raw, from.raw.newTurn())
-	if refusal, ours := errors.AsType[*pb.Error](err); ours {
+	switch refusal, ours := errors.AsType[*pb.Error](err); {
+	case refusal == errAllAnswered:
+		return nil
+	case ours:
 		return statusOf(refusal)
 	}
 	return err
