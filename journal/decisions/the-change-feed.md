@@ -44,5 +44,5 @@ The two phases without a consumer differ by up to 14%, so this shows that the co
 
 - A tenant that was lost with every disk that knew it cannot get a `deleted`: a cursor of bounded size cannot list tenants. The page says `undone`.
 - A cursor cannot be smaller than two offsets a shard, so one follows at most 400 shards.
-- A shard's logs wait while a busy tenant's records are given. If those take longer than the logs are kept, the shard begins again.
+- A shard's logs wait while a busy tenant's records are given. If those take longer than the logs are kept, the shard begins again. (Superseded by the fix of [bug 779](../bugs/779-smaller-stalls.md).)
 - A record that cannot be read holds back its whole tenant until it is replaced.
