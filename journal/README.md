@@ -691,6 +691,10 @@ what that cost, which test shows it and who found it.
 - [1220. Originals that keep their lease list no loss of their copies' writes](bugs/1220-leased-originals-list-no-loss-of-their-copies-writes.md)
 - [1260. A reset waited for its turn until its moment was dropped](bugs/1260-a-reset-waited-until-its-moment-was-dropped.md)
 - [1261. A tenant's snapshots ended its neighbours'](bugs/1261-a-tenants-snapshots-ended-its-neighbours.md)
+- [1230. One list was taken for a flood](bugs/1230-one-list-was-taken-for-a-flood.md)
+- [1240. `recover` takes the effect of its own word for a change of disks](bugs/1240-recover-takes-its-own-word-for-other-disks.md)
+- [1241. The plan of `recover` leaves out the shards' takeover](bugs/1241-a-plan-leaves-out-the-shards-takeover.md)
+- [1250. A planned stop left unread writes `unknown`](bugs/1250-a-planned-stop-left-unread-writes-unknown.md)
 
 ## Old words and new
 
