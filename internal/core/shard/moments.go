@@ -113,11 +113,11 @@ func (ms *Moments) hold(h *moment) bool {
 	defer ms.mu.Unlock()
 	now := ms.m.Now()
 	rests := func(other *moment) bool { return now.Sub(other.readAt) >= momentRest }
-	if !ms.allows(h) {
-		ms.drop(func(other *moment) bool { return rests(other) && h.countsWith(other) })
-	}
-	if !ms.allows(h) {
-		return false
+	if idlest := ms.mustReplace(h); idlest != nil {
+		if !rests(idlest) {
+			return false
+		}
+		ms.drop(func(other *moment) bool { return other == idlest })
 	}
 	if !ms.fits(h) {
 		ms.drop(func(other *moment) bool { return rests(other) && (other.scoped || !h.scoped) })
@@ -141,19 +141,21 @@ func (ms *Moments) fits(h *moment) bool {
 	return bytes == 0 || bytes+h.bytes <= ms.memoryBytes/2
 }
 
-// allows reports whether a moment's tenant may have one more.
-func (ms *Moments) allows(h *moment) bool {
+// mustReplace returns nil if a moment's tenant may have one more, and otherwise the one that it read longest ago.
+func (ms *Moments) mustReplace(h *moment) (idlest *moment) {
 	own := 0
 	for _, other := range ms.held {
-		if h.countsWith(other) {
+		if h.scoped && other.scoped && h.tenant == other.tenant {
 			own++
+			if idlest == nil || other.readAt < idlest.readAt {
+				idlest = other
+			}
 		}
 	}
-	return own < ownMoments
-}
-
-func (h *moment) countsWith(other *moment) bool {
-	return h.scoped && other.scoped && h.tenant == other.tenant
+	if own < ownMoments {
+		return nil
+	}
+	return idlest
 }
 
 func (ms *Moments) bytesOf(scoped bool) (bytes int) {

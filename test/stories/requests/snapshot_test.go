@@ -104,25 +104,38 @@ func TestATenantsOwnSnapshotsCannotStopABackup(t *testing.T) {
 	Equal(c, "an operator's page", recordsOf(c.DoAt(leader, snapshot(&pb.SnapshotRequest{Hold: true}))), "a=4 ")
 }
 
+// writeAndRead writes a tenant, and then asks its leader for a page with the tenant's own token.
+func writeAndRead(c *Cluster, own func(*pb.Request) *pb.Request, q *pb.SnapshotRequest, value int) *pb.Response {
+	c.Must(East, Put(q.Tenant, "a", fmt.Sprint(value), ""))
+	leader, _ := c.LeaderOf(East, q.Tenant)
+	return c.DoAt(leader, own(&pb.Request{Body: &pb.Request_Snapshot{Snapshot: q}}))
+}
+
 // Bug 1261.
 func TestATenantsOwnSnapshotsGiveWayOnlyToEachOther(t *testing.T) {
 	c := NewCluster(t, WithOneLog)
-	tokens := map[string]func(*pb.Request) *pb.Request{}
-	for _, tenant := range []string{"acme", "birch"} {
-		c.Create(tenant, East)
-		tokens[tenant] = c.TokenOf(East, "of-"+tenant, tenant)
-	}
-	leader, _ := c.LeaderOf(East, "acme")
-	writeAndRead := func(q *pb.SnapshotRequest, value int) *pb.Response {
-		c.Must(East, Put(q.Tenant, "a", fmt.Sprint(value), ""))
-		return c.DoAt(leader, tokens[q.Tenant](&pb.Request{Body: &pb.Request_Snapshot{Snapshot: q}}))
-	}
-	held := writeAndRead(&pb.SnapshotRequest{Tenant: "acme", Hold: true}, 1).GetSnapshot()
-	for i := range 10 {
+	c.Create("acme", East)
+	c.Create("birch", East)
+	own, neighbours := c.TokenOf(East, "bob", "acme"), c.TokenOf(East, "eve", "birch")
+	held := writeAndRead(c, own, &pb.SnapshotRequest{Tenant: "acme", Hold: true}, 1).GetSnapshot()
+	for range 10 {
 		c.Run(time.Second)
-		Equal(c, "the neighbour's page", recordsOf(writeAndRead(&pb.SnapshotRequest{Tenant: "birch", Hold: true}, i)), fmt.Sprintf("a=%d ", i))
+		Equal(c, "the neighbour's page", recordsOf(writeAndRead(c, neighbours, &pb.SnapshotRequest{Tenant: "birch", Hold: true}, 2)), "a=2 ")
 	}
-	Equal(c, "the held page", recordsOf(writeAndRead(&pb.SnapshotRequest{Tenant: "acme", Moment: held.Moment}, 2)), "a=1 ")
+	Equal(c, "the held page", recordsOf(writeAndRead(c, own, &pb.SnapshotRequest{Tenant: "acme", Moment: held.Moment}, 2)), "a=1 ")
+}
+
+// Bug 1261.
+func TestATenantAtItsLimitGivesUpOnlyItsIdlestSnapshot(t *testing.T) {
+	c := NewCluster(t)
+	c.Create("acme", East)
+	own := c.TokenOf(East, "bob", "acme")
+	held := writeAndRead(c, own, &pb.SnapshotRequest{Tenant: "acme", Hold: true}, 1).GetSnapshot()
+	for range 6 {
+		c.Run(4 * time.Second)
+		Equal(c, "a new page", recordsOf(writeAndRead(c, own, &pb.SnapshotRequest{Tenant: "acme", Hold: true}, 2)), "a=2 ")
+		Equal(c, "the held page", recordsOf(writeAndRead(c, own, &pb.SnapshotRequest{Tenant: "acme", Moment: held.Moment}, 3)), "a=1 ")
+	}
 }
 
 func TestASlowReaderLosesItsMomentBeforeTheDiskFills(t *testing.T) {
