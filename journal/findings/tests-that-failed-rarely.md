@@ -13,7 +13,8 @@ CI twice failed on a commit that had passed it, each time in one test on real pr
 | `TestADeposedRegionTakesOverOnAnOperatorsWord` | A `vouch region` came 0.2 s after the nodes started, and 0.5 s before their shards had leaders. An election could void such a word, and so could a second Restart from one power loss ([bug 390](../bugs/390-an-accepted-vouch-was-ignored.md)) | The node |
 | `TestTheWholeStory`, `TestOldDisksRaiseAnAlarmThatAnOperatorClears` | They demanded an overview with no concern, and CI's had one that its output did not name. Just these two fail so, every time, if under a tenth of the machine's disk is free: the console then rightly calls the nodes short of disk | The tests, which then demand that concern and no other |
 | `TestAttacks/questions_for_every_shard` | The remains of an earlier attack shrank the flooding token's share, and [one list was taken for a flood](../bugs/1230-one-list-was-taken-for-a-flood.md) | The node |
-| The three that cut the link in the middle of a move | They must hit a window of 35 ms, and missed it for 90 s | Not mended |
+| The three that cut the link in the middle of a move | They must hit a window of 35 ms, and missed it for 90 s. One did so again at a load of 200 on 32 cores | Not mended |
+| `TestBuyersGoThroughGatewaysAndATakeover` | Some read must find a deleted record within its first 2 s. At that load, the median write took 1.7 s | Not mended |
 
 ## Rules that were wrong
 
