@@ -64,7 +64,7 @@ var bulkMutants = []mutant{
 	},
 	{
 		"let an operator resolve a write of the tenant's namesake",
-		[]edit{{"shard/resolves.go", "s.Load(s.Item(name), item) && s.isAnothers(item, now)", "!s.Load(s.Item(name), item)"}},
+		[]edit{{"shard/resolves.go", "return s.isAnothers(item, now)", "return false"}},
 		catcher{"test/stories/deletions", "TestNoCommitResolvesAWriteOfItsTenantsNamesake"},
 	},
 	{

@@ -41,7 +41,7 @@ func (l *ledgerWriter) judgeResolves(c *change, r *pb.CommitRequest, fingerprint
 	}
 	c.MetHidden = false
 	id, found := c.unresolvable(r.Tenant, r.Resolves, c.scope, c)
-	anothers := !found && c.namesAnothers(r.Resolves, c)
+	anothers := !found && c.resolvesAnothers(r.Tenant, r.Resolves, c)
 	switch {
 	case c.MetHidden:
 		return errRestsOnHidden()
@@ -57,14 +57,11 @@ func (l *ledgerWriter) judgeResolves(c *change, r *pb.CommitRequest, fingerprint
 	}
 }
 
-// namesAnothers reports whether any id is that of a write which may be of the tenant's namesake. No commit may take its
-// place: a retry that reaches this tenant counts as a new write, so nothing would keep the two apart.
-func (s *source) namesAnothers(ids []string, now present) bool {
-	return slices.ContainsFunc(ids, func(id string) bool {
-		item := &shardpb.Item{}
-		name, _, _ := ledger.ParseID(id)
-		return s.Load(s.Item(name), item) && s.isAnothers(item, now)
-	})
+// resolvesAnothers reports whether a commit would take the place of a write which may be of the tenant's namesake. None
+// may: a retry that reaches this tenant counts as a new write, so nothing would keep the two apart.
+func (s *source) resolvesAnothers(tenant string, ids []string, now present) bool {
+	_, found := s.findResolved(tenant, ids, func(item *shardpb.Item) bool { return s.isAnothers(item, now) })
+	return found
 }
 
 func isDisplaced(item *shardpb.Item, fingerprint uint64) bool {
@@ -82,6 +79,17 @@ func (s *source) unresolvable(tenant string, ids []string, scope *pb.TenantScope
 		return "", false
 	}
 	foreign := s.foreignItems(scope, tenant, now)
+	return s.findResolved(tenant, ids, func(item *shardpb.Item) bool {
+		if item.State != ledger.Open || ledger.IsCreation(item) || foreign(item) || s.judgeRetry(item, now).made {
+			return true
+		}
+		return !s.beforeThirdRelease && s.repeatsDisplaced(item, now)
+	})
+}
+
+// findResolved goes through ids, and those that their items resolve in their turn. It finds the first that names no item
+// under the tenant's name, or an unfit one.
+func (s *source) findResolved(tenant string, ids []string, unfit func(*shardpb.Item) bool) (id string, found bool) {
 	seen := map[string]bool{}
 	for ids = slices.Clone(ids); len(ids) > 0; ids = ids[1:] {
 		id := ids[0]
@@ -92,10 +100,7 @@ func (s *source) unresolvable(tenant string, ids []string, scope *pb.TenantScope
 		item := &shardpb.Item{}
 		name, of, ok := ledger.ParseID(id)
 		known := ok && of == tenant && s.Load(s.Item(name), item) && s.Err == nil
-		if !known || item.State != ledger.Open || ledger.IsCreation(item) || foreign(item) || s.judgeRetry(item, now).made {
-			return id, true
-		}
-		if !s.beforeThirdRelease && s.repeatsDisplaced(item, now) {
+		if !known || unfit(item) {
 			return id, true
 		}
 		ids = append(ids, item.Write.Resolves...)
@@ -108,7 +113,7 @@ func (s *source) unresolvable(tenant string, ids []string, scope *pb.TenantScope
 func (s *source) excludedByResolves(item *shardpb.Item, now present) bool {
 	w := item.Write
 	_, found := s.unresolvable(w.Tenant, w.Resolves, nil, now)
-	anothers := !found && s.namesAnothers(w.Resolves, now) && !s.isAnothers(item, now)
+	anothers := !found && s.resolvesAnothers(w.Tenant, w.Resolves, now) && !s.isAnothers(item, now)
 	return found || anothers || s.repeatsDisplaced(item, now)
 }
 

@@ -32,3 +32,12 @@ func TestAStrandedCommitIsNotReplayedInPlaceOfAWriteThatHasBecomeAnothers(t *tes
 	c.Must(East, openingBalance())
 	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, Force(c.ItemsOfShop()[2].Id))
 }
+
+func TestNoCommitResolvesAnothersWriteThroughAStrandedCommit(t *testing.T) {
+	c, creation, write := withAWriteThatGoesByName(t)
+	c.StrandInWest(inPlaceOf(write))
+	c.BringBack(West)
+	c.Must(East, Resolve(creation.Id, true))
+	c.Must(East, openingBalance())
+	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, inPlaceOf(c.ItemsOfShop()[2]))
+}
