@@ -696,6 +696,7 @@ what that cost, which test shows it and who found it.
 - [1241. The plan of `recover` leaves out the shards' takeover](bugs/1241-a-plan-leaves-out-the-shards-takeover.md)
 - [1250. A planned stop left unread writes `unknown`](bugs/1250-a-planned-stop-left-unread-writes-unknown.md)
 - [1270. A commit resolved a namesake's write through a stranded commit](bugs/1270-a-commit-resolved-a-namesakes-write-through-another.md)
+- [1271. An upgrade frees a resolved write](bugs/1271-an-upgrade-frees-a-resolved-write.md)
 
 ## Old words and new
 
