@@ -17,7 +17,7 @@ The rest of this page is what came before.
 
 **Cause.** The watermark in `/dev/shm` proves that a disk has all that ran *with that memory*. The one beside the original knew nothing of the copy, and no peer remembered it.
 
-**Fix.** A disk that is not proved current takes a new ID, and IDs are ordered. Each node records the latest ID of each peer, durably, before it hears that peer, and passes its records on in heartbeats (`replica/namesake.go`). A node that is told
+**Fix.** A disk that is not proved current takes a new ID, and IDs are ordered. Each node records the latest ID of each peer, durably, before it hears that peer, and passes its records on in heartbeats (`replica/disk_id.go`). A node that is told
 of a later disk than its own loses its proof, takes a higher ID, and compares logs with every voter as any old disk does. The watermark also covers the file of records, so an older copy of that is noticed.
 
 The new timing showed an older hole. A replica that had ruled a loss out, and then had to compare again because the best log had gone with its disk, did not report that loss. It does now (`conclude` in `replica/compare.go`, shown by `TestRandomLossesAreReported`).

@@ -14,7 +14,7 @@
 `vouch region` succeeded, but the region stayed fenced until it was given again. An independent tester of that fix found this on real processes, in 12 of 13 tries.
 
 The vouch let the Lossy Restarts commit, and each node then raised its disk's ID. Its peer met it anew, which deposed the leader and looked like a voter that had been started since the vouch.
-A peer now only records an ID that has kept its name (`recordDisk` in `replica/namesake.go`). Another process under that ID is still met anew. The test is `TestOneVouchEndsTheWaitOfMachinesThatTheWitnessHasDisputed`.
+A peer now only records an ID that has kept its name (`recordDisk` in `replica/disk_id.go`). Another process under that ID is still met anew. The test is `TestOneVouchEndsTheWaitOfMachinesThatTheWitnessHasDisputed`.
 
 **An attempt that failed.** Keeping only the time at which the peer was met was not enough. The new leader begins an incarnation, and a shard that still waits uses no vouch from before that.
 

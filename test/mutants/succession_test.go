@@ -81,7 +81,7 @@ var successionMutants = []mutant{
 	},
 	{
 		"succession: believe what a running node's namesake says of disks",
-		[]edit{{"raft/replica/namesake.go", "heartbeat.PeerDisks = nil", ""}},
+		[]edit{{"raft/replica/disk_id.go", "heartbeat.PeerDisks = nil", ""}},
 		catcher{"internal/core/raft/replica", "TestWhatARunningNodesNamesakeSaysOfDisksIsNotBelieved"},
 	},
 	{
@@ -91,7 +91,7 @@ var successionMutants = []mutant{
 	},
 	{
 		"succession: hear a duplicate just after a start",
-		[]edit{{"raft/replica/namesake.go", ", address: d.Address}", "}"}},
+		[]edit{{"raft/replica/disk_id.go", ", address: d.Address}", "}"}},
 		catcher{"test/stories/copies", "TestEveryNodeRestartsBesideIgnoredCopies"},
 	},
 	{

@@ -20,7 +20,7 @@ type comparison struct {
 	hurried       bool          // a voter was silent when an operator last ended such waits
 	outsider      bool          // it is suspect and no voter, so it waits to be sent whole
 	vouched       bool          // another replica has gone on with it, on an operator's word
-	renamed       bool          // it had compared logs, and does so again only because it has heard of a later disk (namesake.go)
+	renamed       bool          // it had compared logs, and does so again only because it has heard of a later disk (disk_id.go)
 	unheard       []string      // the voters that it went on without
 	bestLog       position      // the best log that any voter reported
 	suspectedLoss suspectedLoss // its own

@@ -56,7 +56,7 @@
 //   - The loop waits for no disk and no worker. A group whose state machine is busy is held instead (busy.go).
 //   - Only committed entries are applied, and a state and its applied index change together.
 //   - A message is meant for one boot of a process. No other boot acts on it.
-//   - A node is heard only on the latest disk that has run under its name (namesake.go).
+//   - A node is heard only on the latest disk that has run under its name (disk_id.go).
 //   - A learner's replica comes whole from the present leader, so it holds no rival history.
 //   - A replica takes only committed entries until it knows that it is a voter (membership_change.go).
 //   - A group has at most one voter more than its placement, and changes by one member at a time.

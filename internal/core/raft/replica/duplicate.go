@@ -8,7 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// A later disk does not take the name of a node that still runs. Records of disks spread (namesake.go), so one peer
+// A later disk does not take the name of a node that still runs. Records of disks spread (disk_id.go), so one peer
 // that had merely lost touch with the node would give its name away for all. With two names gone, a group has to
 // restart. Two rules prevent that:
 //

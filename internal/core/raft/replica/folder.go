@@ -20,7 +20,7 @@ const (
 	lockFile     = "LOCK"
 	identityFile = "IDENTITY"
 	reserveFile  = "RESERVE"
-	diskNameFile = "copies/NAME" // see namesake.go
+	diskNameFile = "copies/NAME" // see disk_id.go
 	storeFolder  = "copies/store"
 	logFolder    = "copies/log"
 )

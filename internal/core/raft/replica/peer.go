@@ -29,7 +29,7 @@ type peer struct {
 	metMajorityAt machine.Instant
 
 	// heardAt is where that boot runs. admitsUs says that it has recorded this node's disk, and has told of the disks
-	// that it knows since this process started. hasAdmittedUs says that any boot ever has. See namesake.go.
+	// that it knows since this process started. hasAdmittedUs says that any boot ever has. See disk_id.go.
 	heardAt                 machine.Peer
 	admitsUs, hasAdmittedUs bool
 	// challengedAt is when another disk first called from another address, since the peer was last heard, or zero.

@@ -23,7 +23,7 @@ const WatermarkBytes = 32
 // a disk that is not proved current gets a new random name, and the watermark holds the name too.
 //
 // The proof speaks only of what ran with this memory. That the node has not run elsewhere meanwhile is for its peers to
-// say (namesake.go).
+// say (disk_id.go).
 type watermark struct {
 	// memory holds the disk's name, or zeros while the watermark proves nothing, then the position, and then the
 	// revision of the disk records. The rest is uptime_mark.go's.

@@ -843,7 +843,7 @@ type Report struct {
 	Intact bool `protobuf:"varint,30,opt,name=intact,proto3" json:"intact,omitempty"`
 	// Its disk holds all of that if an operator's standing word is true. See absent.go.
 	PresumedIntact bool `protobuf:"varint,31,opt,name=presumed_intact,json=presumedIntact,proto3" json:"presumed_intact,omitempty"`
-	// It is suspect, but was running until its disk took a new ID. See namesake.go.
+	// It is suspect, but was running until its disk took a new ID. See disk_id.go.
 	Renamed bool `protobuf:"varint,35,opt,name=renamed,proto3" json:"renamed,omitempty"`
 	// It has values that it cannot read, or stand-ins, so a replica that the group has left is still needed.
 	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
@@ -1108,7 +1108,7 @@ type NodeHeartbeat struct {
 	Echo  int64 `protobuf:"varint,21,opt,name=echo,proto3" json:"echo,omitempty"`
 	// Of the groups that it shares with the receiver, those in which it has compared logs.
 	Standings []*Standing `protobuf:"bytes,22,rep,name=standings,proto3" json:"standings,omitempty"`
-	// The sender's own disk, and the latest that it knows of each of its peers. See namesake.go.
+	// The sender's own disk, and the latest that it knows of each of its peers. See disk_id.go.
 	Disk      *Disk   `protobuf:"bytes,30,opt,name=disk,proto3" json:"disk,omitempty"`
 	PeerDisks []*Disk `protobuf:"bytes,31,rep,name=peer_disks,json=peerDisks,proto3" json:"peer_disks,omitempty"`
 	// This only answers a heartbeat that is not heard. It has that boot, disk and duplicate. It has peer_disks if the
