@@ -4,7 +4,7 @@
 
 **Cause.** A leader refuses puts when its disk is nearly full, but it handed over only once the disk was completely full.
 
-**Fix.** A nearly full disk is a handicap of its own, less grave than a full one (`replica/succession.go`). If all three disks are nearly full, nothing moves.
+**Fix.** A nearly full disk is a handicap of its own, less grave than a full one (`replica/succession/succession.go`). If all three disks are nearly full, nothing moves.
 
 **Test.** `TestLeadershipLeavesANearlyFullDisk`, in `test/stories`.
 

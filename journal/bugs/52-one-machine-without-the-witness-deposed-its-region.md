@@ -5,7 +5,7 @@
 **Cause.** Only the leader asks the witness, and nothing moved the leadership.
 
 **Fix.** The nodes that hold the directory ping the witness, which now answers. Three pings without an answer are a handicap for leading the directory, so a node that has none takes the lead
-(`replica/succession.go`). If the witness is dead, all have the same handicap and nothing moves.
+(`replica/succession/succession.go`). If the witness is dead, all have the same handicap and nothing moves.
 
 **Test.** `TestARegionKeepsItsLeaseInACutThoughOneMachineCannotReachTheWitness`.
 

@@ -12,7 +12,7 @@ cause elections, and did so just when the cell was busiest. New tests showed fur
 
 ## One policy
 
-[`replica/succession.go`](../../internal/core/raft/replica/succession.go) is now the only place that decides, and it is a pure function (`668bd8a`).
+[`replica/succession/succession.go`](../../internal/core/raft/replica/succession/succession.go) is now the only place that decides, and it is a pure function (`668bd8a`).
 The probes, the watch on stalled streams and the timing of syncs only supply facts. Each replica declares its own handicap, which has four parts, the gravest first:
 it hangs, its disk is full, it has faults on the link, it is slow. A leader gives way to a smaller handicap, or to the first node of the placement if the two are equal.
 Elections follow the same order. A test tries all 32,768 combinations of three handicaps, and leadership never moves twice.

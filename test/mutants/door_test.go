@@ -24,7 +24,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: hand over to a node that is back, whatever is on the link",
-		[]edit{{"raft/replica/succession.go", "b.wait(c) + steadyWait", "b.wait(c)"}},
+		[]edit{{"raft/replica/succession/succession.go", "b.wait(c) + steadyWait", "b.wait(c)"}},
 		catcher{"test/stories/requests", "TestALeadThatReturnsAfterAPlannedStopLeavesNoLargeWriteInDoubt"},
 	},
 	{

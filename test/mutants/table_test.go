@@ -1135,17 +1135,17 @@ var mutants = []mutant{
 	},
 	{
 		"let a slow node go on leading",
-		[]edit{{"raft/replica/handover.go", "slow: h.slow() && g.id != DirectoryGroup", "slow: false"}},
+		[]edit{{"raft/replica/handover.go", "Slow: h.slow() && g.id != DirectoryGroup", "Slow: false"}},
 		catcher{"internal/core/raft/replica", "TestASlowNodeGivesUpEachLeadershipOnceAndLaterGetsItBack"},
 	},
 	{
 		"pass on groups that make every leader slow",
-		[]edit{{"raft/replica/slow.go", "if el.candidateOn(from).slow {", "if false {"}},
+		[]edit{{"raft/replica/slow.go", "if el.candidateOn(from).Slow {", "if false {"}},
 		catcher{"internal/core/raft/replica", "TestLeadershipComesToRestUnderLoad"},
 	},
 	{
 		"let a node on its reserve go on leading",
-		[]edit{{"raft/replica/handover.go", "diskFull: h.pressure.Load().OnReserve", "diskFull: false"}},
+		[]edit{{"raft/replica/handover.go", "DiskFull: h.pressure.Load().OnReserve", "DiskFull: false"}},
 		catcher{"internal/core/raft/replica", "TestOfNodesThatAreAsFullOneThatHasItsReserveLeads"},
 	},
 	{

@@ -27,7 +27,7 @@
 // Raft's own timers never run. Each pair of nodes that shares a group exchanges heartbeats (peer.go),
 // and elections follow from their absence (silence.go, election.go). A group is looked after, once a
 // tick, only while it has something left to do (lead.go); an idle one costs nothing. One policy says which replica
-// should lead (succession.go): the one with the smallest handicap, and among equals the first of the placement.
+// should lead (package succession): the one with the smallest handicap, and among equals the first of the placement.
 // A roll call (rollcall.go) tells a leader when it last certainly led. Heartbeats also prove to each replica
 // that it is current, and a node is ready only while all its replicas are (current.go).
 //

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/succession"
 	"tidewell.dev/homeport/internal/limits"
 )
 
@@ -25,7 +26,7 @@ type elector struct {
 	campaigns  int    // terms gone by without a leader
 	invitedTo  uint64 // the term that a leader last handed over to it
 	fitness    fitness
-	returns    int // of leadership to the first of the placement. See backoff.
+	returns    int // of leadership to the first of the placement. See succession.Backoff.
 	returnedAt ticks
 }
 
@@ -73,15 +74,16 @@ func (el *elector) leaderReturned() bool {
 // try.
 func (el *elector) awaitElection(wait ticks) {
 	h := el.host
-	var candidates []candidate
+	var candidates []succession.Candidate
 	for _, node := range union(el.placement, el.membership().GetVoters()) {
 		if p := h.peers[raftID(node)]; p != nil && p.up() {
 			candidates = append(candidates, el.candidateOn(p))
 		} else if node == h.name {
-			candidates = append(candidates, candidate{name: node, handicap: el.ownHandicap()})
+			candidates = append(candidates, succession.Candidate{Name: node, Handicap: el.ownHandicap()})
 		}
 	}
-	rank := max(0, slices.IndexFunc(bestFirst(candidates), func(c candidate) bool { return c.name == h.name }))
+	own := func(c succession.Candidate) bool { return c.Name == h.name }
+	rank := max(0, slices.IndexFunc(succession.BestFirst(candidates), own))
 	if el.holder.held != nil {
 		rank += len(candidates) // its peers do not know that it should come last
 	}

@@ -2,22 +2,24 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/replica/succession"
 )
 
-// This file gathers what succession.go needs to choose a leader, and carries out its choice.
+// This file gathers what package succession needs to choose a leader, and carries out its choice.
 
 const (
 	handOverTime = second / 2
 	handOverRest = 3 * second // after a failure, whatever the claim
 	// returnsLast is how long a replica remembers its returns, after the latest.
-	returnsLast = 4 * longestWait
+	returnsLast = 4 * ticks(succession.LongestWait/tick)
 )
 
 // fitness is what a replica has last declared of itself.
 type fitness struct {
-	handicap handicap
+	handicap succession.Handicap
 	lagging  bool
 	commit   uint64 // at that time
 }
@@ -27,13 +29,13 @@ type fitness struct {
 func (h *Host) reviewFitness() {
 	for _, g := range h.sorted {
 		// The directory's leader has little to do, and a new one costs the region a lease's renewal. So it may be slow.
-		own := handicap{diskFull: h.pressure.Load().OnReserve, slow: h.slow() && g.id != DirectoryGroup}
-		own.nearlyFull = h.pressure.Load().DiskFull && g.id != DirectoryGroup
+		own := succession.Handicap{DiskFull: h.pressure.Load().OnReserve, Slow: h.slow() && g.id != DirectoryGroup}
+		own.NearlyFull = h.pressure.Load().DiskFull && g.id != DirectoryGroup
 		if h.config.Handicap != nil {
-			own.linkFaults = h.config.Handicap(g.id)
+			own.LinkFaults = h.config.Handicap(g.id)
 		}
 		g.elector.fitness = fitness{handicap: own, lagging: g.applied.Index < g.elector.fitness.commit, commit: g.log.head.Commit}
-		if g.lead != nil && own != (handicap{}) {
+		if g.lead != nil && own != (succession.Handicap{}) {
 			g.wake()
 		}
 	}
@@ -42,11 +44,11 @@ func (h *Host) reviewFitness() {
 // handicapsFor lists what a peer should know. While all is well that is nothing.
 func (h *Host) handicapsFor(p *peer) (list []*replicapb.Handicap) {
 	for _, g := range h.sorted {
-		if own := g.elector.fitness.handicap; (own != handicap{} || g.elector.fitness.lagging) &&
+		if own := g.elector.fitness.handicap; (own != succession.Handicap{} || g.elector.fitness.lagging) &&
 			slices.Contains(g.placement, p.name) {
 			declared := &replicapb.Handicap{
-				Group: uint32(g.id), DiskFull: own.diskFull, NearlyFull: own.nearlyFull, LinkFaults: own.linkFaults,
-				Slow: own.slow, Lagging: g.elector.fitness.lagging,
+				Group: uint32(g.id), DiskFull: own.DiskFull, NearlyFull: own.NearlyFull, LinkFaults: own.LinkFaults,
+				Slow: own.Slow, Lagging: g.elector.fitness.lagging,
 			}
 			list = append(list, declared)
 		}
@@ -61,20 +63,20 @@ func (p *peer) hearHandicaps(list []*replicapb.Handicap) {
 	}
 }
 
-func (el *elector) ownHandicap() handicap {
+func (el *elector) ownHandicap() succession.Handicap {
 	own := el.fitness.handicap
-	own.unable = el.host.cannotLead() || el.verifier.unplaced()
+	own.Unable = el.host.cannotLead() || el.verifier.unplaced()
 	return own
 }
 
 // candidateOn describes a peer's replica as its heartbeats do.
-func (el *elector) candidateOn(p *peer) candidate {
+func (el *elector) candidateOn(p *peer) succession.Candidate {
 	declared := p.handicaps[el.id]
-	return candidate{
-		name: p.name, first: slices.Index(el.placement, p.name) == 0, lagging: declared.GetLagging(),
-		handicap: handicap{
-			unable: p.stalled, diskFull: declared.GetDiskFull(), nearlyFull: declared.GetNearlyFull(),
-			linkFaults: declared.GetLinkFaults(), slow: declared.GetSlow(),
+	return succession.Candidate{
+		Name: p.name, First: slices.Index(el.placement, p.name) == 0, Lagging: declared.GetLagging(),
+		Handicap: succession.Handicap{
+			Unable: p.stalled, DiskFull: declared.GetDiskFull(), NearlyFull: declared.GetNearlyFull(),
+			LinkFaults: declared.GetLinkFaults(), Slow: declared.GetSlow(),
 		},
 	}
 }
@@ -96,23 +98,25 @@ func (el *elector) replaceable() bool {
 
 // standingClaim is a follower's claim, and when it began.
 type standingClaim struct {
-	claim claim
+	claim succession.Claim
 	since ticks
 }
 
 // reviewClaims returns the followers that have a claim to lead. Any other's starts anew when it next has one.
-func (el *elector) reviewClaims(own handicap) (claimants []candidate) {
+func (el *elector) reviewClaims(own succession.Handicap) (claimants []succession.Candidate) {
 	l, now := el.lead, el.host.now
 	before := l.claims
 	l.claims = map[string]standingClaim{}
 	for _, p := range el.placedVoters() {
 		c := el.candidateOn(p)
-		if why := c.claimAgainst(own); why != noClaim {
+		if why := c.ClaimAgainst(own); why != succession.NoClaim {
 			standing := before[p.name]
 			if standing.claim != why {
 				standing = standingClaim{why, now}
 			}
-			l.claims[p.name], c.claimedFor, c.caughtUp = standing, now-standing.since, el.replicator.caughtUp(p.name)
+			l.claims[p.name] = standing
+			c.ClaimedFor = time.Duration(now-standing.since) * tick
+			c.CaughtUp = el.replicator.caughtUp(p.name)
 			claimants = append(claimants, c)
 		}
 	}
@@ -128,26 +132,26 @@ func (el *elector) tendHandOver() bool {
 		}
 		return true
 	}
-	if own == (handicap{}) && (el.placement == nil || el.placement[0] == h.name) {
+	if own == (succession.Handicap{}) && (el.placement == nil || el.placement[0] == h.name) {
 		l.claims, l.failures = nil, 0
 		return false
 	}
 	if h.now-el.returnedAt > returnsLast {
 		el.returns = 0
 	}
-	next, why := chooseSuccessor(own, el.reviewClaims(own), backoff{
-		failures: l.failures, returns: el.returns, idle: h.turnaround.mean == 0,
-		steady: h.config.NeedsSteadyLead != nil && h.config.NeedsSteadyLead(),
+	next, why := succession.ChooseSuccessor(own, el.reviewClaims(own), succession.Backoff{
+		Failures: l.failures, Returns: el.returns, Idle: h.turnaround.mean == 0,
+		Steady: h.config.NeedsSteadyLead != nil && h.config.NeedsSteadyLead(),
 	})
-	if why == noClaim || h.now < l.handOverAt {
+	if why == succession.NoClaim || h.now < l.handOverAt {
 		return true
 	}
-	if why == claimFirst && l.failures == 0 {
+	if why == succession.ClaimFirst && l.failures == 0 {
 		el.returns, el.returnedAt = el.returns+1, h.now
 	}
-	el.logger().Info("handing over", "to", next.name, "because", string(why),
-		"disk_full", own.diskFull || own.nearlyFull, "link_faults", own.linkFaults, "slow", own.slow)
-	el.beginHandOver(h.peer(next.name))
+	el.logger().Info("handing over", "to", next.Name, "because", string(why),
+		"disk_full", own.DiskFull || own.NearlyFull, "link_faults", own.LinkFaults, "slow", own.Slow)
+	el.beginHandOver(h.peer(next.Name))
 	return true
 }
 

@@ -39,7 +39,7 @@ type Config struct {
 	JobBytes        int
 	Resolve         func(node string) (machine.Peer, bool)
 	NewStateMachine func(*Group) StateMachine
-	// Handicap, if set, counts this node's troubles in reaching those that a group's leader needs. See succession.go.
+	// Handicap, if set, counts this node's troubles in reaching those that a group's leader needs. See package succession.
 	Handicap func(GroupID) uint32
 	// NeedsSteadyLead, if set, reports whether this is a bad moment for a handover that can wait.
 	NeedsSteadyLead func() bool

@@ -8,7 +8,7 @@ import (
 
 // Machines that are meant to be alike are not, and one that is three times slower than its cell makes the whole
 // cluster's slowest percent. A commit can do without a slow follower but not without its leader. So a node
-// that is much slower than a peer says so, which is part of its handicap (succession.go).
+// that is much slower than a peer says so, which is part of its handicap (package succession).
 //
 // Callers must not be able to make a node say so. Their load falls mostly on the leader, and wherever its time is
 // measured, the mean includes waiting for a core or for the loop. But load delays most syncs, whereas a slow disk
@@ -94,7 +94,7 @@ func (h *Host) slow() bool { return h.resting() || h.respite.slowFor >= slowTime
 
 // noteHandOver notes that a peer has handed this node the group.
 func (el *elector) noteHandOver(from *peer) {
-	if el.candidateOn(from).slow {
+	if el.candidateOn(from).Slow {
 		el.host.respite.burdenedUntil = el.host.now + probation
 	}
 }
@@ -136,7 +136,7 @@ func (h *Host) outpaced() bool {
 	return h.turnaround.syncs >= fewestSyncs && ours > slowSyncTime && slices.ContainsFunc(h.sorted, func(g *Group) bool {
 		return g.id != DirectoryGroup && slices.ContainsFunc(g.elector.placedVoters(), func(p *peer) bool {
 			c := g.elector.candidateOn(p)
-			return !c.unable && !c.slow && p.turnaround > 0 && float64(ours) > slowFactor*float64(p.turnaround)
+			return !c.Unable && !c.Slow && p.turnaround > 0 && float64(ours) > slowFactor*float64(p.turnaround)
 		})
 	})
 }

@@ -124,7 +124,7 @@ func (mr *Mirror) refer(id uint32) *mirrorpb.Referral {
 }
 
 // Handicap counts this node's troubles in reaching the other region for a group. What follows from
-// them is decided in replica/succession.go.
+// them is decided in package succession.
 func (mr *Mirror) Handicap(id replica.GroupID) uint32 {
 	if mr.m.Now() < mr.failedUntil[mr.pairingOf(id)] {
 		return mr.unreached(id) + 1

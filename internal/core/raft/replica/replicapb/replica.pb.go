@@ -1711,7 +1711,7 @@ func (x *Comparison) GetSoundKeys() uint64 {
 	return 0
 }
 
-// Handicap is what makes a replica a poor leader. See succession.go.
+// Handicap is what makes a replica a poor leader. See package succession.
 type Handicap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
