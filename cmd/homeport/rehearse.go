@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/internal/certs"
-	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/system/osfs"
 )
 
@@ -27,11 +27,11 @@ region could be put on them by mistake, and bring back writes that no real clien
 		if err := certs.CheckName(cluster); err != nil {
 			return fmt.Errorf("the cluster's name: %w", err)
 		}
-		for _, folder := range folders {
-			if err := replica.RenameCopy(osfs.FS{}, folder, cluster); err != nil {
+		for _, dir := range folders {
+			if err := folder.RenameCopy(osfs.FS{}, dir, cluster); err != nil {
 				return err
 			}
-			if _, err := fmt.Fprintf(command.OutOrStdout(), "%s belongs to cluster %s\n", folder, cluster); err != nil {
+			if _, err := fmt.Fprintf(command.OutOrStdout(), "%s belongs to cluster %s\n", dir, cluster); err != nil {
 				return err
 			}
 		}

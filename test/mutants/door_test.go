@@ -99,7 +99,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: compact into the room that is promised",
-		[]edit{{"raft/replica/room.go", "usable - min(usable/4, leastRoomBytes) - h.owed(p)", "usable"}},
+		[]edit{{"raft/replica/room.go", "usable - min(usable/4, folder.LeastRoomBytes) - h.owed(p)", "usable"}},
 		catcher{"test/stories/budgets", "TestACompactionLeavesTheRoomThatACheckpointNeeds"},
 	},
 	{

@@ -4,8 +4,8 @@ package mutants
 var surroundingMutants = []mutant{
 	{
 		"leave a migrated folder open to the previous release",
-		[]edit{{"raft/replica/folder.go", "if owner.Format < self.Format {", "if false {"}},
-		catcher{"internal/core/raft/replica", "TestACrashInAMigrationLeavesTheOldFormatOrTheNew"},
+		[]edit{{"raft/replica/folder/folder.go", "if owner.Format < self.Format {", "if false {"}},
+		catcher{"internal/core/raft/replica/folder", "TestACrashInAMigrationLeavesTheOldFormatOrTheNew"},
 	},
 	{
 		"leave the name of a new data folder unsynced",

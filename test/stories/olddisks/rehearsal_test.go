@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
@@ -18,7 +18,7 @@ func TestARehearsalRunsOnRenamedCopiesAndProductionRefusesThem(t *testing.T) {
 	c.Converge()
 	copies := map[pb.Region][]*memfs.FS{East: c.Disks(East), West: c.Disks(West)}
 	for _, disk := range append(copies[East], copies[West]...) {
-		Equal(c, "the error of the renaming", replica.RenameCopy(disk, c.Config.Dir, "drill"), nil)
+		Equal(c, "the error of the renaming", folder.RenameCopy(disk, c.Config.Dir, "drill"), nil)
 	}
 	production := c.Config
 	c.Config.Cluster = "drill"

@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/machine"
@@ -98,7 +99,7 @@ func TestOneSnapshotIsEnoughUnderLoad(t *testing.T) {
 	c.delaySnapshots(25 * time.Millisecond)
 	c.start(c.node("c"))
 	a, longest := c.node("a"), uint64(0)
-	logBytes := func() uint64 { return bytesUnder(a.disk, "/data/"+logFolder) }
+	logBytes := func() uint64 { return bytesUnder(a.disk, "/data/"+folder.Log) }
 	usual, stored := logBytes(), a.host.StoredBytes(0)
 	c.load(60*time.Second, func() { longest = max(longest, logBytes()) })
 
@@ -158,7 +159,7 @@ const smallDiskBytes = 5 << 20
 func TestAReplicaThatTakesOverHalfTheDiskIsReplaced(t *testing.T) {
 	c, _ := away(t, smallDiskBytes)
 	n := c.node("c")
-	if used := bytesUnder(n.disk, "/data/"+storeFolder); used < smallDiskBytes/2 {
+	if used := bytesUnder(n.disk, "/data/"+folder.Store); used < smallDiskBytes/2 {
 		t.Fatalf("the replica takes only %d bytes", used)
 	}
 	c.start(n)

@@ -8,10 +8,13 @@ import (
 	"maps"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -32,20 +35,27 @@ func (h *Host) emptyReplica(id GroupID) storedReplica {
 	return storedReplica{log: newRaftLog(id, h.logs), applied: &replicapb.Applied{}}
 }
 
+func identityOf(self machine.Sender, c Config) folder.Identity {
+	return folder.Identity{
+		Format: release.Oldest.DiskFormat(), Release: release.Name, Cluster: c.Cluster, Region: self.Site.String(),
+		Node: self.Name, Shards: c.Shards,
+	}
+}
+
 // openDisk opens the data folder, and returns the replicas in order of ID.
 func (h *Host) openDisk() (replicas []storedReplica, err error) {
 	c := h.config
-	h.folder, err = openFolder(c.FS, c.Dir, identityOf(h.m.Self(), c), c.NewestLevel)
+	h.folder, err = folder.Open(c.FS, c.Dir, identityOf(h.m.Self(), c), c.NewestLevel)
 	if err != nil {
 		return nil, err
 	}
 	h.announceLevel()
-	h.reserve, err = releaseReserve(h.folder, c.MemoryBytes)
+	h.reserve, err = folder.ReleaseReserve(h.folder, c.MemoryBytes)
 	if err == nil {
 		replicas, err = h.openReplicas()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("opening %s: %w", c.Dir, err), h.folder.close())
+		return nil, errors.Join(fmt.Errorf("opening %s: %w", c.Dir, err), h.folder.Close())
 	}
 	return replicas, nil
 }
@@ -53,15 +63,15 @@ func (h *Host) openDisk() (replicas []storedReplica, err error) {
 // openReplicas opens the store and the log.
 func (h *Host) openReplicas() ([]storedReplica, error) {
 	f := h.folder
-	for _, name := range []string{storeFolder, logFolder} {
-		if err := durable.MakeFolder(f.fs, f.path(name)); err != nil {
+	for _, name := range []string{folder.Store, folder.Log} {
+		if err := durable.MakeFolder(f.FS, f.Path(name)); err != nil {
 			return nil, err
 		}
 	}
 	if err := errors.Join(h.findUnfiled(), h.findKeptFiles(unindexedFolder), h.findKeptFiles(preservedFolder)); err != nil {
 		return nil, err
 	}
-	store, logs, err := openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Random, h.m.Log())
+	store, logs, err := openLogStore(f.FS, f.Path(folder.Log), segmentBytes(h.config.MemoryBytes), h.m.Random, h.m.Log())
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +123,7 @@ func (h *Host) pair(
 }
 
 func (h *Host) closeDisk() error {
-	return errors.Join(h.logs.Close(), h.store.Engine().Close(), h.folder.close())
+	return errors.Join(h.logs.Close(), h.store.Engine().Close(), h.folder.Close())
 }
 
 // openLogStore opens the write-ahead log, and returns the log of each group that it has.

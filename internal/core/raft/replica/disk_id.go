@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/machine"
@@ -89,7 +90,7 @@ func (r *diskRecords) encode() []byte {
 // current.
 func (h *Host) loadDiskRecords() {
 	h.disks = diskRecords{latest: map[string]diskRecord{}}
-	data, err := durable.ReadFile(h.config.FS, h.folder.path(diskNameFile))
+	data, err := durable.ReadFile(h.config.FS, h.folder.Path(folder.DiskNameFile))
 	file, end := &replicapb.Disks{}, len(data)-crc32.Size
 	if err != nil || end < 0 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) ||
 		file.UnmarshalVT(data[:end]) != nil {
@@ -108,7 +109,8 @@ func (h *Host) saveDiskRecords() {
 	}
 	r.saving = true
 	revision, data := r.revision, r.encode()
-	h.offLoop(func() error { return durable.WriteFile(h.config.FS, h.folder.path(diskNameFile), data) }, func(err error) {
+	path := h.folder.Path(folder.DiskNameFile)
+	h.offLoop(func() error { return durable.WriteFile(h.config.FS, path, data) }, func(err error) {
 		r.saving = false
 		h.savedDiskRecords(revision, err)
 		h.saveDiskRecords()

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
@@ -44,7 +45,7 @@ func TestAFolderOfAnEarlierFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	text := a.file(t, "/data/IDENTITY")
 	copy(text[bytes.IndexByte(text, ':')+1:], "15")
 	contents := func() (all []byte) {
-		for _, path := range append(a.files(t, "copies/log", ""), "/data/IDENTITY", "/data/"+diskNameFile) {
+		for _, path := range append(a.files(t, "copies/log", ""), "/data/IDENTITY", "/data/"+folder.DiskNameFile) {
 			all = append(append(all, path...), a.file(t, path)...)
 		}
 		return all
@@ -70,23 +71,23 @@ func (n *node) file(t *testing.T, path string) []byte {
 
 // files lists the paths in a folder of the node's whose names contain part. It leaves out a file that
 // a crash left empty, which has nothing to damage.
-func (n *node) files(t *testing.T, folder, part string) (paths []string) {
-	names, err := n.disk.List("/data/" + folder)
+func (n *node) files(t *testing.T, dir, part string) (paths []string) {
+	names, err := n.disk.List("/data/" + dir)
 	slices.Sort(names)
 	for _, name := range names {
-		path := "/data/" + folder + "/" + name
+		path := "/data/" + dir + "/" + name
 		if strings.Contains(name, part) && len(n.file(t, path)) > 0 {
 			paths = append(paths, path)
 		}
 	}
 	if len(paths) == 0 {
-		t.Fatalf("no %s in %s: %v", part, folder, err)
+		t.Fatalf("no %s in %s: %v", part, dir, err)
 	}
 	return paths
 }
 
 func TestDamageIsHealedFromOtherReplicas(t *testing.T) {
-	for _, kind := range [][2]string{{storeFolder, ".seg"}, {storeFolder, "MANIFEST-"}, {logFolder, ".log"}} {
+	for _, kind := range [][2]string{{folder.Store, ".seg"}, {folder.Store, "MANIFEST-"}, {folder.Log, ".log"}} {
 		t.Run(kind[1], func(t *testing.T) {
 			for seed := range uint64(12) {
 				c := newCluster(t, seed, 3, 3)
@@ -117,7 +118,7 @@ func TestADamagedManifestIsReportedOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.kill(b)
-		if data := b.file(t, slices.Max(b.files(t, storeFolder, "MANIFEST-"))); damaged {
+		if data := b.file(t, slices.Max(b.files(t, folder.Store, "MANIFEST-"))); damaged {
 			data[len(data)-1] ^= 0x10
 		}
 		said.Reset()
@@ -192,7 +193,7 @@ func TestAStuckGroupDoesNotHoldTheLogBack(t *testing.T) {
 	c.placements = c.placements[:1]
 	c.write(500)
 	c.Run(time.Second)
-	if n := len(b.files(t, logFolder, ".log")); n > 2*wal.KeptSegments+wal.SpareSegments {
+	if n := len(b.files(t, folder.Log, ".log")); n > 2*wal.KeptSegments+wal.SpareSegments {
 		t.Fatalf("the log has %d segments", n)
 	}
 	c.kill(b)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
@@ -297,8 +298,8 @@ func upgradedWithDamage(t *testing.T, damaged ...string) *cluster {
 	c.tolerant = true
 	c.killProcess(c.nodes...)
 	for _, node := range damaged {
-		c.spoilValue(c.node(node), storeFolder, 0, c.large(0)[0])
-		c.node(node).spoil(logFolder, c.history[0][c.large(0)[0]])
+		c.spoilValue(c.node(node), folder.Store, 0, c.large(0)[0])
+		c.node(node).spoil(folder.Log, c.history[0][c.large(0)[0]])
 	}
 	c.checksums = true
 	c.start(c.nodes...)

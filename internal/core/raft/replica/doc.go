@@ -20,7 +20,7 @@
 // Snapshots are streamed into tables that replace a replica in one step, if there is room (snapshot_room.go).
 // A damaged replica is kept and mended (repair.go, hold.go, gap.go), and entries that leave
 // a log stay on the disk until it is sound (kept.go, rescue.go). A write that fails ends the
-// process; some room is held back, so that it can start again on a full disk (reserve.go).
+// process; some room is held back, so that it can start again on a full disk (folder/reserve.go).
 //
 // # Time
 //

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
@@ -48,7 +49,7 @@ func (c *cluster) wantRescued(want []string) {
 		c.t.Fatalf("the group has rescued %q, want %q", c.rescued, want)
 	}
 	for _, n := range c.nodes {
-		if files, logs := len(n.files(c.t, logFolder, ".log")), n.host.logs; files > segmentCount(logs)+wal.SpareSegments || logs.RetiredCount() > 0 {
+		if files, logs := len(n.files(c.t, folder.Log, ".log")), n.host.logs; files > segmentCount(logs)+wal.SpareSegments || logs.RetiredCount() > 0 {
 			c.t.Fatalf("%s has %d files for %d segments", n.name, files, segmentCount(logs))
 		}
 	}
@@ -152,10 +153,10 @@ func TestALogThatItsStoreIsTooOldForFillsGapsAfterARestart(t *testing.T) {
 	place := len(c.history[0]) - 1
 	c.write(1)
 	c.powerCycle(func() {
-		if err := a.disk.RemoveAll("/data/" + storeFolder); err != nil {
+		if err := a.disk.RemoveAll("/data/" + folder.Store); err != nil {
 			t.Fatal(err)
 		}
-		c.spoilValue(c.node("b"), logFolder, 0, place)
+		c.spoilValue(c.node("b"), folder.Log, 0, place)
 		c.restartUntilRetired(a)
 	})
 	c.heal()
@@ -256,7 +257,7 @@ func (s *storm) loseEntry(n *node, damaged map[string]bool) {
 	wal.YieldProposals(e[0], func(value []byte) bool { last = value; return true })
 	damaged[string(last)] = true
 	for _, n := range s.nodes {
-		n.spoil(logFolder, string(codec.AppendBytes(nil, last)))
+		n.spoil(folder.Log, string(codec.AppendBytes(nil, last)))
 	}
 	if s.Rand.IntN(2) == 0 {
 		s.crashAll(n)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -85,8 +86,8 @@ type Host struct {
 	config Config
 	name   string
 
-	folder     *folder
-	reserve    *reserve
+	folder     *folder.Folder
+	reserve    *folder.Reserve
 	store      *storage.Store
 	logs       *wal.Log
 	syncer     syncer
@@ -172,7 +173,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 
 	replicas, err := h.openDisk()
 	if err != nil {
-		return nil, explain(err, c.Dir)
+		return nil, folder.Explain(err, c.Dir)
 	}
 	current := h.openWatermark(replicas)
 	for _, stored := range replicas {
@@ -392,6 +393,6 @@ func (h *Host) unlessClosed(receive func(machine.Sender, []byte)) func(machine.S
 // must ends the process after a failed write: what the disk holds is no longer known.
 func (h *Host) must(err error, doing string) {
 	if err != nil {
-		h.m.Fail(explain(fmt.Errorf("%s: %w", doing, err), h.config.Dir))
+		h.m.Fail(folder.Explain(fmt.Errorf("%s: %w", doing, err), h.config.Dir))
 	}
 }

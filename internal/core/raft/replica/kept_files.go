@@ -36,7 +36,7 @@ func (h *Host) Keeping() (ids []GroupID) {
 }
 
 func (h *Host) noteKeptFile(path string) {
-	f := KeptFile{Path: path, IsLog: filepath.Dir(path) == h.folder.path(preservedFolder)}
+	f := KeptFile{Path: path, IsLog: filepath.Dir(path) == h.folder.Path(preservedFolder)}
 	f.Diverged = strings.Contains(filepath.Base(path), divergedInfix)
 	_, err := fmt.Sscanf(filepath.Base(path), "%d-", &f.Group)
 	if err == nil && !slices.Contains(h.keptFiles, f) {
@@ -53,18 +53,18 @@ func (h *Host) noteIfKept(path string) {
 
 // isGivenUp reports whether nothing is at a path, or an empty file. It blocks.
 func (h *Host) isGivenUp(path string) bool {
-	info, err := h.folder.fs.Stat(path)
+	info, err := h.folder.FS.Stat(path)
 	return errors.Is(err, fs.ErrNotExist) || err == nil && !info.IsDir() && info.Size() == 0
 }
 
 // findKeptFiles notes those that an earlier process has left in a folder. It blocks.
 func (h *Host) findKeptFiles(folder string) error {
-	names, err := h.folder.fs.List(h.folder.path(folder))
+	names, err := h.folder.FS.List(h.folder.Path(folder))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		path := filepath.Join(h.folder.path(folder), name)
+		path := filepath.Join(h.folder.Path(folder), name)
 		if filepath.Ext(name) != unfinished && !h.isGivenUp(path) {
 			h.noteKeptFile(path)
 		}

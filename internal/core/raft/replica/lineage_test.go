@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
@@ -72,7 +73,7 @@ func TestAReplicaThatHasOnlyItsLineageLeftErasesNobody(t *testing.T) {
 	c.powerCycle(func() {
 		a.file(t, path(first.Segment))[first.Offset+first.Size-1] ^= 1
 		a.spoilFooters(t)
-		for _, manifest := range a.files(t, storeFolder, "MANIFEST-") {
+		for _, manifest := range a.files(t, folder.Store, "MANIFEST-") {
 			clear(a.file(t, manifest))
 		}
 		c.node("b").disk, c.node("c").disk = old[0], old[1]

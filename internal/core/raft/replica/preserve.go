@@ -14,7 +14,7 @@ const preservedFolder = "copies/unsent"
 // length and its bytes, and makes that durable. It does nothing if the group has a file of that name already. It is for
 // StateMachine.Load and Apply, and blocks.
 func (g *Group) PreserveLog(name string) error {
-	fs, path := g.host.folder.fs, g.host.folder.path(fmt.Sprintf("%s/%d-%s", preservedFolder, g.id, name))
+	fs, path := g.host.folder.FS, g.host.folder.Path(fmt.Sprintf("%s/%d-%s", preservedFolder, g.id, name))
 	defer g.host.noteIfKept(path)
 	if _, err := fs.Stat(path); err == nil {
 		return durable.SyncFolder(fs, filepath.Dir(path)) // An earlier process may have died just after the rename.

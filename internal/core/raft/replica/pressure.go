@@ -12,7 +12,7 @@ type Pressure struct {
 	// DiskFull comes early: there is still room for replication and compaction, and for deletes, but not for clients'
 	// other writes. What waits for a checkpoint counts as used. See room.go.
 	DiskFull bool
-	// OnReserve says that the node started on a disk too full to spare its reserve. See reserve.go.
+	// OnReserve says that the node started on a disk too full to spare its reserve. See folder/reserve.go.
 	OnReserve bool
 	// Stalled says that syncs hang or are very slow. The node is handing over what it leads.
 	Stalled bool
@@ -64,7 +64,7 @@ func (h *Host) probeDisk() {
 		err := h.tendRoom(&p)
 		p.DiskFull = p.DiskFull && p.DiskTotal > 0 || awaitsRoom // a quota need not show in the measurement, and there may be none
 		if p.OnReserve && !was.OnReserve {
-			exhausted = h.reserve.demandRoom()
+			exhausted = h.reserve.DemandRoom()
 		}
 		return err
 	}, func(err error) {
@@ -108,12 +108,12 @@ func (h *Host) compact() {
 // tendRoom measures the disk, and takes or gives up what the node can do without. It runs off the loop.
 func (h *Host) tendRoom(p *Pressure) (err error) {
 	f := h.folder
-	if disk, unknown := f.fs.GetDiskUsage(f.dir); unknown == nil {
-		p.DiskFree = disk.AvailBytes + h.reserve.held
+	if disk, unknown := f.FS.GetDiskUsage(f.Dir); unknown == nil {
+		p.DiskFree = disk.AvailBytes + h.reserve.Held
 		p.DiskTotal = disk.TotalBytes
-		p.ReserveBytes = h.reserve.held
+		p.ReserveBytes = h.reserve.Held
 		p.DiskFull = diskFull(p.DiskFree-min(uint64(p.accepted.unsaved+p.accepted.extra-p.accepted.savedExtra), p.DiskFree), p.DiskTotal, p.DiskFull)
-		p.OnReserve, err = h.reserve.renew(disk)
+		p.OnReserve, err = h.reserve.Renew(disk)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/storage/durable"
 )
 
@@ -80,7 +81,7 @@ func (pu *purger) tendPurge() {
 }
 
 func (pu *purger) markPath() string {
-	return pu.host.folder.path(fmt.Sprintf("%s/%d", purgedFolder, pu.id))
+	return pu.host.folder.Path(fmt.Sprintf("%s/%d", purgedFolder, pu.id))
 }
 
 func (pu *purger) beginPurge(mark []byte) {
@@ -94,7 +95,7 @@ func (pu *purger) beginPurge(mark []byte) {
 		var recorded []byte
 		pu.onWorker = true
 		pu.host.offLoop(func() (err error) {
-			recorded, err = durable.ReadFile(pu.host.folder.fs, pu.markPath())
+			recorded, err = durable.ReadFile(pu.host.folder.FS, pu.markPath())
 			return err
 		}, func(error) { // A mark that cannot be read costs only another purge.
 			pu.onWorker, pu.markRead = false, true
@@ -162,8 +163,8 @@ func (pu *purger) finishPurge() {
 		if !gone {
 			return errors.Join(storeErr, logErr)
 		}
-		made := durable.MakeFolder(h.folder.fs, h.folder.path(purgedFolder))
-		return errors.Join(made, durable.WriteFile(h.folder.fs, pu.markPath(), mark))
+		made := durable.MakeFolder(h.folder.FS, h.folder.Path(purgedFolder))
+		return errors.Join(made, durable.WriteFile(h.folder.FS, pu.markPath(), mark))
 	}, func(err error) {
 		pu.onWorker = false
 		if err != nil {
@@ -212,7 +213,7 @@ func (h *Host) CheckPurged(id GroupID, covers func(mark []byte) bool, done func(
 	h.offLoop(func() error {
 		gone, err := logs.Purged(logThrough)
 		if gone {
-			obstacle, err = h.folder.keptCopies(id)
+			obstacle, err = keptCopies(h.folder, id)
 		}
 		return err
 	}, func(err error) {
@@ -224,15 +225,15 @@ func (h *Host) CheckPurged(id GroupID, covers func(mark []byte) bool, done func(
 }
 
 // keptCopies tells of a file that a repair has copied a group's writes to, if there is one. It blocks.
-func (f *folder) keptCopies(id GroupID) (obstacle string, _ error) {
+func keptCopies(f *folder.Folder, id GroupID) (obstacle string, _ error) {
 	for _, dir := range []string{unfiledFolder, unindexedFolder, preservedFolder} {
-		names, err := f.fs.List(f.path(dir))
+		names, err := f.FS.List(f.Path(dir))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
 		for _, name := range slices.Sorted(slices.Values(names)) {
 			kept := filepath.Join(dir, name)
-			if strings.HasPrefix(name, fmt.Sprintf("%d-", id)) && !f.isEmptyFile(kept) {
+			if strings.HasPrefix(name, fmt.Sprintf("%d-", id)) && !isEmptyFile(f, kept) {
 				return "keeps " + kept + ", which may have its documents; see docs/runbooks/damaged-data.md", nil
 			}
 		}
@@ -241,7 +242,7 @@ func (f *folder) keptCopies(id GroupID) (obstacle string, _ error) {
 }
 
 // isEmptyFile blocks. An operator empties a preserved log, since one that is missing is written again.
-func (f *folder) isEmptyFile(name string) bool {
-	info, err := f.fs.Stat(f.path(name))
+func isEmptyFile(f *folder.Folder, name string) bool {
+	info, err := f.FS.Stat(f.Path(name))
 	return err == nil && !info.IsDir() && info.Size() == 0
 }

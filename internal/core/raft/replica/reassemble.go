@@ -364,7 +364,7 @@ func (r *reassembly) mark(err error) {
 		switch {
 		case h.closed:
 		case r.stillWanted() && g.log.holds(marker) && g.log.holds(position{r.applied.Term, r.applied.Index}):
-			kept := h.folder.path(fmt.Sprintf("%s/%d-%d", unindexedFolder, g.id, marker.index))
+			kept := h.folder.Path(fmt.Sprintf("%s/%d-%d", unindexedFolder, g.id, marker.index))
 			r.builder.KeepUnindexedIn(kept)
 			next := successor{keys: r.builder, load: func() { h.noteIfKept(kept) }}
 			if !g.eraser.abandoned() { // Abandoned keys set aside all that they have.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 )
 
 // Every store has the value damaged, and every log has long dropped it. But its bytes are still in a file that a log has retired.
@@ -15,7 +16,7 @@ func TestAValueComesFromAFileThatTheLogHasRetired(t *testing.T) {
 			c := stored(t, 1)
 			place := c.leftOnlyInRetiredFile(reused)
 			for _, n := range c.nodes {
-				c.spoilValue(n, storeFolder, 0, place)
+				c.spoilValue(n, folder.Store, 0, place)
 			}
 			c.mended()
 		})
@@ -26,7 +27,7 @@ func TestAValueComesFromAFileThatTheLogHasRetired(t *testing.T) {
 func (c *cluster) leftOnlyInRetiredFile(reused bool) int {
 	a := c.node("a")
 	for range 100 {
-		paths := a.files(c.t, logFolder, ".log")
+		paths := a.files(c.t, folder.Log, ".log")
 		path := paths[0]
 		if reused {
 			path = paths[len(paths)-1]
@@ -39,7 +40,7 @@ func (c *cluster) leftOnlyInRetiredFile(reused bool) int {
 			if holds(path) && !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.logs(0, value) }) {
 				for _, n := range c.nodes {
 					if n != a {
-						n.spoil(logFolder, value)
+						n.spoil(folder.Log, value)
 					}
 				}
 				return place
@@ -60,7 +61,7 @@ func TestAValueComesFromAnEntryThatIsDamagedInAnotherWrite(t *testing.T) {
 	for _, n := range c.nodes {
 		g := n.lists[0].group
 		n.m.Post(func() { g.log.setRecent(nil) }) // as when memory is short
-		c.spoilValue(n, storeFolder, 0, slices.Index(c.history[0], e.values[1]))
+		c.spoilValue(n, folder.Store, 0, slices.Index(c.history[0], e.values[1]))
 	}
 	c.mended()
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
@@ -81,7 +82,7 @@ func TestALeftOutReplicaJoinsHeirsThatDamageHolds(t *testing.T) {
 	a, b, third := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.kill(a, third)
 	c.wipe(b)
-	for _, path := range third.files(t, storeFolder, "") {
+	for _, path := range third.files(t, folder.Store, "") {
 		clear(third.file(t, path))
 	}
 	c.start(b, third)

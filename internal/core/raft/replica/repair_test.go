@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -36,10 +37,10 @@ func (n *node) mount() vfs.FS {
 }
 
 // spoil flips a bit wherever the files of a folder hold a text, and reports whether any does.
-func (n *node) spoil(folder, text string) (found bool) {
-	names, _ := n.disk.List("/data/" + folder)
+func (n *node) spoil(dir, text string) (found bool) {
+	names, _ := n.disk.List("/data/" + dir)
 	for _, name := range names {
-		_ = n.disk.Spoil("/data/"+folder+"/"+name, func(data []byte) { // a failure finds nothing
+		_ = n.disk.Spoil("/data/"+dir+"/"+name, func(data []byte) { // a failure finds nothing
 			for i := range data {
 				// A value begins with its number, and 12 must not be found in 112.
 				if bytes.HasPrefix(data[i:], []byte(text)) && (i == 0 || data[i-1] < '0' || data[i-1] > '9') {
@@ -86,10 +87,10 @@ func (c *cluster) large(id GroupID) (places []int) {
 	return places
 }
 
-func (c *cluster) spoilValue(n *node, folder string, id GroupID, place int) {
+func (c *cluster) spoilValue(n *node, dir string, id GroupID, place int) {
 	c.t.Helper()
-	if !n.spoil(folder, c.history[id][place]) {
-		c.t.Fatalf("%s has no value %d in %s", n.name, place, folder)
+	if !n.spoil(dir, c.history[id][place]) {
+		c.t.Fatalf("%s has no value %d in %s", n.name, place, dir)
 	}
 }
 
@@ -120,7 +121,7 @@ func TestThreeReplicasThatAreDamagedInDifferentValuesMendEachOther(t *testing.T)
 	for _, restart := range []bool{false, true} {
 		c := stored(t, 1)
 		for i, n := range c.nodes {
-			c.spoilValue(n, storeFolder, 0, c.large(0)[i])
+			c.spoilValue(n, folder.Store, 0, c.large(0)[i])
 		}
 		if restart { // each then fails to load, so there is no leader
 			c.powerCycle(func() {})
@@ -170,7 +171,7 @@ func TestAnIndexThatIsDamagedOnEveryNodeCostsNothing(t *testing.T) {
 			c := stored(t, 3)
 			c.powerCycle(func() {
 				for group, n := range c.nodes {
-					for _, path := range n.files(t, storeFolder, "") {
+					for _, path := range n.files(t, folder.Store, "") {
 						if spoiled(group, path) {
 							clear(n.file(t, path))
 						}
@@ -194,7 +195,7 @@ func TestThreeLogsThatAreDamagedInDifferentEntriesMendEachOther(t *testing.T) {
 		c.settle()
 		c.powerCycle(func() {
 			for i, n := range c.nodes {
-				c.spoilValue(n, logFolder, 0, c.large(0)[(i+int(seed))%3])
+				c.spoilValue(n, folder.Log, 0, c.large(0)[(i+int(seed))%3])
 			}
 		})
 		c.mended()
@@ -227,7 +228,7 @@ func TestEntriesBeyondAGapThatCannotBeFilledAreNotLost(t *testing.T) {
 	c.write(1)
 	c.powerCycle(func() {
 		a.disk = old
-		c.spoilValue(b, logFolder, 0, gap)
+		c.spoilValue(b, folder.Log, 0, gap)
 	})
 	c.mended()
 }
@@ -336,8 +337,8 @@ func TestASnapshotCarriesDamageAndTakesNothingSoundAway(t *testing.T) {
 	large := c.large(0)
 	kept, lost := large[0], large[slices.IndexFunc(large, func(place int) bool { return place > had })]
 	for _, n := range []*node{a, b} {
-		c.spoilValue(n, storeFolder, 0, kept)
-		c.spoilValue(n, storeFolder, 0, lost)
+		c.spoilValue(n, folder.Store, 0, kept)
+		c.spoilValue(n, folder.Store, 0, lost)
 	}
 	behind.host.m.Handle(machine.TopicRepair, func(machine.Sender, []byte) {}) // so that only the snapshot can save it
 	c.heal()
@@ -366,7 +367,7 @@ func TestAWriteThatWasEverAppliedIsNeverMadeVoid(t *testing.T) {
 	c.settle()
 	for _, n := range c.nodes {
 		n.lists[0].needs = n.lists[0].key(c.large(0)[0])
-		c.spoilValue(n, storeFolder, 0, c.large(0)[0])
+		c.spoilValue(n, folder.Store, 0, c.large(0)[0])
 		n.m.Post(func() { n.lists[0].group.holder.hold(&engine.Damage{Key: []byte("gone")}) }) // which has it apply its log again
 	}
 	c.tolerant = true
@@ -383,7 +384,7 @@ func TestAnErasedReplicaKeepsItsValuesUntilItIsReplaced(t *testing.T) {
 	last := c.node("c")
 	c.isolate(last)
 	for _, n := range c.nodes[:2] {
-		c.spoilValue(n, storeFolder, 0, c.large(0)[0])
+		c.spoilValue(n, folder.Store, 0, c.large(0)[0])
 	}
 	last.m.Post(func() { last.lists[0].group.eraser.erase("the test says so") })
 	c.Run(time.Second)
@@ -408,8 +409,8 @@ func TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced(t *testing.T) {
 		c.write(300)
 		c.turnOverLog(last)
 		for _, n := range c.nodes[:2] {
-			c.spoilValue(n, storeFolder, 0, place)
-			n.spoil(logFolder, c.history[0][place])
+			c.spoilValue(n, folder.Store, 0, place)
+			n.spoil(folder.Log, c.history[0][place])
 		}
 		if restart {
 			c.kill(last)
@@ -440,7 +441,7 @@ func (c *cluster) turnOverLog(n *node) {
 func TestAValueThatIsDamagedInEveryStoreComesFromTheLog(t *testing.T) {
 	c := stored(t, 1)
 	for _, n := range c.nodes {
-		c.spoilValue(n, storeFolder, 0, slices.Max(c.large(0)))
+		c.spoilValue(n, folder.Store, 0, slices.Max(c.large(0)))
 	}
 	c.mended()
 }
@@ -451,7 +452,7 @@ func TestAValueComesFromAnEntryThatIsTrimmedAndStillOnTheDisk(t *testing.T) {
 	for _, n := range c.nodes {
 		g := n.lists[0].group
 		n.m.Post(func() { g.log.truncateThrough(n.host.logs.Written().Segment) })
-		c.spoilValue(n, storeFolder, 0, slices.Max(c.large(0)))
+		c.spoilValue(n, folder.Store, 0, slices.Max(c.large(0)))
 	}
 	c.mended()
 }
@@ -460,7 +461,7 @@ func TestAValueComesFromAnEntryThatIsTrimmedAndStillOnTheDisk(t *testing.T) {
 func TestALogIsKeptUntilItHasBeenSearched(t *testing.T) {
 	c := stored(t, 1)
 	a, place := c.node("a"), slices.Max(c.large(0))
-	c.spoilValue(a, storeFolder, 0, place)
+	c.spoilValue(a, folder.Store, 0, place)
 	for _, n := range c.nodes[1:] {
 		n.host.m.Handle(machine.TopicRepair, func(machine.Sender, []byte) {})
 	}
@@ -482,7 +483,7 @@ func TestAnErasedReplicaThatNobodyCanSendASnapshotAppliesTheWholeLog(t *testing.
 	c.Run(time.Second)
 	c.powerCycle(func() {
 		for _, n := range c.nodes[:2] {
-			for _, path := range n.files(t, storeFolder, "") {
+			for _, path := range n.files(t, folder.Store, "") {
 				clear(n.file(t, path))
 			}
 		}
@@ -539,12 +540,12 @@ func TestAReplicaWhoseManifestsAreGoneKeepsItsLog(t *testing.T) {
 	c.write(1)
 	c.powerCycle(func() {
 		a.spoilFooters(t)
-		for _, path := range a.files(t, storeFolder, "MANIFEST") {
+		for _, path := range a.files(t, folder.Store, "MANIFEST") {
 			if err := a.disk.Remove(path); err != nil {
 				t.Fatal(err)
 			}
 		}
-		c.spoilValue(c.node("b"), logFolder, 0, place)
+		c.spoilValue(c.node("b"), folder.Log, 0, place)
 	})
 	c.heal()
 	c.mended()
@@ -562,7 +563,7 @@ func TestALogWhoseBaseMovedAtAStartStillKnowsItsHistory(t *testing.T) {
 	b := c.node("b")
 	want := b.host.groups[0].verifier.report()
 	c.killProcess(c.nodes...)
-	c.spoilValue(b, logFolder, 0, c.large(0)[0])
+	c.spoilValue(b, folder.Log, 0, c.large(0)[0])
 	c.start(b)
 	c.Run(time.Second)
 	c.killProcess(b)
@@ -594,10 +595,10 @@ func TestALogThatItsStoreIsTooOldForStillFillsGaps(t *testing.T) {
 		t.Fatal("the log has not been trimmed, so it needs no store")
 	}
 	c.powerCycle(func() {
-		if err := a.disk.RemoveAll("/data/" + storeFolder); err != nil {
+		if err := a.disk.RemoveAll("/data/" + folder.Store); err != nil {
 			t.Fatal(err)
 		}
-		c.spoilValue(c.node("b"), logFolder, 0, place)
+		c.spoilValue(c.node("b"), folder.Log, 0, place)
 	})
 	c.heal()
 	c.mended()
@@ -617,7 +618,7 @@ func TestALogWhoseOldestFileIsGoneIsNotCurrent(t *testing.T) {
 	c.killProcess(behind)
 	c.write(5)
 	c.killProcess(c.nodes...)
-	if err := a.disk.Remove(a.files(t, logFolder, ".log")[0]); err != nil {
+	if err := a.disk.Remove(a.files(t, folder.Log, ".log")[0]); err != nil {
 		t.Fatal(err)
 	}
 	c.start(a, behind)
@@ -638,11 +639,11 @@ func TestRandomDamage(t *testing.T) {
 }
 
 // spoilValues damages some values on a node. Each value has one node on which it is never damaged.
-func (s *storm) spoilValues(n *node) { s.spoilSome(n, storeFolder, 10, 1000) }
+func (s *storm) spoilValues(n *node) { s.spoilSome(n, folder.Store, 10, 1000) }
 
-func (s *storm) spoilEntry(n *node) { s.spoilSome(n, logFolder, 1, 20) }
+func (s *storm) spoilEntry(n *node) { s.spoilSome(n, folder.Log, 1, 20) }
 
-func (s *storm) spoilSome(n *node, folder string, count, ofTheLast int) {
+func (s *storm) spoilSome(n *node, dir string, count, ofTheLast int) {
 	id := GroupID(s.Rand.IntN(len(s.placements)))
 	large := s.large(id)
 	large = large[max(0, len(large)-ofTheLast):]
@@ -653,25 +654,25 @@ func (s *storm) spoilSome(n *node, folder string, count, ofTheLast int) {
 		switch {
 		case n == spared:
 		case n.name != s.placements[id][(place+1)%3] || spared.holds(value):
-			if folder == storeFolder || s.soleInLog(id, place) {
-				if n.spoil(folder, value) && first < 0 {
+			if dir == folder.Store || s.soleInLog(id, place) {
+				if n.spoil(dir, value) && first < 0 {
 					first = place
 				}
 			}
-		case folder == storeFolder && n.logs(id, value):
+		case dir == folder.Store && n.logs(id, value):
 			// The spared node is behind and has never had the value, so this log may have the last sound copy. A log is trimmed in
 			// time, and no system could save a value from damage that nobody has noticed by then. So the node reads the first
 			// value that was damaged. That is often another, and the node must then find this one by itself.
-			n.spoil(folder, value)
+			n.spoil(dir, value)
 			if first >= 0 && !n.lists[id].group.keys.Damaged(n.lists[id].key(first)) {
 				if _, err := n.lists[id].group.keys.Get(n.lists[id].key(first)); err != nil {
 					continue
 				}
 			}
 			_, _ = n.lists[id].group.keys.Get(n.lists[id].key(place))
-		case folder == storeFolder:
+		case dir == folder.Store:
 			// The same goes for the log of the node whose store may have been damaged first.
-			if other := s.node(s.placements[id][(place+2)%3]); other.logs(id, value) && n.spoil(folder, value) {
+			if other := s.node(s.placements[id][(place+2)%3]); other.logs(id, value) && n.spoil(dir, value) {
 				_, _ = other.lists[id].group.keys.Get(other.lists[id].key(place))
 				if n.lists[id] != nil {
 					_, _ = n.lists[id].group.keys.Get(n.lists[id].key(place))
@@ -684,10 +685,10 @@ func (s *storm) spoilSome(n *node, folder string, count, ofTheLast int) {
 // holds reports whether a node's disk has a value, if only in an entry that is not applied or was erased.
 func (n *node) holds(value string) bool {
 	disk := n.copyOfDisk()
-	return slices.ContainsFunc([]string{storeFolder, logFolder}, func(folder string) bool {
-		names, _ := disk.List("/data/" + folder)
+	return slices.ContainsFunc([]string{folder.Store, folder.Log}, func(dir string) bool {
+		names, _ := disk.List("/data/" + dir)
 		return slices.ContainsFunc(names, func(name string) bool {
-			data, _ := disk.UnsafeGetFileDataBuffer("/data/" + folder + "/" + name)
+			data, _ := disk.UnsafeGetFileDataBuffer("/data/" + dir + "/" + name)
 			return bytes.Contains(data, []byte(value))
 		})
 	})
@@ -722,8 +723,8 @@ func TestZerosFromASnapshotDoNotHastenAWriteOff(t *testing.T) {
 	place := c.large(0)[0]
 	c.powerCycle(func() {
 		for _, n := range c.nodes {
-			c.spoilValue(n, storeFolder, 0, place)
-			for n.spoil(logFolder, c.history[0][place]) {
+			c.spoilValue(n, folder.Store, 0, place)
+			for n.spoil(folder.Log, c.history[0][place]) {
 			}
 		}
 	})
@@ -765,7 +766,7 @@ func TestKeysFromAnotherReplicasCheckpointRaiseTheCommitIndex(t *testing.T) {
 
 // spoilFooters keeps the node's segments from standing in for its manifests.
 func (n *node) spoilFooters(t *testing.T) {
-	for _, mirror := range n.files(t, storeFolder, ".seg.mirror") {
+	for _, mirror := range n.files(t, folder.Store, ".seg.mirror") {
 		for _, path := range []string{mirror, strings.TrimSuffix(mirror, ".mirror")} {
 			data := n.file(t, path)
 			data[len(data)-1] ^= 1

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
@@ -33,7 +34,7 @@ func TestANodeOnItsReserveLeadsOnlyIfNoOtherCan(t *testing.T) {
 	}
 	expect := func(held, leads bool) {
 		t.Helper()
-		_, missing := a.disk.Stat("/data/" + reserveFile)
+		_, missing := a.disk.Stat("/data/" + folder.ReserveFile)
 		if p := a.host.Pressure(); (missing == nil) != held || p.OnReserve == held || (c.leader(0).node == a) != leads {
 			t.Fatalf("want held %v and leads %v, got %v, %+v\n%s", held, leads, missing, p, c)
 		}
@@ -141,7 +142,7 @@ func (c *cluster) startWithRoomFor(n *node, writes int64, short shortage) (err e
 func TestOfNodesThatAreAsFullOneThatHasItsReserveLeads(t *testing.T) {
 	c := running(t, 3, 1)
 	a := c.node("a")
-	reserve := a.host.reserve.wanted
+	reserve := a.host.reserve.Wanted
 	setFree := func(bytes uint64) {
 		for _, n := range c.nodes {
 			n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 64 * reserve})

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
@@ -122,7 +123,7 @@ func (h *Host) spareForCompaction() int64 {
 		return math.MaxInt64
 	}
 	usable := int64(p.DiskFree - p.ReserveBytes)
-	return usable - min(usable/4, leastRoomBytes) - h.owed(p)
+	return usable - min(usable/4, folder.LeastRoomBytes) - h.owed(p)
 }
 
 // peerRoom is what a peer's latest heartbeat said of its disk.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -40,8 +41,8 @@ func TestAReplacedNodeKeepsItsReplicaUntilItsLeaderHasBeenScrubbed(t *testing.T)
 	c.killProcess(others...)
 	finish, place := c.startWithoutScrub(others...), c.large(0)[0]
 	for _, n := range others {
-		c.spoilValue(n, storeFolder, 0, place)
-		n.spoil(logFolder, c.history[0][place])
+		c.spoilValue(n, folder.Store, 0, place)
+		n.spoil(folder.Log, c.history[0][place])
 	}
 	c.start(holder)
 	c.Run(20 * time.Second)
@@ -71,7 +72,7 @@ func keepsItsLogUntilScrubbed(t *testing.T, usage *vfs.DiskUsage) {
 	}
 	finish := c.startWithoutScrub(c.nodes...)
 	for _, n := range c.nodes {
-		c.spoilValue(n, storeFolder, 0, slices.Max(c.large(0)))
+		c.spoilValue(n, folder.Store, 0, slices.Max(c.large(0)))
 	}
 	c.Run(5 * time.Second)
 	for _, n := range c.nodes {

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -13,11 +14,11 @@ import (
 
 // openStore opens what holds every replica's state.
 func openStore(
-	m machine.Machine, f *folder, c Config, saved []engine.SpaceID, secret uint64, spare func() int64,
+	m machine.Machine, f *folder.Folder, c Config, saved []engine.SpaceID, secret uint64, spare func() int64,
 ) (*storage.Store, error) {
 	unsaved := int64(unsavedShare(c.MemoryBytes))
 	e, err := segments.Open(engine.Config{
-		FS: f.fs, Dir: f.path(storeFolder), MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved,
+		FS: f.FS, Dir: f.Path(folder.Store), MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved,
 		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(), Saved: saved, Secret: secret, Spare: spare,
 		Marks: marksReassembled, ContentBytes: c.ContentBytes,
 		Labelled: func(key []byte) bool {

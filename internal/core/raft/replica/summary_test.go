@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 )
 
 // Retiring segments saves the summary too, but a quiet node may not do that for days.
@@ -19,7 +21,7 @@ func TestACheckpointPutsItsSummaryInTheLog(t *testing.T) {
 		g.checkpointer.seal()
 	})
 	c.Run(time.Second)
-	_, logs, err := openLogStore(a.copyOfDisk(), "/data/"+logFolder, a.host.logs.SegmentBytes, rand.Uint64, slog.New(slog.DiscardHandler))
+	_, logs, err := openLogStore(a.copyOfDisk(), "/data/"+folder.Log, a.host.logs.SegmentBytes, rand.Uint64, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -243,8 +243,8 @@ func (g *Group) SetAsideIfRoom(name string, fill func(yield func(write []byte)) 
 
 func (g *Group) setAsideOnce(name string, fill func(*fieldFile) error) error {
 	h := g.host
-	mark := &fieldFile{fs: h.folder.fs, path: h.folder.path(fmt.Sprintf("%s/%d-%s", searchedFolder, g.id, name))}
-	if _, err := h.folder.fs.Stat(mark.path); err == nil {
+	mark := &fieldFile{fs: h.folder.FS, path: h.folder.Path(fmt.Sprintf("%s/%d-%s", searchedFolder, g.id, name))}
+	if _, err := h.folder.FS.Stat(mark.path); err == nil {
 		return nil
 	}
 	file := h.newUnfiled(g.id)
@@ -280,11 +280,11 @@ func (n *newlyUnfiled) run() {
 
 // newUnfiled is safe from any goroutine.
 func (h *Host) newUnfiled(id GroupID) *fieldFile {
-	return &fieldFile{fs: h.folder.fs, path: h.unfiledPath(id, h.lastUnfiled.Add(1))}
+	return &fieldFile{fs: h.folder.FS, path: h.unfiledPath(id, h.lastUnfiled.Add(1))}
 }
 
 func (h *Host) unfiledPath(id GroupID, number uint64) string {
-	return h.folder.path(fmt.Sprintf("%s/%d-%010d", unfiledFolder, id, number))
+	return h.folder.Path(fmt.Sprintf("%s/%d-%010d", unfiledFolder, id, number))
 }
 
 func (h *Host) noteUnfiled(id GroupID, file *fieldFile) {
@@ -295,8 +295,8 @@ func (h *Host) noteUnfiled(id GroupID, file *fieldFile) {
 
 // findUnfiled lists the files that an earlier process has left. It blocks.
 func (h *Host) findUnfiled() error {
-	folder := h.folder.path(unfiledFolder)
-	names, err := h.folder.fs.List(folder)
+	folder := h.folder.Path(unfiledFolder)
+	names, err := h.folder.FS.List(folder)
 	h.unfiled = map[GroupID][]string{}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -311,7 +311,7 @@ func (h *Host) findUnfiled() error {
 		} else if strings.Contains(name, unindexedInfix) {
 			h.noteKeptFile(path)
 		} else if filepath.Ext(name) == unfinished {
-			err = errors.Join(err, h.folder.fs.Remove(path)) // Its writes are still where they were.
+			err = errors.Join(err, h.folder.FS.Remove(path)) // Its writes are still where they were.
 		}
 	}
 	return err
@@ -343,11 +343,11 @@ func (lm *logMender) filed(leader string) bool {
 	path, offset := f.path, f.offset
 	f.busy = true
 	h.offLoop(func() (err error) {
-		writes, next, err = readUnfiled(h.folder.fs, path, offset)
+		writes, next, err = readUnfiled(h.folder.FS, path, offset)
 		if len(writes) > 0 {
 			return nil
 		} else if err == nil {
-			err = h.folder.fs.Remove(path)
+			err = h.folder.FS.Remove(path)
 		}
 		return err
 	}, func(err error) {

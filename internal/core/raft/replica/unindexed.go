@@ -27,7 +27,7 @@ func (er *eraser) searchLabels(yield func(key, value []byte)) error {
 
 // copyFiles returns the copy's folder, or nothing if there are no files. It blocks.
 func (er *eraser) copyFiles(diverged bool) (string, error) {
-	prefix := er.host.folder.path(fmt.Sprintf("%s/%d%s", unfiledFolder, er.id, unindexedInfix))
+	prefix := er.host.folder.Path(fmt.Sprintf("%s/%d%s", unfiledFolder, er.id, unindexedInfix))
 	if diverged {
 		prefix += divergedInfix
 	}

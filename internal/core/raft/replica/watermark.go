@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage/durable"
 )
@@ -71,7 +72,8 @@ func (h *Host) openWatermark(replicas []storedReplica) (current bool) {
 		synced()
 	}
 	h.renameDisk(h.ownDisk())
-	h.savedDiskRecords(h.disks.revision, durable.WriteFile(h.config.FS, h.folder.path(diskNameFile), h.disks.encode()))
+	path := h.folder.Path(folder.DiskNameFile)
+	h.savedDiskRecords(h.disks.revision, durable.WriteFile(h.config.FS, path, h.disks.encode()))
 	return false
 }
 

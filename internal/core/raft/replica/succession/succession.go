@@ -9,7 +9,7 @@
 //
 //   - All replicas compare the same values in the same order.
 //   - A leader gives way only to a replica with a smaller handicap, or to the first of the placement if theirs are
-//     equal. Every handover thus goes one way along one order, and leadership comes to rest as soon as the handicaps do.
+//     equal. Every handover thus goes one way along one order, and leadership rests as soon as the handicaps do.
 //   - A fault that all replicas share, such as a cut, moves nothing.
 //   - A successor has the leader's log.
 package succession

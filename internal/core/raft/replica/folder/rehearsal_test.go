@@ -1,4 +1,4 @@
-package replica
+package folder
 
 import (
 	"strings"
@@ -10,9 +10,9 @@ import (
 
 func TestOnlyAClosedDataFolderIsRenamedAndNeverBack(t *testing.T) {
 	disk := memfs.NewCrashable()
-	open := func(cluster string) *folder {
+	open := func(cluster string) *Folder {
 		t.Helper()
-		f, err := openFolder(disk, "data", identity{Format: release.Oldest.DiskFormat(), Cluster: cluster}, 0)
+		f, err := Open(disk, "data", Identity{Format: release.Oldest.DiskFormat(), Cluster: cluster}, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -28,15 +28,15 @@ func TestOnlyAClosedDataFolderIsRenamedAndNeverBack(t *testing.T) {
 	rename("drill", "not a node's data folder")
 	f := open("production")
 	rename("drill", "another process")
-	_ = f.close()
+	_ = f.Close()
 	rename("production", "needs another name")
 	rename("drill", "")
 	rename("drill", "")
 
 	f = open("drill")
-	if err := f.writeIdentity(f.owner); err != nil { // as an upgrade does
+	if err := f.WriteIdentity(f.Owner); err != nil { // as an upgrade does
 		t.Fatal(err)
 	}
-	_ = f.close()
+	_ = f.Close()
 	rename("production", "needs another name")
 }

@@ -1,4 +1,4 @@
-package replica
+package folder
 
 import (
 	"encoding/json"
@@ -16,32 +16,32 @@ import (
 // RenameCopy gives a copy of a data folder to another cluster. No cluster that it belonged to opens it again.
 // It refuses a folder that a node has open, and may be repeated.
 func RenameCopy(fs vfs.FS, dir, cluster string) error {
-	f := &folder{fs: fs, dir: dir}
-	if _, err := fs.Stat(f.path(identityFile)); err != nil {
+	f := &Folder{FS: fs, Dir: dir}
+	if _, err := fs.Stat(f.Path(identityFile)); err != nil {
 		return fmt.Errorf("%s is not a node's data folder: %w", dir, err)
 	}
 	if err := f.acquire(); err != nil {
 		return err
 	}
-	return errors.Join(f.rename(cluster), f.close())
+	return errors.Join(f.rename(cluster), f.Close())
 }
 
-func (f *folder) rename(cluster string) error {
-	text, err := durable.ReadFile(f.fs, f.path(identityFile))
+func (f *Folder) rename(cluster string) error {
+	text, err := durable.ReadFile(f.FS, f.Path(identityFile))
 	if err != nil {
 		return err
 	}
-	var owner identity
+	var owner Identity
 	if err := json.Unmarshal(text, &owner); err != nil {
-		return fmt.Errorf("%s is damaged; copy the folder again: %w", f.path(identityFile), err)
+		return fmt.Errorf("%s is damaged; copy the folder again: %w", f.Path(identityFile), err)
 	}
 	if owner.Cluster == cluster && len(owner.CopiedFrom) > 0 {
 		return nil
 	}
 	if owner.Cluster == cluster || slices.Contains(owner.CopiedFrom, cluster) {
-		return fmt.Errorf("the data folder %s comes from cluster %q; a rehearsal needs another name", f.dir, cluster)
+		return fmt.Errorf("the data folder %s comes from cluster %q; a rehearsal needs another name", f.Dir, cluster)
 	}
 	owner.CopiedFrom = append(owner.CopiedFrom, owner.Cluster)
 	owner.Cluster = cluster
-	return f.writeIdentity(owner)
+	return f.WriteIdentity(owner)
 }

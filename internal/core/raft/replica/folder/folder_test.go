@@ -1,4 +1,4 @@
-package replica
+package folder
 
 import (
 	"encoding/json"
@@ -16,7 +16,7 @@ import (
 
 func TestACrashInAMigrationLeavesTheOldFormatOrTheNew(t *testing.T) {
 	const old = `{"format":16,"release":"0.1.0","cluster":"test","region":"east","node":"a","shards":4}` + "\n"
-	self := identity{
+	self := Identity{
 		Format: release.Oldest.DiskFormat(), Release: release.Name, Cluster: "test", Region: "east", Node: "a", Shards: 4,
 	}
 	for steps, opened := 0, false; !opened; steps++ {
@@ -26,7 +26,7 @@ func TestACrashInAMigrationLeavesTheOldFormatOrTheNew(t *testing.T) {
 			t.Fatal(err)
 		}
 		left := steps
-		_, err = openFolder(disk.Faulty(func(errorfs.Op) error {
+		_, err = Open(disk.Faulty(func(errorfs.Op) error {
 			left--
 			if left < 0 {
 				return errorfs.ErrInjected
@@ -37,12 +37,12 @@ func TestACrashInAMigrationLeavesTheOldFormatOrTheNew(t *testing.T) {
 		for seed := range uint64(20) {
 			after := disk.CrashClone(memfs.Crash{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(seed, 0))})
 			text, _ := durable.ReadFile(after, "/data/IDENTITY")
-			var found identity
+			var found Identity
 			migrated := json.Unmarshal(text, &found) == nil && reflect.DeepEqual(found, self)
 			if !migrated && (opened || string(text) != old) {
 				t.Fatalf("a crash after %d steps left %q; the folder had been opened: %v", steps, text, opened)
 			}
-			if f, err := openFolder(after, "/data", self, 0); err != nil || f.owner.Format != self.Format {
+			if f, err := Open(after, "/data", self, 0); err != nil || f.Owner.Format != self.Format {
 				t.Fatalf("after a crash at step %d the folder opens as %+v: %v", steps, f, err)
 			}
 		}
