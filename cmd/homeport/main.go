@@ -1,9 +1,5 @@
 // Command homeport is the whole product: a node, a witness, a cluster on one machine, and the
-// tools that operate them.
-//
-// Each subcommand has a file of its name, and root.go lists them. Those that act on a running cluster
-// are wrapped by remote, in session.go, which connects them. They share regions.go to ask both
-// regions, and terminal.go, table.go and format.go to print words or JSON.
+// tools that operate them. The commands are in internal/cli.
 package main
 
 import (
@@ -13,6 +9,8 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
+
+	"tidewell.dev/homeport/internal/cli"
 )
 
 func main() {
@@ -23,9 +21,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
-	if err := rootCommand().ExecuteContext(ctx); err != nil {
+	if err := cli.Root().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "homeport:", err)
-		if advice := advise(err); advice != "" {
+		if advice := cli.Advise(err); advice != "" {
 			fmt.Fprintln(os.Stderr, advice)
 		}
 		os.Exit(1)

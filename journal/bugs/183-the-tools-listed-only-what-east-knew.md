@@ -5,7 +5,7 @@
 
 **Cause.** The fix of [bug 144](144-the-list-of-losses-needed-east.md) asked both regions, and kept the first answer. `takeovers` asked only one.
 
-**Fix.** The commands merge both lists (`askForLists` in `cmd/homeport/regions.go`), and name a region that did not answer. A loss is open while either region lists it so, and is cleared in each that does.
+**Fix.** The commands merge both lists (`AskForLists` in `internal/cli/session/regions.go`), and name a region that did not answer. A loss is open while either region lists it so, and is cleared in each that does.
 A credential that one region has revoked is shown as revoked there only.
 
 **A hole in the first fix.** It merged credentials by name. If each region had made or rotated one name in the cut, only East's was listed, though West's might be an admin's. Such a name now has a row for each region.

@@ -17,6 +17,9 @@ import (
 // A package may import the rows below its own, and those of its subfolders that are in no row. Tests are exempt.
 var rows = [][]string{
 	{"cmd"},
+	{"cli"},
+	{"cli/data", "cli/ledger", "cli/backup", "cli/recovery", "cli/admin", "cli/serve", "cli/lab"},
+	{"cli/session"},
 	{"bench", "operate/archive", "operate/reconcile", "operate/verify"},
 	{"test/history", "operate/snapshot", "operate/recovery"},
 	{"local", "node", "gateway"},

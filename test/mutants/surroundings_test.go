@@ -34,7 +34,7 @@ var surroundingMutants = []mutant{
 	},
 	{
 		"die with the log's reader",
-		[]edit{{"../../cmd/homeport/signals.go", "signal.Ignore(syscall.SIGPIPE)", ""}},
+		[]edit{{"../cli/serve/signals.go", "signal.Ignore(syscall.SIGPIPE)", ""}},
 		catcher{"test/surroundings", "TestNoProcessEndsOnAnOrdinarySignalOrWithItsLogsReader"},
 	},
 	{

@@ -1,0 +1,154 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/cli/session"
+	"tidewell.dev/homeport/internal/system/clock"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func StatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show both regions, what is wrong, and what to do next",
+		Long: `Asks each region how it is. A region is serving, fenced (it may not write), or rejoining (it was taken
+over and is catching up). Lag is the age of what it has received from the other, and is unknown
+to a region that has restarted and not yet heard from it; backlog is the events that it has yet to
+send. The command fails only if no region answers.`,
+		Example: `  homeport status
+  homeport status --wait 5m && homeport failback --to east
+  homeport status --region west --shards`,
+		Args: cobra.NoArgs,
+	}
+	wait := command.Flags().Duration("wait", 0,
+		"first wait, at most this long, until the regions serve, are linked and have caught up")
+	// Off, since there may be thousands. Give it to find the shard behind an alarm. Gain not measured; no journal
+	// entry.
+	shards := command.Flags().Bool("shards", false, "show every shard too")
+	return session.Remote(command, func(s *session.Session, _ []string) error {
+		ask := func(c *client.Client, ctx context.Context) (*pb.StatusResponse, error) {
+			return c.Status(ctx, &pb.StatusRequest{Shards: true})
+		}
+		deadline, progress := time.Now().Add(*wait), s.Progress()
+		regions := statuses(session.AskEach(s, ask))
+		for !regions.well() && time.Now().Before(deadline) && clock.Sleep(s.Ctx, 250*time.Millisecond) {
+			progress("%s", regions.headline())
+			regions = session.AskEach(s, ask)
+		}
+		if !slices.ContainsFunc(regions, func(r regionStatus) bool { return r.Err == nil }) {
+			return session.Failures(regions)
+		}
+		if err := regions.print(s, *shards); err != nil {
+			return err
+		}
+		if *wait > 0 && !regions.well() {
+			return errors.New("stopped waiting; the regions are not yet well")
+		}
+		return nil
+	})
+}
+
+type (
+	regionStatus = session.Answer[*pb.StatusResponse]
+	statuses     []regionStatus
+)
+
+// silence is the JSON of a region that gave no status.
+type silence struct {
+	Region string `json:"region"`
+	State  string `json:"state"`
+	Error  string `json:"error"`
+}
+
+func (regions statuses) print(s *session.Session, shards bool) error {
+	s.Say("%s\n", regions.headline())
+	if err := regions.printRegions(s, shards); err != nil {
+		return err
+	}
+	if versions := regions.versions(); versions != "" {
+		s.Say("\n%s", versions)
+	}
+	if concerns := regions.concerns(); len(concerns) > 0 {
+		s.Say("\nNeeds attention:\n  %s", strings.Join(concerns, "\n  "))
+	}
+	if next := regions.next(); next != "" {
+		s.Say("\n%s", next)
+	}
+	if shards && !s.JSON {
+		return regions.printShards(s)
+	}
+	return nil
+}
+
+// printRegions prints a row for each region. With shards, its JSON has them too.
+func (regions statuses) printRegions(s *session.Session, shards bool) error {
+	table := s.Table("REGION", "STATE", "OWNS", "TERM", "LINK", "LAG", "BACKLOG", "WITNESS", "STRANDED")
+	for _, a := range regions {
+		if a.Err != nil {
+			table.Row(silence{a.Region.Name(), "unreachable", a.Err.Error()}, a.Region, "unreachable", "", "", "", "",
+				"", "", "")
+			continue
+		}
+		r, link := a.Value.CloneVT(), "down"
+		if r.Link.GetUp() {
+			link = "up"
+		}
+		if !shards {
+			r.Shards = nil
+		}
+		table.Row(r, a.Region, r.State, session.Number(r.TenantsOwned)+" of "+session.Number(r.Tenants), r.Term,
+			link, session.Lag(r.Link.GetLagSeconds()), session.Number(r.Link.GetBacklogEvents()), r.Witness,
+			session.Bounded(r.ItemsOpen(), r.StrandedComplete))
+	}
+	return table.End("", nil)
+}
+
+// concerns lists what is wrong in each region. An alarm that both raise is listed once.
+func (regions statuses) concerns() (lines []string) {
+	for _, a := range regions {
+		if a.Err != nil {
+			lines = append(lines, fmt.Sprintf("%s: %v", a.Region.Name(), a.Err))
+			continue
+		}
+		if silent := a.Value.NodesSilent; len(silent) > 0 {
+			lines = append(lines, fmt.Sprintf("%s: no answer from %s", a.Region.Name(), strings.Join(silent, ", ")))
+		}
+		if unused := a.Value.NodesUnused; len(unused) > 0 {
+			lines = append(lines, fmt.Sprintf("%s: these nodes hold nothing: %s", a.Region.Name(),
+				strings.Join(unused, ", ")))
+		}
+		if a.Value.WitnessKeepsNoFile {
+			lines = append(lines, a.Region.Name()+": the witness forgets retired histories when it restarts; give it --data")
+		}
+		for _, alarm := range a.Value.Alarms {
+			if i := slices.Index(lines, "east: "+alarm); i >= 0 && a.Region == pb.West {
+				lines[i] = "both: " + alarm
+			} else {
+				lines = append(lines, a.Region.Name()+": "+alarm)
+			}
+		}
+	}
+	return lines
+}
+
+func (regions statuses) printShards(s *session.Session) error {
+	s.Say("")
+	table := s.Table("REGION", "SHARD", "LEADER", "STATE", "OWNS", "TERM", "LAG", "BACKLOG", "STRANDED")
+	for _, a := range regions {
+		for _, r := range a.Value.GetShards() {
+			table.Row(r, a.Region, r.Shard, r.Leader, r.State, session.Number(r.TenantsOwned)+" of "+session.Number(r.Tenants), r.Term,
+				session.Lag(r.LagSeconds), session.Number(r.BacklogEvents),
+				session.Bounded(r.StrandedOpen+r.CreationsOpen, r.StrandedComplete && !a.Value.Deposed.Valid()))
+		}
+	}
+	return table.End("No shard reported.", nil)
+}

@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/cli/session"
+	"tidewell.dev/homeport/internal/system/userfile"
+)
+
+func ImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import [FILE]",
+		Short: "Create tenants and put records, from JSON lines",
+		Long: `Reads FILE, or standard input. A line with a home creates its tenant if that is missing; a line with a
+key puts a record, over any that is there. Nothing is deleted, and it is safe to repeat.
+
+  {"tenant": "acme", "home": "east"}
+  {"tenant": "acme", "key": "order-1", "value": {"crates": 12}}
+
+It is fastest with each tenant's lines together. The input may be gzipped.`,
+		Example: "  homeport import acme.jsonl\n  homeport export acme --cluster old.json | homeport import --cluster new.json",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	return session.Remote(command, func(s *session.Session, args []string) error {
+		input := s.In
+		if len(args) == 1 && args[0] != "-" {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			input = file
+		}
+		text, err := userfile.Text(input)
+		if err != nil {
+			return fmt.Errorf("nothing was imported: %w", err)
+		}
+		totals, err := wholeCluster(s).Import(s.Ctx, text)
+		if err != nil {
+			return fmt.Errorf("the import stopped after %s; mend the cause and run it again: %w",
+				session.Count(totals.Records, "record"), err)
+		}
+		s.Result(totals, "Imported %s.", describeTotals(totals))
+		return nil
+	})
+}
