@@ -17,6 +17,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/process"
 	"tidewell.dev/homeport/internal/node/api"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/system/logqueue"
 )
 
@@ -101,7 +102,7 @@ func (b *base) startProcess(shards int) (*process.Process, error) {
 	}
 	return process.Start(process.Config{
 		Cluster: b.Cluster, Shards: shards, Name: b.Name, Peer: machine.Peer{Site: b.site, Address: b.Peer},
-		Listener: api.GuardPeers(listener), Keys: b.keys, Proxy: proxy, Log: b.log, FlushLog: b.logs.Flush,
+		Listener: conn.GuardPeers(listener), Keys: b.keys, Proxy: proxy, Log: b.log, FlushLog: b.logs.Flush,
 		Metrics: b.registry,
 	})
 }

@@ -14,7 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/core/region/witness"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/internal/node/api"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/system/osfs"
 	"tidewell.dev/homeport/internal/system/quiet"
@@ -67,7 +67,7 @@ func RunWitness(ctx context.Context, c WitnessConfig) error {
 		_ = server.Close()
 	})
 	b.log.Info("started", "version", release.Version(), "cluster", c.Cluster, "peer", c.Peer, "http", c.HTTP)
-	if err := api.ServeStrangers(server, listener, b.forClients()); !errors.Is(err, http.ErrServerClosed) {
+	if err := conn.ServeStrangers(server, listener, b.forClients()); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

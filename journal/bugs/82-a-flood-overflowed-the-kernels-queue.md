@@ -4,7 +4,7 @@
 
 **The cause.** Addresses take turns in the lobby, but a node stopped accepting while that was full, and the kernel's queue knows nothing of addresses.
 
-**The fix.** When the lobby is full and the kernel's queue is nearly so, the node closes an eighth of the lobby, the latest of the addresses that have most, and goes on accepting (`shed`, in `api/lobby.go`).
+**The fix.** When the lobby is full and the kernel's queue is nearly so, the node closes an eighth of the lobby, the latest of the addresses that have most, and goes on accepting (`shed`, in `api/conn/lobby.go`).
 Room for the addresses of known members would have served only the peers' port, and not a node that is new.
 
 **The test.** `TestAFloodThatFillsTheKernelsQueueDoesNotKeepOutAnotherAddress`, in `internal/node/api`.

@@ -4,7 +4,7 @@
 
 **The cause.** A newcomer was taken to cost only its file descriptor.
 
-**The fix.** Every 160 ms the lobby asks the kernel what it holds for each newcomer. If those that have sent over 8 KiB have more in all than the strangers' pool may, the latest of the addresses that have most are closed (`weigh`, in `api/lobby.go`).
+**The fix.** Every 160 ms the lobby asks the kernel what it holds for each newcomer. If those that have sent over 8 KiB have more in all than the strangers' pool may, the latest of the addresses that have most are closed (`weigh`, in `api/conn/lobby.go`).
 A smaller buffer was not used. It would stay with the connection once that had shown its token, and slow every large write from far away.
 
 **The test.** `TestTheKernelHoldsNoMoreForTheLobbyThanThePoolMay`, in `internal/node/api`.

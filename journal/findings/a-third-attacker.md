@@ -17,7 +17,7 @@ Strangers sent WINDOW_UPDATE frames for ever and made no request, and new connec
 Since [gRPC is handed one frame at a time](what-grpc-held-unseen.md), that was 3,800 turns for each of a thousand strangers, who share one slot.
 
 Our first mend (5242a67) counted HTTP/2's frames as reads. Within five minutes the attacker did the same with pings in plain frames, by posing as a gateway. Now every turn of a connection begins in one function, which counts it,
-and no [probation](../../internal/node/api/probation.go) lasts for over 48.
+and no [probation](../../internal/node/api/conn/probation.go) lasts for over 48.
 
 ## A large write did not wait for its leader's memory
 

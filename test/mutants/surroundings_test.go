@@ -29,7 +29,7 @@ var surroundingMutants = []mutant{
 	},
 	{
 		"keep no files back from callers",
-		[]edit{{"../node/api/descriptors.go", "limit - max(limit/4, min(limit/2, 2048))", "100 * limit"}},
+		[]edit{{"../node/api/conn/descriptors.go", "limit - max(limit/4, min(limit/2, 2048))", "100 * limit"}},
 		catcher{"test/surroundings", "TestConnectionsCannotTakeTheFilesThatANodeNeeds"},
 	},
 	{

@@ -49,32 +49,32 @@ var mutants = []mutant{
 	},
 	{
 		"decrypt a body without a turn",
-		[]edit{{"../node/api/connection.go", "if n > 0 && !c.begin(c.bodyTurn) {", "if false {"}},
+		[]edit{{"../node/api/conn/connection.go", "if n > 0 && !c.Begin(c.bodyTurn) {", "if false {"}},
 		catcher{"internal/node/api", "TestABodyIsDecryptedInATurn"},
 	},
 	{
 		"let net/http wait for a body in a handler's turn",
-		[]edit{{"../node/api/connection_http.go", "w = afterBody{w, body}", ""}},
-		catcher{"internal/node/api", "TestAStrangerWhoWithholdsABodyThatNoRouteReadsHasStalled"},
+		[]edit{{"../node/api/conn/http.go", "w = afterBody{w, body}", ""}},
+		catcher{"internal/node/api/conn", "TestAStrangerWhoWithholdsABodyThatNoRouteReadsHasStalled"},
 	},
 	{
 		"hand over a socket's bytes without a turn",
-		[]edit{{"../node/api/connection.go", "if (n > 0 || !c.wasRead) && !c.handled.Load() {", "if false {"}},
+		[]edit{{"../node/api/conn/connection.go", "if (n > 0 || !c.wasRead) && !c.handled.Load() {", "if false {"}},
 		catcher{"internal/node/api", "TestAHandshakeIsMadeInAStrangersTurn"},
 	},
 	{
 		"hold its first silence against a stranger",
-		[]edit{{"../node/api/lobby.go", "if !c.heard.Load() {", "if !c.heard.Load() {\nc.stalls++"}},
-		catcher{"internal/node/api", "TestTheSilenceBeforeAStrangersFirstWordIsNoStall"},
+		[]edit{{"../node/api/conn/lobby.go", "if !c.heard.Load() {", "if !c.heard.Load() {\nc.stalls++"}},
+		catcher{"internal/node/api/conn", "TestTheSilenceBeforeAStrangersFirstWordIsNoStall"},
 	},
 	{
 		"count the node's own delay against a stranger",
-		[]edit{{"../node/api/lobby.go", "if !c.stalling() {", "if false {"}, {"../node/api/lobby.go", "if !c.heard.Load() {", "if false {"}},
-		catcher{"internal/node/api", "TestNoStrangerIsClosedForTimeThatTheNodeTook"},
+		[]edit{{"../node/api/conn/lobby.go", "if !c.stalling() {", "if false {"}, {"../node/api/conn/lobby.go", "if !c.heard.Load() {", "if false {"}},
+		catcher{"internal/node/api/conn", "TestNoStrangerIsClosedForTimeThatTheNodeTook"},
 	},
 	{
 		"serve a pipelined request without a turn",
-		[]edit{{"../node/api/connection_http.go", "if !c.raw.resume() {", "if false {"}},
+		[]edit{{"../node/api/conn/http.go", "if !c.Raw.Resume() {", "if false {"}},
 		catcher{"internal/node/api", "TestNoRouteAvoidsTheGate"},
 	},
 	{

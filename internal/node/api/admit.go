@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
@@ -42,8 +43,8 @@ var (
 func (s *Server) now() machine.Instant { return machine.Instant(time.Since(s.started)) }
 
 // authenticate returns the token in an Authorization header, and whose it is.
-func (s *Server) authenticate(ctx context.Context, from *connection, authorization string) (auth.Hash, *pb.Credential, *pb.Error) {
-	defer from.hadItsChance()
+func (s *Server) authenticate(ctx context.Context, from *conn.Connection, authorization string) (auth.Hash, *pb.Credential, *pb.Error) {
+	defer from.HadItsChance()
 	token, refusal := auth.Bearer(authorization)
 	if refusal != nil {
 		s.meter.unknown.count(refusal.Code)
@@ -51,11 +52,11 @@ func (s *Server) authenticate(ctx context.Context, from *connection, authorizati
 	}
 	hash, caller, refusal := s.identify(ctx, from, token)
 	if refusal == nil {
-		from.shown.Store(caller)
+		from.Shown.Store(caller)
 	}
-	if refusal == nil && from.usedBy(caller.Name) {
+	if refusal == nil && from.UsedBy(caller.Name) {
 		// The rest of the request must not be served in the strangers' slot, and at their cost.
-		if from.pause(); !from.resume() {
+		if from.Pause(); !from.Resume() {
 			return hash, nil, errGone
 		}
 	}
@@ -64,8 +65,8 @@ func (s *Server) authenticate(ctx context.Context, from *connection, authorizati
 
 // revocationOf refuses a connection whose last token is no longer valid. Requests that need no token would otherwise keep it open for
 // good, among the connections of callers that have one.
-func (s *Server) revocationOf(from *connection) *pb.Error {
-	if shown := from.shown.Load(); shown != nil {
+func (s *Server) revocationOf(from *conn.Connection) *pb.Error {
+	if shown := from.Shown.Load(); shown != nil {
 		if refusal := s.keyring.Recheck(shown); refusal.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
 			return refusal
 		}
@@ -74,17 +75,17 @@ func (s *Server) revocationOf(from *connection) *pb.Error {
 }
 
 // identify gives up the connection's turn if a gateway has to ask a node about the token.
-func (s *Server) identify(ctx context.Context, from *connection, token string) (auth.Hash, *pb.Credential, *pb.Error) {
+func (s *Server) identify(ctx context.Context, from *conn.Connection, token string) (auth.Hash, *pb.Credential, *pb.Error) {
 	hash := auth.HashOf(token)
 	caller, refusal := s.keyring.Identify(hash)
 	if refusal != nil && s.config.Upstream != nil {
-		from.pause()
+		from.Pause()
 		if refusal = s.learn(ctx, from, token, hash); refusal == nil {
 			caller, refusal = s.keyring.Identify(hash)
 		} else {
-			from.hadItsChance()
+			from.HadItsChance()
 		}
-		from.resume()
+		from.Resume()
 	}
 	if refusal != nil {
 		s.meter.unknown.count(refusal.Code)
@@ -93,12 +94,12 @@ func (s *Server) identify(ctx context.Context, from *connection, token string) (
 }
 
 // learn gives up if the connection is closed, since nobody is then charged for what its goroutines hold.
-func (s *Server) learn(ctx context.Context, from *connection, token string, hash auth.Hash) *pb.Error {
+func (s *Server) learn(ctx context.Context, from *conn.Connection, token string, hash auth.Hash) *pb.Error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		select {
-		case <-from.closed:
+		case <-from.Closed():
 			cancel()
 		case <-ctx.Done():
 		}
@@ -171,14 +172,14 @@ const loneCopies = 3
 // lone is a request that came by itself, over HTTP or as a unary call of gRPC.
 type lone struct {
 	caller *pb.Credential
-	from   *connection
+	from   *conn.Connection
 	turn   *gate.Turn // which has begun
 	bytes  int        // on the wire
 	admit  func() (pass, *pb.Error)
 	// consumed is called once the request's bytes are no longer the connection's to hold.
 	consumed func()
 	// unfrozenPeriod is the one in which a write's caller was last known to want it. A call of gRPC comes with its connection's.
-	unfrozenPeriod *unfrozenPeriod
+	unfrozenPeriod *conn.UnfrozenPeriod
 }
 
 // admitLone waits for memory if it has to.
@@ -186,29 +187,29 @@ func (s *Server) admitLone(ctx context.Context, l *lone) (pass, *pb.Error) {
 	defer l.consumed()
 	p, refusal := l.admit()
 	if refusal == errNoMemory {
-		if unpark, parked := l.from.park(l.bytes); parked {
+		if unpark, parked := l.from.Park(l.bytes); parked {
 			l.turn.End()
 			p, refusal = s.admitLater(ctx.Done(), p, l.admit)
 			unpark()
-			l.from.begin(l.turn)
+			l.from.Begin(l.turn)
 		}
 	}
 	if refusal != nil {
 		return p, refusal
 	}
-	if p.writes && s.thaw.recent() {
+	if p.writes && s.thaw.Recent() {
 		l.turn.End()
-		clock.Sleep(ctx, hangUpWait)
-		l.from.begin(l.turn)
+		clock.Sleep(ctx, conn.HangUpWait)
+		l.from.Begin(l.turn)
 	}
 	if p.writes && l.unfrozenPeriod == nil {
-		l.unfrozenPeriod = s.thaw.unfrozenPeriod.Load()
+		l.unfrozenPeriod = s.thaw.Period()
 		// A caller's hang-up lies behind all that it has sent, and does not arrive while further requests fill the socket.
-		if s.thaw.mayPredate(l.from.opened) && (hasHungUp(l.from.socket) || unread(l.from.socket) > 0) {
+		if s.thaw.MayPredate(l.from.Opened) && (l.from.HasHungUp() || l.from.Unread() > 0) {
 			_ = l.from.Close()
 		}
 	}
-	if refusal = s.keyring.Recheck(l.caller); l.from.isClosed() || p.writes && ctx.Err() != nil { // Its body may have taken half a minute to arrive.
+	if refusal = s.keyring.Recheck(l.caller); l.from.IsClosed() || p.writes && ctx.Err() != nil { // Its body may have taken half a minute to arrive.
 		refusal = errGone
 	}
 	if refusal != nil {
@@ -231,14 +232,14 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 	a, answered := s.ask(ctx, l, p)
 	if answered && a.lacked > 0 && s.awaitRoom(ctx.Done(), quota.Holding{Account: p.held.Account, Bytes: a.lacked}) {
 		p.request, p.held.Bytes = p.request.CloneVT(), p.held.Bytes+a.lacked // Only what can be repeated has its answer dropped.
-		l.from.begin(l.turn)
+		l.from.Begin(l.turn)
 		dropped := a.Response
 		if a, answered = s.ask(ctx, l, p); p.writes && a.GetError() != nil {
 			a.Response = dropped // The first attempt was applied, whatever the second says.
 		}
 	}
 	defer s.memory.Release(a.held)
-	if !answered || !l.from.begin(l.turn) {
+	if !answered || !l.from.Begin(l.turn) {
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its answer came")
 		refusal.OutcomeUnknown = p.writes
 	} else if !p.writes { // A read may have waited, and must not show what was written after its caller was revoked.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -79,7 +80,10 @@ func get(id uint64, tenant string) *pb.Request {
 
 // start returns a server, and a function that shuts it down gracefully.
 func start(t testing.TB, backend Backend) (*Server, func()) {
-	s := New(Config{Backend: backend, AdminToken: adminToken, MemoryBytes: memoryBytes, Registry: prometheus.NewRegistry(), Log: slog.Default()})
+	s := New(Config{
+		Backend: backend, Usage: &quota.Usage{}, AdminToken: adminToken, MemoryBytes: memoryBytes,
+		Registry: prometheus.NewRegistry(), Log: slog.Default(),
+	})
 	ctx, cancel := context.WithCancel(context.Background())
 	shutdown := sync.OnceFunc(func() { s.Shutdown(ctx) })
 	t.Cleanup(func() {

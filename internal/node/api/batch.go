@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -32,7 +33,7 @@ type batch struct {
 	copies  int          // of each answer that are made on its way out
 	deliver func(answer) // must not block
 	// unfrozenPeriod, if set, is the one in which the requests' stream began, or in which a lone write was last known to be wanted.
-	unfrozenPeriod *unfrozenPeriod
+	unfrozenPeriod *conn.UnfrozenPeriod
 	// recheck is set if nothing else will notice that the caller was revoked while a read waited.
 	recheck bool
 	// served is called once the answers that the batch has at once have been delivered.
@@ -140,7 +141,7 @@ func (b *batch) abandoned() bool {
 }
 
 // frozen reports whether the requests may have waited through a freeze, in a socket or in a gateway's client.
-func (b *batch) frozen() bool { return b.unfrozenPeriod != nil && b.server.thaw.over(b.unfrozenPeriod) }
+func (b *batch) frozen() bool { return b.unfrozenPeriod != nil && b.server.thaw.Over(b.unfrozenPeriod) }
 
 // refuse answers a request that the backend has not seen.
 func (b *batch) refuse(p *pass, refusal *pb.Error) {

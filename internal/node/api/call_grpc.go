@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/conn"
 )
 
 // What gRPC holds for a call, beyond its headers and messages.
@@ -17,7 +18,7 @@ const (
 	grpcStreamBytes = 16 << 10 // a stream's goroutines
 	// A refusal that gRPC makes by itself may quote a header, at four bytes for each of the header's own.
 	grpcRefusalBytes = 4 * limits.HeaderBytes
-	// gRPC encodes headers through two buffers, which have room to spare. usualHeadersBytes are part of connectionBytes.
+	// gRPC encodes headers through two buffers, which have room to spare. usualHeadersBytes are part of conn.QuietBytes.
 	headersCopies     = 3
 	usualHeadersBytes = 2 << 10
 	// gRPC would quote an unknown path, at nine bytes for each of its own. None that is known is as long as this.
@@ -37,7 +38,7 @@ type grpcCall struct {
 	// claim leaves it to the handler to call served. It reports false if the call has ended without one.
 	claim func() bool
 	// unfrozenPeriod is the earliest in which it may have been sent.
-	unfrozenPeriod *unfrozenPeriod
+	unfrozenPeriod *conn.UnfrozenPeriod
 
 	// These are guarded by the connection's lock.
 	bytes  int // its own, and those of its answers that gRPC has yet to send
@@ -69,7 +70,7 @@ func (c *grpcConnection) noteReceived(h *frameHeader) error {
 		}
 		c.lastStream, c.newest = h.stream(), &grpcCall{from: c, onWire: true, unfrozenPeriod: c.unfrozenPeriod}
 		if c.mayBeOld {
-			c.newest.unfrozenPeriod = endedPeriod
+			c.newest.unfrozenPeriod = conn.EndedPeriod
 		}
 		c.mu.Lock()
 		c.streams[h.stream()] = c.newest
@@ -92,7 +93,7 @@ func (c *grpcConnection) noteJudged() {
 	call := c.newest
 	c.newest, c.headersEnded = nil, false
 	if !call.accepted { // which only this goroutine sets
-		c.raw.hadItsChance()
+		c.raw.HadItsChance()
 		call.update(func() { call.bytes = grpcRefusalBytes })
 	}
 }
@@ -122,7 +123,7 @@ func (c *grpcConnection) noteHeadersSent(h *frameHeader) {
 		c.sentBlock = 0
 	}
 	if c.sentBlock += h.length(); c.sentBlock > max(c.largestBlock, usualHeadersBytes) {
-		c.raw.hold(headersCopies * (c.sentBlock - c.largestBlock))
+		c.raw.Hold(headersCopies * (c.sentBlock - c.largestBlock))
 		c.largestBlock = c.sentBlock
 	}
 }
@@ -151,7 +152,7 @@ func (c *grpcConnection) accept(ctx context.Context, bytes int) context.Context 
 		call.update(func() { call.bytes, call.serving = call.bytes+grpcRefusalBytes, false })
 	})
 	if calls > streamsPerConnection {
-		c.raw.pause() // gRPC may be about to wait for the handler of a call that was reset, and that may be waiting for this slot.
+		c.raw.Pause() // gRPC may be about to wait for the handler of a call that was reset, and that may be waiting for this slot.
 	}
 	return context.WithValue(ctx, callKey{}, call)
 }
@@ -171,8 +172,8 @@ func (call *grpcCall) consumed(message int) {
 // unreadBytes is called with the connection's lock held.
 func (call *grpcCall) unreadBytes() int { return call.unread + call.tinyFrames*frameOverheadBytes }
 
-// hold adds to the call's charge, or takes from it. It does nothing once the call has ended.
-func (call *grpcCall) hold(bytes int) { call.update(func() { call.bytes += bytes }) }
+// Hold adds to the call's charge, or takes from it. It does nothing once the call has ended.
+func (call *grpcCall) Hold(bytes int) { call.update(func() { call.bytes += bytes }) }
 
 func (call *grpcCall) isHeld() bool { return call.serving || call.onWire }
 
@@ -192,10 +193,10 @@ func (call *grpcCall) update(change func()) (calls int) {
 	calls, more, arrived := c.calls, call.bytes-before, call.unreadBytes()-unreadBefore
 	c.mu.Unlock()
 	if arrived != 0 {
-		c.raw.arrived(arrived)
+		c.raw.Arrived(arrived)
 	}
 	if more != 0 {
-		c.raw.hold(more)
+		c.raw.Hold(more)
 	}
 	return calls
 }

@@ -13,9 +13,9 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"golang.org/x/sys/unix"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -79,7 +79,7 @@ var indexedHeaders = slices.Repeat([][2]string{{"x-bin", strings.Repeat("a", 300
 func TestNoCallBeginsOnAConnectionThatWasClosedForItsMemory(t *testing.T) {
 	const room, sent = 10, 200
 	s, _ := start(t, &script{})
-	s.connections.known.limit = connectionBytes + room*grpcCallBytes
+	s.connections.Known.Limit = conn.QuietBytes + room*grpcCallBytes
 	c := newRawCaller(t, s)
 	for range sent {
 		c.begin(pb.Homeport_Get_FullMethodName, indexedHeaders...)
@@ -121,7 +121,7 @@ func TestCallsTakeNoMoreThanTheyAreChargedFor(t *testing.T) {
 				c.exchange(open(c), http2.FrameHeaders)
 			}
 			c.settle()
-			charged := s.connections.known.held.Load()
+			charged := s.connections.Known.Held()
 			took := liveHeapBytes() - before + calls*leastStackBytes
 			if t.Logf("each took %d bytes, and was charged for %d", took/calls, charged/calls); took > charged {
 				t.Error("that is too much")
@@ -149,7 +149,7 @@ func TestACallThatNoHandlerSawHoldsNothing(t *testing.T) {
 	must(0, c.WriteRSTStream(c.begin(pb.Homeport_Get_FullMethodName, [2]string{"x-bin", "?"}), http2.ErrCodeCancel))
 	must(0, c.WriteRSTStream(c.begin(pb.Homeport_Exchange_FullMethodName), http2.ErrCodeCancel))
 	c.settle()
-	await(func() bool { return s.connections.known.held.Load() < connectionBytes+grpcStreamBytes/2 })
+	await(func() bool { return s.connections.Known.Held() < conn.QuietBytes+grpcStreamBytes/2 })
 }
 
 // gRPC's writer goes through all the streams for each setting, and it has no turn.
@@ -187,7 +187,7 @@ func TestRefusalsThatACallerDoesNotTakeAreCharged(t *testing.T) {
 				go c.wire.WriteTo(c.conn)
 				await(func() bool { return c.isStuck(s.connections) })
 			}
-			took, charged := liveHeapBytes()-before, s.connections.known.held.Load()+s.connections.strangers.held.Load()
+			took, charged := liveHeapBytes()-before, s.connections.Known.Held()+s.connections.Strangers.Held()
 			if t.Logf("they took %d bytes, and were charged for %d", took, charged); took > charged*3/2+unrelatedBytes {
 				t.Error("that is too much")
 			}
@@ -209,12 +209,12 @@ func TestACallIsChargedUntilItHasEndedOnTheWire(t *testing.T) {
 		var open dto.Metric
 		return s.meter.streams.Write(&open) == nil && open.Gauge.GetValue() == 0
 	})
-	if charged := s.connections.known.held.Load(); charged < calls*(grpcStreamBytes+9000) {
+	if charged := s.connections.Known.Held(); charged < calls*(grpcStreamBytes+9000) {
 		t.Errorf("each is charged for %d bytes", charged/calls)
 	}
 	must(0, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20}))
 	c.exchange(calls, http2.FrameHeaders)
-	await(func() bool { return s.connections.known.held.Load() < connectionBytes+grpcStreamBytes })
+	await(func() bool { return s.connections.Known.Held() < conn.QuietBytes+grpcStreamBytes })
 }
 
 // gRPC queues up to 64 KiB of a stream's messages, and the answer to a ping is seven bytes of that in a buffer of 4 KiB.
@@ -229,7 +229,7 @@ func TestAnswersToPingsThatCannotLeaveAreCharged(t *testing.T) {
 		must(0, c.WriteSettings()) // gRPC would hang up on so many of HTTP/2's own pings.
 		c.exchange(1, http2.FrameSettings)
 	}
-	took, charged := liveHeapBytes()-before, s.connections.known.held.Load()
+	took, charged := liveHeapBytes()-before, s.connections.Known.Held()
 	if t.Logf("they took %d bytes, and were charged for %d", took, charged); took > charged*5/4+unrelatedBytes {
 		t.Error("that is too much")
 	}
@@ -241,26 +241,18 @@ func TestACallThatGRPCRefusesEndsAStrangersProbation(t *testing.T) {
 	c := newRawCaller(t, s)
 	c.begin(pb.Homeport_Get_FullMethodName, [2]string{"x-bin", "?"})
 	c.settle()
-	s.connections.mu.Lock()
-	defer s.connections.mu.Unlock()
-	for served := range s.connections.strangers.owners["127.0.0.1"].connections {
-		if served.onProbation() {
+	for _, served := range s.connections.All() {
+		if served.OnProbation() {
 			t.Error("it is still on probation")
 		}
 	}
 }
 
 // isStuck reports whether the server waits for a caller to take its answers, or has closed its connection.
-func (c *rawCaller) isStuck(t *connections) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, p := range []*pool{&t.known, &t.strangers} {
-		for _, o := range p.owners {
-			for served := range o.connections {
-				if served.RemoteAddr().String() == c.conn.LocalAddr().String() {
-					return served.writing.Load() && wouldWait(served.socket, unix.POLLOUT)
-				}
-			}
+func (c *rawCaller) isStuck(t *conn.Table) bool {
+	for _, served := range t.All() {
+		if served.RemoteAddr().String() == c.conn.LocalAddr().String() {
+			return served.Backlogged()
 		}
 	}
 	return true
@@ -283,7 +275,7 @@ func TestAConnectionStaysChargedForItsLargestRefusal(t *testing.T) {
 			}
 		}
 		c.settle()
-		if held := s.connections.known.held.Load() + s.connections.strangers.held.Load(); held < int64(connectionBytes+2*sent) {
+		if held := s.connections.Known.Held() + s.connections.Strangers.Held(); held < int64(conn.QuietBytes+2*sent) {
 			t.Errorf("the refusal of %s took %d bytes, and the connection is charged for %d", name, sent, held)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/node/api/conn"
 )
 
 // What gRPC holds for a message, beyond its own bytes.
@@ -50,7 +51,7 @@ func framePool() mem.BufferPool {
 // securedConnection is a connection to the gRPC port, above any TLS.
 type securedConnection struct {
 	net.Conn
-	raw  *connection
+	raw  *conn.Connection
 	cork *frames.Cork
 	// peeked is the first byte, which tells the protocol, until it has been read again.
 	peeked []byte
@@ -66,8 +67,8 @@ func (c *securedConnection) Read(p []byte) (int, error) {
 }
 
 func (c *securedConnection) Write(p []byte) (int, error) {
-	c.raw.answering.Add(1)
-	defer c.raw.answering.Add(-1)
+	c.raw.Answering.Add(1)
+	defer c.raw.Answering.Add(-1)
 	return c.cork.WriteThrough(c.Conn, p)
 }
 
@@ -79,7 +80,7 @@ func (c *securedConnection) Write(p []byte) (int, error) {
 type grpcConnection struct {
 	*securedConnection
 	credentials.AuthInfo
-	unfrozenPeriod *unfrozenPeriod // in which it was opened
+	unfrozenPeriod *conn.UnfrozenPeriod // in which it was opened
 
 	// These belong to gRPC's one reading goroutine.
 	reader       *bufio.Reader
@@ -121,9 +122,9 @@ func (c countingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credential
 		return nil, nil, err
 	}
 	if c.server.config.TLS != nil {
-		above = decrypted{above, raw.(*connection)}
+		above = raw.(*conn.Connection).Decrypted(above)
 	}
-	secured := &securedConnection{Conn: above, raw: raw.(*connection), cork: cork, peeked: make([]byte, 1)}
+	secured := &securedConnection{Conn: above, raw: raw.(*conn.Connection), cork: cork, peeked: make([]byte, 1)}
 	if _, err := io.ReadFull(above, secured.peeked); err != nil {
 		return nil, nil, err
 	}
@@ -132,7 +133,7 @@ func (c countingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credential
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	counted := &grpcConnection{securedConnection: secured, AuthInfo: info, frameLeft: len(http2.ClientPreface), streams: map[uint32]*grpcCall{}}
-	counted.unfrozenPeriod, counted.mayBeOld = c.server.thaw.unfrozenPeriod.Load(), c.server.thaw.recent()
+	counted.unfrozenPeriod, counted.mayBeOld = c.server.thaw.Period(), c.server.thaw.Recent()
 	counted.reader = bufio.NewReaderSize(readerFunc(counted.fill), readBufferBytes)
 	counted.reviewToken(c.server, false)
 	return counted, counted, nil
@@ -146,7 +147,7 @@ const revokedGrace = 5 * time.Second
 func (c *grpcConnection) reviewToken(s *Server, wasRevoked bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.raw.isClosed() {
+	if c.raw.IsClosed() {
 		return
 	}
 	c.review = time.AfterFunc(revokedGrace, func() {
@@ -177,8 +178,8 @@ func (c *grpcConnection) Write(p []byte) (int, error) {
 func (c *grpcConnection) closeAfterFreeze() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.stopWatch == nil && !c.raw.isClosed() {
-		c.stopWatch = context.AfterFunc(c.unfrozenPeriod, func() { time.AfterFunc(hangUpWait, func() { _ = c.raw.Close() }) })
+	if c.stopWatch == nil && !c.raw.IsClosed() {
+		c.stopWatch = context.AfterFunc(c.unfrozenPeriod, func() { time.AfterFunc(conn.HangUpWait, func() { _ = c.raw.Close() }) })
 	}
 }
 
@@ -202,7 +203,7 @@ func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 // endTurn also waits for a write that is under way. gRPC answers some frames by itself, such as a call with the wrong content
 // type, and queues those answers. So a caller who takes nothing must be able to send nothing.
 func (c *grpcConnection) endTurn() {
-	c.raw.pause()
+	c.raw.Pause()
 	c.turnUsed = false
 	c.writing.Lock()
 	c.writing.Unlock() //nolint:staticcheck // it only waits
@@ -211,8 +212,8 @@ func (c *grpcConnection) endTurn() {
 // fill reads into the buffer, and begins a turn.
 func (c *grpcConnection) fill(p []byte) (int, error) {
 	c.endTurn()
-	n, err := c.raw.receive(c.securedConnection, p, 0)
-	if n > 0 && !c.raw.resume() { // TLS may have had these bytes already.
+	n, err := c.raw.Receive(c.securedConnection, p, 0)
+	if n > 0 && !c.raw.Resume() { // TLS may have had these bytes already.
 		return 0, net.ErrClosed
 	}
 	return n, err
@@ -250,16 +251,16 @@ func (c *grpcConnection) beginFrame() error {
 	default:
 		if c.turnUsed {
 			c.endTurn()
-			c.raw.resume()
+			c.raw.Resume()
 		}
 		c.turnUsed = true
 		if length > c.scratch {
-			c.raw.hold(length - c.scratch)
+			c.raw.Hold(length - c.scratch)
 			c.scratch = length
 		}
 		err = c.noteReceived(&header)
 	}
-	if c.raw.isClosed() {
+	if c.raw.IsClosed() {
 		return net.ErrClosed
 	}
 	return err

@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -20,9 +19,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/frames"
-	"tidewell.dev/homeport/internal/node/api/gate"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -35,9 +33,12 @@ func TestDataIsCountedHoweverItsFramesArrive(t *testing.T) {
 	_ = framer.WriteData(1, false, make([]byte, 7))
 	_ = framer.WritePing(false, [8]byte{})
 	_ = framer.WriteData(3, true, make([]byte, 16_000))
+	s, _ := start(t, &script{})
 	for size := 1; size < 100; size++ {
-		_, open := opener()
-		c := &grpcConnection{securedConnection: &securedConnection{raw: open("", "shop", 0)}, frameLeft: len(http2.ClientPreface)}
+		near, _ := net.Pipe()
+		raw := s.connections.Open(near)
+		raw.UsedBy("shop")
+		c := &grpcConnection{securedConnection: &securedConnection{raw: raw}, frameLeft: len(http2.ClientPreface)}
 		call := &grpcCall{from: c, onWire: true}
 		c.streams = map[uint32]*grpcCall{1: call, 3: call}
 		rest := bytes.NewReader(wire.Bytes())
@@ -57,8 +58,8 @@ func TestABusyConnectionEndsUpHoldingNothing(t *testing.T) {
 	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record(make([]byte, 100_000)) }))
 	homeport, ctx := pb.NewHomeportClient(dial(t, s)), bearing(t, tenantToken)
 	stream := must(homeport.Exchange(ctx))
-	await(func() bool { return s.connections.known.held.Load() > connectionBytes+grpcStreamBytes })
-	quiet := s.connections.known.held.Load()
+	await(func() bool { return s.connections.Known.Held() > conn.QuietBytes+grpcStreamBytes })
+	quiet := s.connections.Known.Held()
 	for range 100 {
 		must(homeport.Get(ctx, &pb.GetRequest{Tenant: "acme", Key: "k"}))
 		for _, requests := range [][]*pb.Request{{get(1, "acme")}, {get(2, "rival")}, nil} {
@@ -67,68 +68,14 @@ func TestABusyConnectionEndsUpHoldingNothing(t *testing.T) {
 		}
 	}
 	await(func() bool {
-		return s.connections.known.held.Load() == quiet && s.memory.Held() == 0
+		return s.connections.Known.Held() == quiet && s.memory.Held() == 0
 	})
-}
-
-// remote is a connection from an address.
-type remote struct {
-	net.Conn
-	address string
-}
-
-func (r remote) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(r.address)} }
-
-// opener returns a table of 8 MiB, and a function that adds a connection to it: a stranger's if the credential is empty.
-func opener() (*connections, func(address, credential string, held int) *connection) {
-	usage := &quota.Usage{}
-	table := newConnections(gate.New(usage, 1, 1), usage, 8<<20, clientCounts(8<<20))
-	return table, func(address, credential string, held int) *connection {
-		near, _ := net.Pipe()
-		c := table.open(remote{near, address})
-		if credential != "" {
-			c.usedBy(credential)
-		}
-		c.hold(held)
-		return c
-	}
-}
-
-func TestTheCredentialThatHoldsMostLosesConnections(t *testing.T) {
-	table, open := opener()
-	operator, importer, firstOfMany := open("", "operator", 0), open("", "importer", 2<<20), open("", "hog", 256<<10)
-	for range 40 {
-		open("", "hog", 256<<10)
-	}
-	if held := table.known.held.Load(); operator.isClosed() || importer.isClosed() || !firstOfMany.isClosed() || held > table.known.limit {
-		t.Errorf("closed: the operator's %v, the importer's %v, the hog's %v; %d bytes are held", operator.isClosed(), importer.isClosed(), firstOfMany.isClosed(), held)
-	}
-}
-
-func TestStrangersCrowdOutOnlyStrangersFromTheirOwnAddress(t *testing.T) {
-	table, open := opener()
-	application, slowOperator, firstOfMany := open("192.0.2.2", "shop", 7<<20), open("192.0.2.1", "", 0), open("192.0.2.2", "", 0)
-	stall := func(c *connection) {
-		c.heard.Store(true)
-		c.hadItsChance()
-	}
-	stall(slowOperator)
-	stall(firstOfMany)
-	for range longStall - 1 {
-		for range 10 {
-			stall(open("192.0.2.2", "", 0))
-		}
-		table.evictStalled(1000, 1000)
-	}
-	if application.isClosed() || slowOperator.isClosed() || !firstOfMany.isClosed() {
-		t.Errorf("closed: the application's %v, the operator's %v, the flood's first %v", application.isClosed(), slowOperator.isClosed(), firstOfMany.isClosed())
-	}
 }
 
 // The charge decides how many connections a node keeps: 10,000 must fit in the 512 MiB that a node of 4 GiB has for them.
 func TestAQuietConnectionTakesNoMoreThanItIsChargedFor(t *testing.T) {
 	const count = 200
-	if 10_000*connectionBytes > 512<<20 {
+	if 10_000*conn.QuietBytes > 512<<20 {
 		t.Error("10,000 connections do not fit")
 	}
 	batch := frames.Wrap(codec.Encode(&pb.RequestBatch{Requests: slices.Repeat([]*pb.Request{get(1, "acme")}, 50)}), false)
@@ -149,7 +96,7 @@ func TestAQuietConnectionTakesNoMoreThanItIsChargedFor(t *testing.T) {
 		}
 		const tlsBytes = 8 << 10
 		took := (liveBytes()-before)/count + tlsBytes
-		if t.Logf("%s: %d bytes", name, took); took > connectionBytes {
+		if t.Logf("%s: %d bytes", name, took); took > conn.QuietBytes {
 			t.Errorf("a quiet connection of %s takes %d bytes", name, took)
 		}
 	}
@@ -188,7 +135,7 @@ func sendBadContentTypes(t *testing.T, open func(net.Conn) *http2.Framer) {
 	if took := liveBytes() - before; took > calls*typeBytes/10 {
 		t.Errorf("the node holds %d MiB for one caller", took>>20)
 	}
-	if s.connections.evicted.Load() > 0 {
+	if s.connections.Evicted() > 0 {
 		t.Error("the node read on until the refusals had filled a pool")
 	}
 }
@@ -202,7 +149,7 @@ func TestAMessageHalfSentIsChargedWhateverTheSizeOfItsFrames(t *testing.T) {
 		caller := must(net.Dial("tcp", listener.Addr().String()))
 		defer caller.Close()
 		framer := beginCommit(caller)
-		await(func() bool { return s.connections.known.held.Load() >= connectionBytes+grpcCallBytes })
+		await(func() bool { return s.connections.Known.Held() >= conn.QuietBytes+grpcCallBytes })
 		before := liveBytes()
 		for piece := range slices.Chunk(append(binary.BigEndian.AppendUint32([]byte{0}, 2*sent), make([]byte, sent)...), frameBytes) {
 			must(0, framer.WriteData(1, false, piece))
@@ -210,7 +157,7 @@ func TestAMessageHalfSentIsChargedWhateverTheSizeOfItsFrames(t *testing.T) {
 		must(0, framer.WritePing(false, [8]byte{}))
 		for must(framer.ReadFrame()).Header().Type != http2.FramePing {
 		}
-		if took, charged := liveBytes()-before, s.connections.known.held.Load(); took > charged*3/2+unrelatedBytes {
+		if took, charged := liveBytes()-before, s.connections.Known.Held(); took > charged*3/2+unrelatedBytes {
 			t.Errorf("in frames of %d it took %d bytes, and was charged for %d", frameBytes, took, charged)
 		}
 	}
@@ -237,25 +184,6 @@ func liveBytes() int64 {
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc + stats.StackInuse)
-}
-
-// A flood goes on growing while the table chooses whom to close, and those who grew wait for their own turn at it.
-func TestNoBystanderIsClosedForWhatAFloodTookDuringAnEviction(t *testing.T) {
-	table, open := opener()
-	operator, hog := open("", "operator", 0), open("", "hog", 0)
-	var evicting sync.WaitGroup
-	operator.mu.Lock()
-	evicting.Go(func() { hog.hold(8 << 20) })
-	await(func() bool {
-		stacks := make([]byte, 1<<20)
-		return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("(*connections).weigh"))
-	})
-	table.known.held.Add(8 << 20)
-	operator.mu.Unlock()
-	evicting.Wait()
-	if operator.isClosed() || !hog.isClosed() {
-		t.Errorf("closed: the operator's %v, the hog's %v", operator.isClosed(), hog.isClosed())
-	}
 }
 
 func TestRequestsThatNeedNoTokenKeepNoConnectionOfARevokedOne(t *testing.T) {
@@ -293,10 +221,72 @@ func TestACallThatNeverEndsKeepsNoConnectionOfARevokedToken(t *testing.T) {
 	caller := must(net.Dial("tcp", listener.Addr().String()))
 	defer caller.Close()
 	beginCommit(caller)
-	await(func() bool { return s.connections.known.held.Load() >= connectionBytes+grpcCallBytes })
+	await(func() bool { return s.connections.Known.Held() >= conn.QuietBytes+grpcCallBytes })
 	backend.revoked.Store(true)
 	must(0, caller.SetReadDeadline(time.Now().Add(time.Minute)))
 	if _, err := io.Copy(io.Discard, caller); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the connection was left open")
 	}
+}
+
+// remote is a connection from an address.
+type remote struct {
+	net.Conn
+	address string
+}
+
+func (r remote) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(r.address)} }
+
+// Each frame has a turn of its own, and one read has hundreds. If only reads counted, then a pool full of such strangers would
+// need millions of turns before the lobby could close any of them.
+func TestFramesWithNoRequestEndAStrangersProbation(t *testing.T) {
+	for protocol, send := range map[string]func(s *Server, count int){
+		"HTTP/2": func(s *Server, count int) {
+			c := newRawCaller(t, s)
+			for range count {
+				must(0, c.WriteWindowUpdate(0, 1))
+			}
+			c.settle()
+		},
+		"plain frames": func(s *Server, count int) {
+			c := greet(t, s, frames.Gateway+" ")
+			must(c.Write(make([]byte, count*frames.HeaderBytes))) // Each is a ping.
+			c.receive()
+		},
+	} {
+		for count, ends := range map[int]bool{8: false, 60: true} {
+			s, _ := start(t, &script{})
+			send(s, count)
+			onProbation := s.connections.All()[0].OnProbation
+			if ends {
+				await(func() bool { return !onProbation() })
+			} else if !onProbation() {
+				t.Errorf("%s: %d frames, as an honest caller may send, ended it", protocol, count)
+			}
+		}
+	}
+}
+
+const probe = "GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n"
+
+func TestTLSAnswersOnlyAFewChangesOfKey(t *testing.T) {
+	s, _ := start(t, &script{})
+	near, far := net.Pipe()
+	raw := s.connections.Open(near)
+	raw.UsedBy("shop")
+	go io.Copy(io.Discard, far)
+	defer raw.Close()
+	go far.Write([]byte{0})
+	must(raw.Decrypted(near).Read(make([]byte, 1)))
+	raw.HadItsChance()
+	for range 100 {
+		must((&conn.HTTPConnection{Conn: raw, Raw: raw}).Write([]byte{0}))
+		must((&securedConnection{Conn: raw, raw: raw, cork: &frames.Cork{Conn: raw}}).Write([]byte{0}))
+	}
+	for range 100 {
+		if _, err := raw.Write([]byte{0}); err != nil { // as TLS does, beneath those
+			return
+		}
+	}
+	t.Error("the connection was never closed")
 }

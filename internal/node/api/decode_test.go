@@ -14,6 +14,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -132,10 +133,8 @@ func TestARequestThatWaitsDoesNotKeepItsClosedConnection(t *testing.T) {
 	}
 }
 
-func onlyConnection(s *Server) (only weak.Pointer[connection]) {
-	s.connections.mu.Lock()
-	defer s.connections.mu.Unlock()
-	for c := range s.connections.known.owners["shop"].connections {
+func onlyConnection(s *Server) (only weak.Pointer[conn.Connection]) {
+	for _, c := range s.connections.All() {
 		only = weak.Make(c)
 	}
 	return only

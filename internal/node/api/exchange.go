@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/lean"
 	"tidewell.dev/homeport/internal/node/api/validate"
@@ -36,11 +37,11 @@ type wire interface {
 type exchange struct {
 	server         *Server
 	wire           wire
-	from           *connection
+	from           *conn.Connection
 	turn           *gate.Turn // of the goroutine that receives
 	ctx            context.Context
 	end            context.CancelCauseFunc
-	unfrozenPeriod *unfrozenPeriod // in which it began
+	unfrozenPeriod *conn.UnfrozenPeriod // in which it began
 	mailbox        *mailbox
 
 	wake  chan struct{} // the queue has something
@@ -75,8 +76,8 @@ type exchange struct {
 }
 
 // exchange serves a stream until it ends. Its caller must then end the wire, which unblocks the calls on that.
-func (s *Server) exchange(ctx context.Context, wire wire, from *connection, turn *gate.Turn) error {
-	if s.thaw.recent() && !clock.Sleep(ctx, hangUpWait) {
+func (s *Server) exchange(ctx context.Context, wire wire, from *conn.Connection, turn *gate.Turn) error {
+	if s.thaw.Recent() && !clock.Sleep(ctx, conn.HangUpWait) {
 		return ctx.Err()
 	}
 	s.meter.streams.Inc()
@@ -85,7 +86,7 @@ func (s *Server) exchange(ctx context.Context, wire wire, from *connection, turn
 	e.ctx, e.end = context.WithCancelCause(ctx)
 	e.stuck = time.AfterFunc(limits.TransferTime, func() { e.end(errUnread) })
 	e.stuck.Stop()
-	e.unfrozenPeriod, e.mailbox = s.thaw.unfrozenPeriod.Load(), &mailbox{memory: s.memory}
+	e.unfrozenPeriod, e.mailbox = s.thaw.Period(), &mailbox{memory: s.memory}
 	e.mailbox.exchange.Store(e)
 	defer e.mailbox.exchange.Store(nil)
 	defer context.AfterFunc(s.draining, e.close)()
@@ -148,7 +149,7 @@ func (e *exchange) receive() {
 			e.end(err) // Over plain frames, EOF is how a hang-up looks. A gateway must then make no further attempt at what is open.
 			return
 		}
-		if !e.from.begin(e.turn) {
+		if !e.from.Begin(e.turn) {
 			e.end(net.ErrClosed)
 			return
 		}
@@ -192,7 +193,7 @@ func (e *exchange) awaitRoom() bool {
 		case <-e.ctx.Done():
 			return false
 		case <-time.After(lean.WatchDelay):
-			if hasHungUp(e.from.socket) { // Nothing reads meanwhile, so nothing else would notice.
+			if e.from.HasHungUp() { // Nothing reads meanwhile, so nothing else would notice.
 				e.end(io.EOF)
 			}
 		}
@@ -209,7 +210,7 @@ func (e *exchange) ping() {
 		return
 	}
 	go func() {
-		_, account := e.from.account()
+		_, account := e.from.Account()
 		turn := e.server.gate.NewTurn(e.ctx.Done())
 		if !turn.Begin(gate.Reading, account) {
 			return
@@ -273,7 +274,7 @@ func (e *exchange) payFor(caller *pb.Credential) {
 
 func (e *exchange) newBatch(caller *pb.Credential, passes []pass) *batch {
 	b := e.server.newBatch(e.ctx.Done(), caller, passes, 1, e.mailbox.deliver)
-	b.connection, b.unfrozenPeriod, b.served = e.from.number, e.unfrozenPeriod, e.mailbox.served
+	b.connection, b.unfrozenPeriod, b.served = e.from.Number, e.unfrozenPeriod, e.mailbox.served
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.ofAdmin = caller.Role == auth.Admin
@@ -293,7 +294,7 @@ func (e *exchange) park(caller *pb.Credential, refused pass, encoded []byte) boo
 	if len(encoded) <= lightBytes {
 		return false
 	}
-	unpark, parked := e.from.park(len(encoded))
+	unpark, parked := e.from.Park(len(encoded))
 	if !parked {
 		return false
 	}

@@ -49,12 +49,12 @@ func (s *Server) serveFrames(c *securedConnection) {
 	defer context.AfterFunc(s.stopped, func() { _ = c.raw.Close() })()
 	f := &frameWire{securedConnection: c, reader: bufio.NewReaderSize(c, readBufferBytes)}
 	token, err := f.hello(s)
-	c.raw.pause()
+	c.raw.Pause()
 	if err == nil {
 		err = c.SetDeadline(time.Time{})
 	}
 	if err == nil {
-		err = s.exchange(context.WithValue(s.stopped, tokenKey{}, token), f, c.raw, c.raw.turn)
+		err = s.exchange(context.WithValue(s.stopped, tokenKey{}, token), f, c.raw, c.raw.Turn)
 	}
 	if _, broken := errors.AsType[net.Error](err); !broken {
 		f.sayFarewell(err)
@@ -117,9 +117,9 @@ func (f *frameWire) read(frame *codec.Frame, most int) error {
 
 // Read charges the connection twice for each byte, since a frame's room doubles as it fills.
 func (f *frameWire) Read(p []byte) (int, error) {
-	n, err := f.raw.receive(f.reader, p, 2*f.announced-f.unread)
+	n, err := f.raw.Receive(f.reader, p, 2*f.announced-f.unread)
 	f.unread += 2 * n
-	f.raw.arrived(2 * n)
+	f.raw.Arrived(2 * n)
 	if f.ping != nil && n > 0 && f.unread < 2*f.announced && time.Now().After(f.pingDue) {
 		f.pingDue = time.Now().Add(progressGap)
 		f.ping()
@@ -128,7 +128,7 @@ func (f *frameWire) Read(p []byte) (int, error) {
 }
 
 func (f *frameWire) consumed(int) {
-	f.raw.arrived(-f.unread)
+	f.raw.Arrived(-f.unread)
 	f.unread = 0
 }
 
@@ -150,7 +150,7 @@ func (f *frameWire) sayFarewell(why error) {
 	if !known {
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node has ended the stream")
 	}
-	f.raw.hadItsChance()
+	f.raw.HadItsChance()
 	_ = f.SetDeadline(time.Now().Add(lingerTime)) // It fails only once the connection is closed, and then so does the rest.
 	if f.write(frames.Wrap(codec.Encode(refusal), true)) == nil {
 		f.reading.Lock()

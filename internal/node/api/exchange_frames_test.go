@@ -15,6 +15,7 @@ import (
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -90,12 +91,12 @@ func TestAFrameIsChargedAsItArrivesAndNoLonger(t *testing.T) {
 	request.GetGet().Key = string(make([]byte, 2<<20))
 	frame := frames.Wrap(codec.Encode(&pb.RequestBatch{Requests: []*pb.Request{request}}), false)
 	must(c.Write(frame[:1<<20]))
-	for s.connections.known.held.Load() < 2<<20 {
+	for s.connections.Known.Held() < 2<<20 {
 		time.Sleep(time.Millisecond)
 	}
 	must(c.Write(frame[1<<20:]))
 	c.receive()
-	for s.connections.known.held.Load() != connectionBytes {
+	for s.connections.Known.Held() != conn.QuietBytes {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -167,11 +168,11 @@ func TestATenantPaysForAFrameThatItCutsShort(t *testing.T) {
 	c := dialFrames(t, s, tenantToken)
 	c.send(get(1, "acme"))
 	c.receive()
-	s.connections.usage.Charge(quota.AccountOf("busy", ""), time.Hour) // so that what its hello cost is forgotten
+	s.config.Usage.Charge(quota.AccountOf("busy", ""), time.Hour) // so that what its hello cost is forgotten
 	must(c.Write(frames.Wrap(make([]byte, limits.BatchBytes), false)[:3<<20]))
 	must(0, c.Conn.(*net.TCPConn).CloseWrite())
 	c.expectEnd(t, pb.Code_CODE_UNAVAILABLE)
-	if !s.connections.usage.Less(quota.AccountOf("another", ""), quota.AccountOf("shop", "")) {
+	if !s.config.Usage.Less(quota.AccountOf("another", ""), quota.AccountOf("shop", "")) {
 		t.Error("3 MiB were received for nothing, and the tenant's next stream would go as early as anybody's")
 	}
 }
@@ -238,10 +239,10 @@ func TestAQuotaAccountsUnfinishedFramesWaitTheirTurn(t *testing.T) {
 	for hoarder, neighbour := range map[string]string{tenantToken: adminToken, adminToken: tenantToken} {
 		s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
 		frame := frames.Wrap(make([]byte, limits.BatchBytes), false)
-		for range 2 * s.connections.known.limit / limits.BatchBytes {
+		for range 2 * s.connections.Known.Limit / limits.BatchBytes {
 			go dialFrames(t, s, hoarder).Write(frame[:len(frame)-9])
 		}
-		for s.connections.known.held.Load() < limits.BatchBytes {
+		for s.connections.Known.Held() < limits.BatchBytes {
 			time.Sleep(time.Millisecond)
 		}
 		c, request := dialFrames(t, s, neighbour), get(1, "acme")
@@ -251,7 +252,7 @@ func TestAQuotaAccountsUnfinishedFramesWaitTheirTurn(t *testing.T) {
 			t.Errorf("the neighbour's large frame got %v and %v", batch, refusal)
 		}
 		time.Sleep(500 * time.Millisecond)
-		if evicted := s.connections.evicted.Load(); evicted > 0 {
+		if evicted := s.connections.Evicted(); evicted > 0 {
 			t.Errorf("the node read so much from the token %q that it had to close %d connections", hoarder, evicted)
 		}
 	}

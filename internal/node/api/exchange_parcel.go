@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/system/clock"
 )
@@ -29,11 +30,11 @@ type parcel struct {
 }
 
 // holder is a connection, or one of its calls.
-type holder interface{ hold(bytes int) }
+type holder interface{ Hold(bytes int) }
 
 var spareParcels = sync.Pool{New: func() any { return new(parcel) }}
 
-func newParcel(to *connection) *parcel {
+func newParcel(to *conn.Connection) *parcel {
 	p := spareParcels.Get().(*parcel)
 	p.to, p.memory = to, takeBuffer(smallAnswer)
 	p.encoded = (*p.memory)[:frames.HeaderBytes]
@@ -121,7 +122,7 @@ func (p *parcel) encode(m message, size int) {
 
 func (p *parcel) charge(bytes int) {
 	p.unpaid += bytes
-	p.to.hold(bytes)
+	p.to.Hold(bytes)
 }
 
 // handOver readies the parcel for its wire, which calls Put once it is sent, or never if the connection closes
@@ -134,16 +135,16 @@ func (p *parcel) handOver(memory *quota.Memory) *parcel {
 
 // buffer returns the message for gRPC, which has a header of its own. gRPC does not call Put if the call ends first, so the charge moves to the call.
 func (p *parcel) buffer(call *grpcCall) mem.Buffer {
-	p.to.hold(-p.unpaid)
+	p.to.Hold(-p.unpaid)
 	p.to = call
-	p.to.hold(p.unpaid)
+	p.to.Hold(p.unpaid)
 	p.body = p.encoded[frames.HeaderBytes:]
 	return mem.NewBuffer(&p.body, p)
 }
 
 // Put is part of mem.BufferPool.
 func (p *parcel) Put(*[]byte) {
-	p.to.hold(-p.unpaid)
+	p.to.Hold(-p.unpaid)
 	returnBuffer(p.memory)
 	*p = parcel{held: p.held[:0]}
 	spareParcels.Put(p)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -35,7 +36,7 @@ type Upstream interface {
 // A credential that is revoked no longer counts as shown. A stream with none is ended once it has had the time that any
 // stranger gets to show a token.
 type sharedStream struct {
-	from   *connection
+	from   *conn.Connection
 	holder atomic.Pointer[pb.Credential] // has no role, so it is allowed nothing
 
 	mu       sync.Mutex
@@ -49,7 +50,7 @@ var (
 	errStranger = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a gateway's stream must show a valid token before it sends a large batch")
 )
 
-func newSharedStream(from *connection) *sharedStream {
+func newSharedStream(from *conn.Connection) *sharedStream {
 	shared := &sharedStream{from: from, provenAt: time.Now()}
 	shared.holder.Store(stranger)
 	return shared
@@ -58,7 +59,7 @@ func newSharedStream(from *connection) *sharedStream {
 func (shared *sharedStream) proven() bool { return shared.holder.Load() != stranger }
 
 func (shared *sharedStream) identify(ctx context.Context, s *Server, token string) (*pb.Credential, *pb.Error) {
-	defer shared.from.hadItsChance()
+	defer shared.from.HadItsChance()
 	_, caller, refusal := s.identify(ctx, shared.from, token)
 	shared.mu.Lock()
 	defer shared.mu.Unlock()
@@ -81,7 +82,7 @@ func (shared *sharedStream) show(credentials []*pb.Credential) {
 	slices.Sort(names)
 	holder := &pb.Credential{Name: "gateway@" + strings.Join(names, "@")}
 	shared.holder.Store(holder)
-	shared.from.usedBy(holder.Name)
+	shared.from.UsedBy(holder.Name)
 }
 
 // review forgets the credentials that have been revoked, and says why the stream must end, if it must.

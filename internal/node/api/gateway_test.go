@@ -92,13 +92,13 @@ func TestAStrangerWhoClaimsToBeAGatewayMaySendNoLargeBatch(t *testing.T) {
 
 func TestOneTokenHasOneShareHoweverManyGatewaysItClaimsToBe(t *testing.T) {
 	s, _ := start(t, &script{})
-	open := func(address string, tokens ...string) *owner {
+	open := func(address string, tokens ...string) string {
 		near, _ := net.Pipe()
-		shared := newSharedStream(s.connections.open(remote{near, address}))
+		shared := newSharedStream(s.connections.Open(remote{near, address}))
 		for _, token := range tokens {
 			_, _ = shared.identify(t.Context(), s, token)
 		}
-		return shared.from.owner
+		return shared.from.Owner()
 	}
 	impostor := open("192.0.2.1", tenantToken)
 	if open("192.0.2.2", tenantToken, tenantToken) != impostor || open("192.0.2.1", tenantToken, adminToken) == impostor {

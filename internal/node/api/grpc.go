@@ -20,6 +20,7 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -29,7 +30,7 @@ const (
 	// Fixed windows also turn off gRPC's pings for measuring the link, which are packets too.
 	streamWindowBytes     = 2 << 20
 	connectionWindowBytes = 16 << 20
-	// gRPC takes a buffer for writing from a pool, and only while it writes. One for reading is part of connectionBytes.
+	// gRPC takes a buffer for writing from a pool, and only while it writes. One for reading is part of conn.QuietBytes.
 	readBufferBytes      = 8 << 10
 	writeBufferBytes     = 64 << 10
 	streamsPerConnection = 256
@@ -109,7 +110,7 @@ func (s *Server) tap(ctx context.Context, call *tap.Info) (context.Context, erro
 	if call.FullMethodName == pb.Homeport_Exchange_FullMethodName {
 		bytes = grpcStreamBytes
 	}
-	return connectionOf(ctx).accept(ctx, bytes+len(call.FullMethodName)+headersBytes(call.Header)), nil
+	return connectionOf(ctx).accept(ctx, bytes+len(call.FullMethodName)+conn.HeadersBytes(call.Header)), nil
 }
 
 // screen turns a stranger away on seeing the headers, before a byte of the message is kept.
@@ -148,7 +149,7 @@ func (s *Server) caller(ctx context.Context) (*pb.Credential, *pb.Error) {
 
 func (s *Server) exchangeOverGRPC(_ any, stream grpc.ServerStream) error {
 	from := connectionOf(stream.Context())
-	err := s.exchange(stream.Context(), grpcWire{stream, callOf(stream.Context())}, from.raw, from.raw.newTurn())
+	err := s.exchange(stream.Context(), grpcWire{stream, callOf(stream.Context())}, from.raw, from.raw.NewTurn())
 	switch refusal, ours := errors.AsType[*pb.Error](err); {
 	case refusal == errAllAnswered:
 		return nil
@@ -191,8 +192,8 @@ func (s *Server) callOverGRPC(
 ) {
 	call := callOf(ctx)
 	from := call.from.raw
-	size, turn := len(body), from.newTurn()
-	if !from.begin(turn) {
+	size, turn := len(body), from.NewTurn()
+	if !from.Begin(turn) {
 		deliver(errGone.Response())
 		return
 	}
@@ -227,7 +228,7 @@ func (s *Server) unaryAnswer(ctx context.Context, response *pb.Response) (any, e
 	}
 	to, body := connectionOf(ctx).raw, response.Message().(message)
 	size := body.SizeVT()
-	if size >= bulkyAnswer && to.crowded() {
+	if size >= bulkyAnswer && to.Crowded() {
 		return nil, statusOf(errNoMemory)
 	}
 	p := newParcel(to)

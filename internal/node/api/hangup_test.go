@@ -67,9 +67,7 @@ func TestAGatewayGivesUpItsQuestionForAConnectionThatItHasClosed(t *testing.T) {
 	s.config.Upstream = upstream
 	dialFrames(t, s, "a guess")
 	question := <-upstream.asked
-	s.connections.mu.Lock()
-	stranger := s.connections.weigh(&s.connections.strangers)[0].connections[0]
-	s.connections.mu.Unlock()
+	stranger := s.connections.All()[0]
 	must(0, stranger.Close())
 	select {
 	case <-question.Done():

@@ -3,9 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"log/slog"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -13,6 +11,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/rest"
 	"tidewell.dev/homeport/internal/node/auth"
 	"tidewell.dev/homeport/internal/node/console"
@@ -21,9 +20,9 @@ import (
 
 func (s *Server) newHTTP() *http.Server {
 	routes := rest.Handler(overHTTP{s}, s.metricsHandler(), console.Handler(s.config.RemoteURLs))
-	return gated(&http.Server{
+	return conn.Gated(&http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if s.revocationOf(httpConnectionOf(r.Context()).raw) != nil {
+			if s.revocationOf(conn.HTTPConnectionOf(r.Context()).Raw) != nil {
 				w.Header().Set("Connection", "close")
 			}
 			if r.URL.Path == "/healthz" {
@@ -40,25 +39,20 @@ func (s *Server) newHTTP() *http.Server {
 	})
 }
 
-// ServeStrangers runs a server of public pages, such as the witness's, behind a gate of its own. security may be nil.
-func ServeStrangers(server *http.Server, listener net.Listener, security *tls.Config) error {
-	return gated(server).Serve(httpListener{onlyStrangers(16 << 20).listen(listener), security})
-}
-
 // metricsHandler makes the whole page before it sends any. A scraper that does not read then holds only the page, and its
 // connection is charged for that. A scrape needs no token, but one that has a token is no longer a stranger's.
 func (s *Server) metricsHandler() http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		from := httpConnectionOf(r.Context()).raw
+		from := conn.HTTPConnectionOf(r.Context()).Raw
 		readsAll := false
 		if authorization := r.Header.Get("Authorization"); authorization != "" {
 			_, caller, refusal := s.authenticate(r.Context(), from, authorization)
 			// A gateway may remember a token that has been revoked, and no node sees this request.
 			readsAll = refusal == nil && caller.Role != auth.Tenant && s.config.Upstream == nil
 		}
-		if from.isStranger() { // A page takes milliseconds, so those who may yet show a token go first.
-			from.hadItsChance()
-			if from.pause(); !from.resume() {
+		if from.IsStranger() { // A page takes milliseconds, so those who may yet show a token go first.
+			from.HadItsChance()
+			if from.Pause(); !from.Resume() {
 				return
 			}
 		}
@@ -73,8 +67,8 @@ func (s *Server) metricsHandler() http.HandlerFunc {
 				_, _ = expfmt.MetricFamilyToText(&page, family) // Gather has checked it, and a buffer cannot fail.
 			}
 		}
-		from.hold(page.Cap())
-		defer from.hold(-page.Cap())
+		from.Hold(page.Cap())
+		defer from.Hold(-page.Cap())
 		w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
 		w.Header().Set("Content-Length", strconv.Itoa(page.Len()))
 		_, _ = w.Write(page.Bytes())
@@ -91,19 +85,19 @@ func countsBytesSent(metric string) bool {
 type overHTTP struct{ *Server }
 
 func (s overHTTP) Identify(r *http.Request) (*pb.Credential, *pb.Error) {
-	_, caller, refusal := s.authenticate(r.Context(), httpConnectionOf(r.Context()).raw, r.Header.Get("Authorization"))
+	_, caller, refusal := s.authenticate(r.Context(), conn.HTTPConnectionOf(r.Context()).Raw, r.Header.Get("Authorization"))
 	return caller, refusal
 }
 
 func (s overHTTP) Call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response)) {
-	c, size := httpConnectionOf(ctx), request.SizeVT()
+	c, size := conn.HTTPConnectionOf(ctx), request.SizeVT()
 	if request.Writes() {
 		var stop func()
-		ctx, stop = untilHangUp(ctx, c.raw.socket)
+		ctx, stop = c.Raw.UntilHangUp(ctx)
 		defer stop()
 	}
 	admit := func() (pass, *pb.Error) { return s.admit(caller, request, size) }
-	s.call(ctx, lone{caller: caller, from: c.raw, turn: c.raw.turn, bytes: size, admit: admit, consumed: c.consumed}, deliver)
+	s.call(ctx, lone{caller: caller, from: c.Raw, turn: c.Raw.Turn, bytes: size, admit: admit, consumed: c.Consumed}, deliver)
 }
 
 func (s overHTTP) Refused(request *pb.Request, refusal *pb.Error) {

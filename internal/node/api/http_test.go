@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -25,8 +26,8 @@ func serveHTTPFor(token string, s *Server, r *http.Request) *httptest.ResponseRe
 	w := httptest.NewRecorder()
 	r.Header.Set("Authorization", "Bearer "+token)
 	near, _ := net.Pipe()
-	from := &httpConnection{raw: s.connections.open(near)}
-	defer from.raw.Close()
+	from := &conn.HTTPConnection{Raw: s.connections.Open(near)}
+	defer from.Raw.Close()
 	s.http.Handler.ServeHTTP(w, r.WithContext(s.http.ConnContext(r.Context(), from)))
 	return w
 }

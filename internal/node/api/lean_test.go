@@ -188,7 +188,7 @@ func TestAGatewayNoticesACallerWhoHangsUpAndThenHoldsNothing(t *testing.T) {
 		<-gone
 	}
 	await(func() bool {
-		return s.connections.known.held.Load()+s.connections.strangers.held.Load() == 0 && s.gate.Holding(gate.Serving)+s.gate.Holding(gate.Stranger) == 0
+		return s.connections.Known.Held()+s.connections.Strangers.Held() == 0 && s.gate.Holding(gate.Serving)+s.gate.Holding(gate.Stranger) == 0
 	})
 }
 
@@ -213,8 +213,8 @@ func TestAGatewayThatStopsClosesIdleConnectionsAndFinishesSlowRequests(t *testin
 		s.Shutdown(t.Context())
 		close(stopped)
 	}()
-	if _, err := idle.Read(make([]byte, 1)); err == nil || isClosed(stopped) {
-		t.Errorf("the idle connection got %v; the server has stopped: %v", err, isClosed(stopped))
+	if _, err := idle.Read(make([]byte, 1)); err == nil || hasClosed(stopped) {
+		t.Errorf("the idle connection got %v; the server has stopped: %v", err, hasClosed(stopped))
 	}
 	reply(record([]byte("1")))
 	if answer := read(busy); answer.StatusCode != http.StatusOK || !answer.Close {
@@ -223,4 +223,13 @@ func TestAGatewayThatStopsClosesIdleConnectionsAndFinishesSlowRequests(t *testin
 	idle.Close()
 	busy.Close()
 	<-stopped
+}
+
+func hasClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
 }

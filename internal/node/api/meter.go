@@ -101,8 +101,8 @@ func (s *Server) registerQuotas(registry *prometheus.Registry) {
 	}
 	gauges("homeport_callers_memory_bytes", "Memory that callers are charged for.", "pool", map[string]func() int{
 		"requests": s.memory.Held, "operators": s.operatorMemory.Held,
-		"connections": func() int { return int(s.connections.known.held.Load()) },
-		"strangers":   func() int { return int(s.connections.strangers.held.Load()) },
+		"connections": func() int { return int(s.connections.Known.Held()) },
+		"strangers":   func() int { return int(s.connections.Strangers.Held()) },
 	})
 	for name, kind := range map[string]gate.Kind{"serving": gate.Serving, "reading": gate.Reading, "stranger": gate.Stranger} {
 		gauges("homeport_turns_running", "Work for callers that has a slot at the gate.", "kind", map[string]func() int{
@@ -114,7 +114,7 @@ func (s *Server) registerQuotas(registry *prometheus.Registry) {
 	}
 	registry.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "homeport_connections_evicted_total", Help: "Callers' connections that were closed for the memory that they held."},
-		func() float64 { return float64(s.connections.evicted.Load()) }))
+		func() float64 { return float64(s.connections.Evicted()) }))
 }
 
 func (m *meter) tallyOf(request *pb.Request) *tally {

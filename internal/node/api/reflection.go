@@ -47,7 +47,7 @@ func (r guardedRegistrar) RegisterService(service *grpc.ServiceDesc, implementat
 	handle := stream.Handler
 	stream.Handler = func(server any, stream grpc.ServerStream) error {
 		from := connectionOf(stream.Context())
-		turn := from.raw.newTurn()
+		turn := from.raw.NewTurn()
 		defer turn.End()
 		return handle(server, guardedStream{stream, from, turn})
 	}
@@ -70,7 +70,7 @@ func (s guardedStream) RecvMsg(question any) error {
 	if len(frame) > limits.OpaqueBytes {
 		return statusOf(validate.TooLarge("a question for reflection may take %d bytes", limits.OpaqueBytes))
 	}
-	if !s.from.raw.begin(s.turn) {
+	if !s.from.raw.Begin(s.turn) {
 		return statusOf(errGone)
 	}
 	callOf(s.Context()).consumed(len(frame))
@@ -79,7 +79,7 @@ func (s guardedStream) RecvMsg(question any) error {
 
 // SendMsg counts an answer until its connection closes, since nothing says when the stranger has taken it.
 func (s guardedStream) SendMsg(answer any) error {
-	s.from.raw.hold(proto.Size(answer.(proto.Message)))
+	s.from.raw.Hold(proto.Size(answer.(proto.Message)))
 	s.turn.End()
 	return s.ServerStream.SendMsg(answer)
 }

@@ -135,12 +135,12 @@ func TestCallsThatAreResetLeaveNothingOnTheirConnection(t *testing.T) {
 	c := newRawCaller(t, s)
 	c.begin(pb.Homeport_Exchange_FullMethodName)
 	c.settle()
-	quiet := s.connections.known.held.Load()
+	quiet := s.connections.Known.Held()
 	expectQuiet := func(what string) {
 		const headers = 4 << 10
-		for end := time.Now().Add(30 * time.Second); s.connections.known.held.Load() > quiet+headers; time.Sleep(time.Millisecond) {
+		for end := time.Now().Add(30 * time.Second); s.connections.Known.Held() > quiet+headers; time.Sleep(time.Millisecond) {
 			if time.Now().After(end) {
-				t.Fatalf("%s left %d bytes on the connection", what, s.connections.known.held.Load()-quiet)
+				t.Fatalf("%s left %d bytes on the connection", what, s.connections.Known.Held()-quiet)
 			}
 		}
 	}

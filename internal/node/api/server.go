@@ -5,8 +5,7 @@
 // From there all take one path, in admit.go: they are authorized, given memory, validated, and handed to the backend (batch.go).
 //
 // All of that is done in turns, which package gate gives out. A turn begins beneath the protocols, when bytes are read from a
-// socket (connection.go), and the memory that gRPC and net/http hold is counted there too (connections.go). A new connection is a
-// stranger's until it has shown a token (probation.go), and waits for room among the others (lobby.go).
+// socket, and the memory that gRPC and net/http hold is counted there too. Package conn does both.
 // Package lean serves the plainest HTTP requests in place of net/http, with the same connections and handler.
 //
 // It holds no data and decides nothing about it. Its invariants:
@@ -17,7 +16,6 @@
 //   - A document is checked and never re-encoded: the bytes that come in are the bytes that go out.
 //   - The backend's replies never block, and all the memory that a caller can make a node hold is charged
 //     to a quota account or to a connection.
-//   - A new connection is never closed for time that the node took to hear it.
 //   - No token is logged, and a node keeps none other than as a hash.
 package api
 
@@ -41,6 +39,7 @@ import (
 
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/lean"
 	"tidewell.dev/homeport/internal/node/auth"
@@ -104,14 +103,14 @@ type Server struct {
 	config           Config
 	keyring          *auth.Keyring
 	meter            *meter
-	thaw             thaw
+	thaw             conn.Thaw
 	readers, writers *activeStreams
 	started          time.Time
 	tokenless        atomic.Int64 // open gRPC calls that needed no token
 
 	// Operators have memory of their own, so that no flood of data stops them.
 	memory, operatorMemory *quota.Memory
-	connections            *connections
+	connections            *conn.Table
 	memoryLines            *memoryLines
 	gate                   *gate.Gate
 	// store is held, shared, while the backend is read. It is locked for good once the server has stopped.
@@ -158,12 +157,12 @@ func New(config Config) *Server {
 		s.gate = gate.Wide(usage, processors)
 	}
 	poolBytes := config.MemoryBytes + max(0, config.MemoryBytes-smallMemoryBytes)/2
-	s.connections = newConnections(s.gate, usage, poolBytes, clientCounts(poolBytes))
+	s.connections = conn.NewTable(s.gate, usage, poolBytes)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.readers = newActiveStreams(unitReadGap, processors)
 	s.writers = newActiveStreams(unitWriteGap, processors)
-	s.thaw.start(s.draining)
+	s.thaw.Start(s.draining)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
 	s.front = lean.New(s.http, "/v1/tenants/")
 	s.registerQuotas(config.Registry)
@@ -172,7 +171,7 @@ func New(config Config) *Server {
 
 // ServeHTTPOn serves HTTP on a plain TCP listener until Shutdown.
 func (s *Server) ServeHTTPOn(listener net.Listener) error {
-	if err := s.front.Serve(httpListener{s.connections.listen(listener), s.config.TLS}); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.front.Serve(s.connections.ListenHTTP(listener, s.config.TLS)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -180,7 +179,7 @@ func (s *Server) ServeHTTPOn(listener net.Listener) error {
 
 // ServeGRPCOn serves gRPC on a plain TCP listener until Shutdown.
 func (s *Server) ServeGRPCOn(listener net.Listener) error {
-	if err := s.grpc.Serve(s.connections.listen(listener)); !errors.Is(err, grpc.ErrServerStopped) {
+	if err := s.grpc.Serve(s.connections.Listen(listener)); !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
 	return nil

@@ -15,8 +15,7 @@ import (
 
 // freeze leaves the server as it is just after a freeze of any length, and keeps it so.
 func freeze(s *Server) {
-	s.thaw.thawed.Store(int64(clock.Now().Add(time.Hour)))
-	s.thaw.unfrozenPeriod.Swap(newUnfrozenPeriod()).end()
+	s.thaw.Thawed(clock.Now().Add(time.Hour))
 }
 
 func countingCommits(commits *atomic.Int32) *script {

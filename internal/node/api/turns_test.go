@@ -25,6 +25,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -262,12 +263,13 @@ func TestABodyIsDecryptedInATurn(t *testing.T) {
 	a := startAudited(t, false, func(a *auditor) Backend { return a })
 	near, far := net.Pipe()
 	defer far.Close()
-	raw := a.server.connections.open(remote{near, "192.0.2.1"})
-	c := &httpConnection{Conn: auditedReader{raw, a}, raw: raw}
+	raw := a.server.connections.Open(remote{near, "192.0.2.1"})
+	c := &conn.HTTPConnection{Conn: auditedReader{raw, a}, Raw: raw}
 	go io.WriteString(far, "12")
 	request := httptest.NewRequest(http.MethodPut, "/", io.LimitReader(c, 2))
-	c.handle(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { must(io.ReadAll(r.Body)) }), httptest.NewRecorder(), request)
-	if raw.pause(); a.asked.Load() == 0 || a.server.gate.Holding(gate.Stranger) > 0 {
+	server := conn.Gated(&http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { must(io.ReadAll(r.Body)) })})
+	server.Handler.ServeHTTP(httptest.NewRecorder(), request.WithContext(server.ConnContext(t.Context(), c)))
+	if raw.Pause(); a.asked.Load() == 0 || a.server.gate.Holding(gate.Stranger) > 0 {
 		t.Error("the body was not read, or its turn did not end")
 	}
 }

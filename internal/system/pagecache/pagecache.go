@@ -17,7 +17,7 @@ import (
 const mostBytes = 256 << 10
 
 // keptShare gives the files that stay open one in so many of the process's descriptors. With directShare, that must
-// leave peers and the Raft log some of the quarter that callers never get (node/api/descriptors.go).
+// leave peers and the Raft log some of the quarter that callers never get (node/api/conn/descriptors.go).
 const keptShare = 8
 
 // New wraps the real file system. A file that is opened for random reads is read quietly when the kernel's

@@ -1,4 +1,4 @@
-package api
+package conn
 
 import (
 	"cmp"
@@ -23,7 +23,7 @@ import (
 // A connection in the lobby has no goroutine and no buffer, so thousands can wait. It enters the pool only once it has sent
 // something, and addresses take turns.
 type lobby struct {
-	table *connections
+	table *Table
 	most  int // Any more wait in the kernel, while that has room.
 
 	mu       sync.Mutex
@@ -67,8 +67,8 @@ type listener struct {
 	close    func()
 }
 
-// listen puts a listener's connections behind the gate.
-func (t *connections) listen(inner net.Listener) net.Listener {
+// Listen puts a listener's connections behind the gate.
+func (t *Table) Listen(inner net.Listener) net.Listener {
 	l := &listener{Listener: inner, admitted: make(chan net.Conn), failed: make(chan error), closed: make(chan struct{})}
 	l.close = sync.OnceFunc(func() { close(l.closed) })
 	go func() {
@@ -108,7 +108,7 @@ func (l *listener) Close() error {
 
 // arrive lets a newcomer straight into a pool that is nearly empty. Otherwise it waits for as long as the lobby is full.
 func (l *lobby) arrive(n *newcomer) {
-	if pool := &l.table.strangers; pool.used() < pool.limit/4 {
+	if pool := &l.table.Strangers; pool.used() < pool.Limit/4 {
 		l.admit(n)
 		return
 	}
@@ -134,7 +134,7 @@ func (l *lobby) shed() {
 // the lobby, so each could otherwise leave a whole receive buffer there: gigabytes in all, without a token.
 func (l *lobby) weigh() {
 	var large []*newcomer
-	sent, excess := map[*newcomer]int{}, -int(l.table.strangers.limit)
+	sent, excess := map[*newcomer]int{}, -int(l.table.Strangers.Limit)
 	for _, n := range l.waiting {
 		if !n.spoke {
 			continue
@@ -190,7 +190,7 @@ func (l *lobby) join(n *newcomer) bool {
 }
 
 func (l *lobby) admit(n *newcomer) {
-	c := l.table.open(n.Conn)
+	c := l.table.Open(n.Conn)
 	select {
 	case n.listener.admitted <- c:
 	case <-n.listener.closed:
@@ -205,8 +205,8 @@ func (l *lobby) check() bool {
 	ready, left := l.listenTo(l.waiting)
 	// The last eighth of the pool is for the headers of those who are let in.
 	room := func() int {
-		pool := &l.table.strangers
-		return max(0, int((pool.limit*7/8-pool.used())/pool.slotBytes))
+		pool := &l.table.Strangers
+		return max(0, int((pool.Limit*7/8-pool.used())/pool.slotBytes))
 	}
 	free := room()
 	l.table.evictStalled(len(ready)-free, (len(ready)+longStall-1)/longStall-free)
@@ -253,16 +253,16 @@ func (l *lobby) listenTo(waiting []*newcomer) (ready []*newcomer, closed map[*ne
 //
 // Half of the pool may stall in peace. If the rest is full too, then the node is what the newcomers wait for, and it would not help them
 // to close the few callers who are slow.
-func (t *connections) evictStalled(needed, urgent int) {
+func (t *Table) evictStalled(needed, urgent int) {
 	t.mu.Lock()
-	owners := t.weigh(&t.strangers)
+	owners := t.weigh(&t.Strangers)
 	t.mu.Unlock()
 	most := 0
 	for _, o := range owners {
 		most = max(most, o.held)
 	}
-	var worst []*connection
-	excess := -int(t.strangers.limit / 2)
+	var worst []*Connection
+	excess := -int(t.Strangers.Limit / 2)
 	for _, o := range owners {
 		timeout := shortStall
 		if o.held < most/2 { // A flood from another address does not hurry a caller who is far away.
@@ -272,19 +272,19 @@ func (t *connections) evictStalled(needed, urgent int) {
 			if !c.stalling() {
 				continue
 			}
-			excess += max(c.bytes, int(t.strangers.slotBytes))
+			excess += max(c.bytes, int(t.Strangers.slotBytes))
 			// One that has not said a word came in while the pool was nearly empty. In the lobby it would have been left alone too,
 			// and its silence would not have been held against it once it spoke.
 			if !c.heard.Load() {
 				continue
 			}
 			if c.stalls++; c.stalls >= timeout {
-				worst = append(worst, c.connection)
+				worst = append(worst, c.Connection)
 			}
 		}
 	}
-	slices.SortFunc(worst, func(a, b *connection) int {
-		return cmp.Or(cmp.Compare(b.stalls, a.stalls), cmp.Compare(a.number, b.number))
+	slices.SortFunc(worst, func(a, b *Connection) int {
+		return cmp.Or(cmp.Compare(b.stalls, a.stalls), cmp.Compare(a.Number, b.Number))
 	})
 	for i, c := range worst {
 		if excess <= 0 || i >= needed || i >= urgent && c.stalls < longStall {
@@ -295,11 +295,11 @@ func (t *connections) evictStalled(needed, urgent int) {
 }
 
 // evictStranger returns the bytes that it has freed, which are none if the caller has just shown a token.
-func (t *connections) evictStranger(c *connection) (freed int) {
+func (t *Table) evictStranger(c *Connection) (freed int) {
 	t.mu.Lock()
 	c.mu.Lock()
-	if c.owner != nil && c.owner.pool == &t.strangers {
-		freed = max(c.held, int(t.strangers.slotBytes))
+	if c.owner != nil && c.owner.pool == &t.Strangers {
+		freed = max(c.held, int(t.Strangers.slotBytes))
 	}
 	c.mu.Unlock()
 	if freed > 0 {

@@ -1,8 +1,7 @@
-package api
+package conn
 
 import (
 	"context"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,21 +9,21 @@ import (
 	"tidewell.dev/homeport/internal/node/api/lean"
 )
 
-// untilHangUp returns a context that also ends when the caller hangs up, and a function that ends it and the watch.
+// UntilHangUp returns a context that also ends when the caller hangs up, and a function that ends it and the watch.
 //
 // An HTTP server notices a hang-up by reading on, and stops at the first byte that it gets. So it misses the hang-up of a
 // caller that has sent a further request, and would start that request too. The kernel knows, whatever is still unread.
-func untilHangUp(ctx context.Context, socket syscall.RawConn) (_ context.Context, stop func()) {
+func (c *Connection) UntilHangUp(ctx context.Context) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var look func()
 	look = func() {
-		if ctx.Err() != nil || hasHungUp(socket) {
+		if ctx.Err() != nil || c.HasHungUp() {
 			cancel()
 		} else {
 			time.AfterFunc(lean.WatchDelay, look)
 		}
 	}
-	if hasHungUp(socket) {
+	if c.HasHungUp() {
 		cancel()
 	}
 	second := time.AfterFunc(lean.WatchDelay, look) // Most requests end sooner, and then need no goroutine for it.
@@ -34,11 +33,12 @@ func untilHangUp(ctx context.Context, socket syscall.RawConn) (_ context.Context
 	}
 }
 
-func hasHungUp(socket syscall.RawConn) (gone bool) {
-	if socket == nil {
+// HasHungUp reports whether the caller has sent its last byte.
+func (c *Connection) HasHungUp() (gone bool) {
+	if c.socket == nil {
 		return false
 	}
-	err := socket.Control(func(fd uintptr) {
+	err := c.socket.Control(func(fd uintptr) {
 		polled := []unix.PollFd{{Fd: int32(fd), Events: pollHangUp}}
 		_, _ = unix.Poll(polled, 0) // If it is interrupted, the next look will tell.
 		gone = polled[0].Revents&(pollHangUp|unix.POLLHUP|unix.POLLERR) != 0

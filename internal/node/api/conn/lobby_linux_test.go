@@ -1,4 +1,4 @@
-package api
+package conn
 
 import (
 	"errors"
@@ -16,7 +16,7 @@ import (
 
 // busyPort lets nobody out of its lobby, since its pool is full.
 type busyPort struct {
-	*connections
+	*Table
 	t       *testing.T
 	address string
 }
@@ -24,10 +24,10 @@ type busyPort struct {
 func startBusyPort(t *testing.T, lobby, backlog int) busyPort {
 	table := onlyStrangers(256 << 10)
 	table.lobby.most = lobby
-	table.strangers.held.Store(table.strangers.limit)
+	table.Strangers.held.Store(table.Strangers.Limit)
 	inner := must(net.Listen("tcp", "127.0.0.1:0"))
 	socketOf(inner).Control(func(fd uintptr) { unix.Listen(int(fd), backlog) })
-	guarded := table.listen(quiet.Listener{Listener: inner})
+	guarded := table.Listen(quiet.Listener{Listener: inner})
 	t.Cleanup(func() { guarded.Close() })
 	return busyPort{table, t, inner.Addr().String()}
 }
@@ -87,7 +87,7 @@ func TestTheKernelHoldsNoMoreForTheLobbyThanThePoolMay(t *testing.T) {
 		p.send(flood, strings.Repeat("x", sent), time.Minute)
 	}
 	honest := []net.Conn{p.send(caller, strings.Repeat("x", sent), time.Minute), p.send(flood, honestRequest, time.Minute)}
-	if !p.within(10*time.Second, func() bool { return p.waiting(caller) == 1 && p.waiting(flood)*sent <= int(p.strangers.limit) }) {
+	if !p.within(10*time.Second, func() bool { return p.waiting(caller) == 1 && p.waiting(flood)*sent <= int(p.Strangers.Limit) }) {
 		t.Errorf("%d newcomers have left %d bytes each in the kernel", p.waiting(flood), sent)
 	}
 	for i, conn := range honest {

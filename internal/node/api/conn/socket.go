@@ -1,4 +1,4 @@
-package api
+package conn
 
 import (
 	"errors"
@@ -43,6 +43,9 @@ func unread(socket syscall.RawConn) (bytes int) {
 	}
 	return bytes
 }
+
+// Unread returns the bytes that the caller has sent and the node has not read.
+func (c *Connection) Unread() int { return unread(c.socket) }
 
 // overflowing reports whether a listener's queue is nearly full. Once it is, the kernel ignores new connections, whoever makes them.
 func overflowing(socket syscall.RawConn) bool {

@@ -1,7 +1,8 @@
-package api
+package conn
 
 import (
 	"cmp"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -13,81 +14,106 @@ import (
 	"tidewell.dev/homeport/internal/system/clock"
 )
 
-// connections bounds the memory that is held for callers outside their admitted requests: buffers, headers, messages
+// Table bounds the memory that is held for callers outside their admitted requests: buffers, headers, messages
 // that are half received and answers that are not yet taken.
 //
 // gRPC and net/http take such memory without asking, and give it back only when a connection closes. So each
 // connection keeps count of what it makes them hold, and when a pool is full, the owner that holds most of it loses
 // connections. To refuse new ones instead would let whoever came first lock the operator out.
-type connections struct {
+type Table struct {
 	gate  *gate.Gate
 	usage *quota.Usage
 	lobby *lobby
 	// Strangers have a pool of their own, so they can displace only strangers.
-	known, strangers pool
+	Known, Strangers Pool
 	evicted          atomic.Uint64
 
 	mu     sync.Mutex
 	opened uint64
 }
 
-type pool struct {
+// Pool is the memory of one class of connections.
+type Pool struct {
 	kind      gate.Kind
-	limit     int64
+	Limit     int64        // in bytes
 	slotBytes int64        // the part of the limit that one connection's file descriptor stands for
 	count     atomic.Int64 // of connections
 	held      atomic.Int64
 	owners    map[string]*owner // guarded by the table's lock
 }
 
+// Held returns the bytes that the pool's connections are charged for.
+func (p *Pool) Held() int64 { return p.held.Load() }
+
 // share is what one owner may hold in messages that are arriving, and again in requests that wait for memory.
-func (p *pool) share() int64 { return p.limit / 4 }
+func (p *Pool) share() int64 { return p.Limit / 4 }
 
 // owner is the credential that some connections last showed, or the address of some strangers.
 type owner struct {
 	name            string
-	pool            *pool
+	pool            *Pool
 	account         quota.Account
-	connections     map[*connection]struct{} // guarded by the table's lock
+	connections     map[*Connection]struct{} // guarded by the table's lock
 	inbound, parked atomic.Int64
-	privilege       chan struct{} // is full while one connection has it: see connection.receive
+	privilege       chan struct{} // is full while one connection has it: see Connection.Receive
 }
 
-// connectionBytes is what a quiet connection holds in any of the protocols: its buffers, its goroutines and TLS.
+// QuietBytes is what a quiet connection holds in any of the protocols: its buffers, its goroutines and TLS.
 // gRPC takes most: up to 46 KiB, depending on how far its goroutines' stacks have grown.
-const connectionBytes = 50 << 10
+const QuietBytes = 50 << 10
 
 // The strangers' pool is a quarter of the other, but not under strangersBytes unless the other is. The more strangers it holds, the
 // longer each can be given to answer while a flood of them waits in the lobby.
 const strangersBytes = 64 << 20
 
-func newConnections(g *gate.Gate, usage *quota.Usage, limit int, most connectionCounts) *connections {
-	limit = min(limit, limits.ClientConnections*connectionBytes)
-	t := &connections{
+// NewTable returns the table of a server's client ports, whose known callers may hold so many bytes.
+func NewTable(g *gate.Gate, usage *quota.Usage, poolBytes int) *Table {
+	return newTable(g, usage, poolBytes, clientCounts(poolBytes))
+}
+
+func newTable(g *gate.Gate, usage *quota.Usage, limit int, most connectionCounts) *Table {
+	limit = min(limit, limits.ClientConnections*QuietBytes)
+	t := &Table{
 		gate: g, usage: usage,
-		known:     newPool(gate.Serving, limit, most.known),
-		strangers: newPool(gate.Stranger, max(limit/4, min(limit, strangersBytes)), most.strangers),
+		Known:     newPool(gate.Serving, limit, most.known),
+		Strangers: newPool(gate.Stranger, max(limit/4, min(limit, strangersBytes)), most.strangers),
 	}
 	t.lobby = &lobby{table: t, most: min(most.lobby, limits.ClientConnections)}
 	return t
 }
 
-func (t *connections) open(accepted net.Conn) *connection {
-	c := &connection{Conn: accepted, socket: socketOf(accepted), address: addressOf(accepted), table: t, opened: clock.Now(), closed: make(chan struct{})}
-	c.turn, c.bodyTurn = c.newTurn(), c.newTurn()
+// Evicted counts the connections that have been closed to make room.
+func (t *Table) Evicted() uint64 { return t.evicted.Load() }
+
+// All returns the connections that are open.
+func (t *Table) All() (all []*Connection) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range []*Pool{&t.Known, &t.Strangers} {
+		for _, o := range p.owners {
+			all = slices.AppendSeq(all, maps.Keys(o.connections))
+		}
+	}
+	return all
+}
+
+// Open adds a connection to the table, as a stranger's.
+func (t *Table) Open(accepted net.Conn) *Connection {
+	c := &Connection{Conn: accepted, socket: socketOf(accepted), address: addressOf(accepted), table: t, Opened: clock.Now(), closed: make(chan struct{})}
+	c.Turn, c.bodyTurn = c.NewTurn(), c.NewTurn()
 	boundUnsent(c.socket)
 	t.mu.Lock()
 	t.opened++
-	c.number = t.opened
-	t.transfer(c, t.strangers.ownerNamed(c.address))
+	c.Number = t.opened
+	t.transfer(c, t.Strangers.ownerNamed(c.address))
 	t.mu.Unlock()
-	c.hold(connectionBytes)
+	c.Hold(QuietBytes)
 	return c
 }
 
-// usedBy gives the connection to a credential, and reports whether it was another's.
-func (c *connection) usedBy(credential string) (changed bool) {
-	t, to := c.table, &c.table.known
+// UsedBy gives the connection to a credential, and reports whether it was another's.
+func (c *Connection) UsedBy(credential string) (changed bool) {
+	t, to := c.table, &c.table.Known
 	c.mu.Lock()
 	unchanged := c.owner == nil || c.owner.pool == to && c.owner.name == credential
 	c.mu.Unlock()
@@ -95,30 +121,30 @@ func (c *connection) usedBy(credential string) (changed bool) {
 		return false
 	}
 	t.mu.Lock()
-	if !c.isClosed() {
+	if !c.IsClosed() {
 		t.transfer(c, to.ownerNamed(credential))
 	}
 	t.mu.Unlock()
-	if to.used() > to.limit {
+	if to.used() > to.Limit {
 		t.evict(to)
 	}
 	return true
 }
 
 // ownerNamed is called with the table's lock held.
-func (p *pool) ownerNamed(name string) *owner {
+func (p *Pool) ownerNamed(name string) *owner {
 	if p.owners[name] == nil {
 		account := quota.AccountOf(name, "")
 		if p.kind == gate.Stranger {
 			account = quota.AccountOf("", name) // All strangers have one credential's share of time, however many addresses they have.
 		}
-		p.owners[name] = &owner{name: name, pool: p, account: account, connections: map[*connection]struct{}{}, privilege: make(chan struct{}, 1)}
+		p.owners[name] = &owner{name: name, pool: p, account: account, connections: map[*Connection]struct{}{}, privilege: make(chan struct{}, 1)}
 	}
 	return p.owners[name]
 }
 
 // transfer moves a connection and all that it holds to an owner, or closes its account if that is nil. The lock is held.
-func (t *connections) transfer(c *connection, to *owner) {
+func (t *Table) transfer(c *Connection, to *owner) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	from := c.owner
@@ -147,25 +173,25 @@ func (t *connections) transfer(c *connection, to *owner) {
 // evict closes connections if a pool holds more than its limit. It frees an eighth more, so that it need not soon look at them
 // all again. Each time it picks the owner that holds most, and of that owner's connections the largest, and then the oldest.
 // A small stranger may be an honest caller whose token is about to be read, so only the lobby closes those.
-func (t *connections) evict(p *pool) {
-	var doomed []*connection
+func (t *Table) evict(p *Pool) {
+	var doomed []*Connection
 	t.mu.Lock()
 	// What is held is read once, before the connections are weighed. A flood goes on growing meanwhile, and to
 	// make room for that as well would go through the whole list, down to the operator's connection.
 	held, slots := p.held.Load(), p.count.Load()*p.slotBytes
-	if max(held, slots) > p.limit {
-		for owners := t.weigh(p); len(owners) > 0 && max(held, slots) > p.limit-p.limit/8; {
+	if max(held, slots) > p.Limit {
+		for owners := t.weigh(p); len(owners) > 0 && max(held, slots) > p.Limit-p.Limit/8; {
 			o := slices.MaxFunc(owners, func(a, b *weighedOwner) int { return cmp.Compare(a.held, b.held) })
-			if len(o.connections) == 0 || p == &t.strangers && sizeOf(o.connections[0].bytes) == 0 {
+			if len(o.connections) == 0 || p == &t.Strangers && sizeOf(o.connections[0].bytes) == 0 {
 				owners = slices.DeleteFunc(owners, func(other *weighedOwner) bool { return other == o })
 				continue
 			}
 			worst := o.connections[0]
-			t.transfer(worst.connection, nil)
+			t.transfer(worst.Connection, nil)
 			held -= int64(worst.bytes)
 			slots -= p.slotBytes
 			o.held -= worst.bytes
-			doomed, o.connections = append(doomed, worst.connection), o.connections[1:]
+			doomed, o.connections = append(doomed, worst.Connection), o.connections[1:]
 		}
 	}
 	t.mu.Unlock()
@@ -181,17 +207,17 @@ type weighedOwner struct {
 }
 
 type weighed struct {
-	*connection
+	*Connection
 	bytes int
 }
 
 // sizeOf is coarse, so that long headers do not make a newcomer the largest. It is zero for a small connection.
 func sizeOf(bytes int) int {
 	const step = 16 << 10
-	return (bytes - connectionBytes) / step
+	return (bytes - QuietBytes) / step
 }
 
-func (t *connections) weigh(p *pool) (owners []*weighedOwner) {
+func (t *Table) weigh(p *Pool) (owners []*weighedOwner) {
 	for _, o := range p.owners {
 		w := &weighedOwner{}
 		for c := range o.connections {
@@ -200,7 +226,7 @@ func (t *connections) weigh(p *pool) (owners []*weighedOwner) {
 			c.mu.Unlock()
 		}
 		slices.SortFunc(w.connections, func(a, b weighed) int {
-			return cmp.Or(cmp.Compare(sizeOf(b.bytes), sizeOf(a.bytes)), cmp.Compare(a.number, b.number))
+			return cmp.Or(cmp.Compare(sizeOf(b.bytes), sizeOf(a.bytes)), cmp.Compare(a.Number, b.Number))
 		})
 		owners = append(owners, w)
 	}

@@ -1,4 +1,4 @@
-package api
+package conn
 
 import (
 	"bytes"
@@ -20,7 +20,8 @@ const (
 	httpBufferBytes   = 4 << 10 // net/http reads so far ahead
 )
 
-func headersBytes(headers map[string][]string) (size int) {
+// HeadersBytes is the memory that parsed headers take.
+func HeadersBytes(headers map[string][]string) (size int) {
 	for name, values := range headers {
 		for _, value := range values {
 			size += parsedHeaderBytes + len(name) + len(value)
@@ -31,18 +32,18 @@ func headersBytes(headers map[string][]string) (size int) {
 
 // requestBytes is what net/http holds for a request, other than its body. The path is kept as it came, unescaped, and as parameters.
 func requestBytes(r *http.Request) int {
-	size := 3*len(r.RequestURI) + len(r.Method) + len(r.Host) + headersBytes(r.Header) + headersBytes(r.Trailer)
+	size := 3*len(r.RequestURI) + len(r.Method) + len(r.Host) + HeadersBytes(r.Header) + HeadersBytes(r.Trailer)
 	for announced := range r.Trailer {
 		size += parsedHeaderBytes + len(announced)
 	}
 	return size
 }
 
-// httpConnection is a connection to the HTTP port, above any TLS. It counts the headers and the body of the request
+// HTTPConnection is a connection to the HTTP port, above any TLS. It counts the headers and the body of the request
 // that is arriving or being served. An answer is charged to its quota account, since a handler has it and can refuse it.
-type httpConnection struct {
+type HTTPConnection struct {
 	net.Conn
-	raw *connection
+	Raw *Connection
 
 	mu                sync.Mutex
 	lastRead, headers int // bytes in memory
@@ -60,27 +61,32 @@ type httpListener struct {
 	security *tls.Config
 }
 
+// ListenHTTP is Listen for a server of HTTP that is [Gated]. security may be nil.
+func (t *Table) ListenHTTP(inner net.Listener, security *tls.Config) net.Listener {
+	return httpListener{t.Listen(inner), security}
+}
+
 func (l httpListener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	c := &httpConnection{Conn: accepted, raw: accepted.(*connection)}
+	c := &HTTPConnection{Conn: accepted, Raw: accepted.(*Connection)}
 	if l.security != nil {
-		c.Conn = decrypted{tls.Server(accepted, l.security), c.raw} // The first read shakes hands, within the time for the headers.
+		c.Conn = c.Raw.Decrypted(tls.Server(accepted, l.security)) // The first read shakes hands, within the time for the headers.
 	}
 	return c, nil
 }
 
 // Unread implements [lean.Conn]. It gives up the turn, since another goroutine will go on.
-func (c *httpConnection) Unread(p []byte) {
+func (c *HTTPConnection) Unread(p []byte) {
 	c.unread = p
-	c.raw.pause()
+	c.Raw.Pause()
 }
 
-func (c *httpConnection) Read(p []byte) (int, error) {
+func (c *HTTPConnection) Read(p []byte) (int, error) {
 	if len(c.unread) > 0 {
-		if open := c.raw.resume(); !open {
+		if open := c.Raw.Resume(); !open {
 			return 0, net.ErrClosed
 		}
 		n := copy(p, c.unread)
@@ -88,8 +94,8 @@ func (c *httpConnection) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := c.Conn.Read(p)
-	c.raw.bodyTurn.End()
-	handled, heads := c.raw.handled.Load(), p[:n]
+	c.Raw.bodyTurn.End()
+	handled, heads := c.Raw.handled.Load(), p[:n]
 	if handled { // The end of a body may have the next request behind it.
 		_, heads, _ = bytes.Cut(heads[max(0, n-httpBufferBytes):], []byte(" HTTP/1."))
 	}
@@ -107,38 +113,38 @@ func (c *httpConnection) Read(p []byte) (int, error) {
 
 // Write gives up the turn, since the caller may not be reading. A handler then waits for another, so one that writes
 // in many pieces takes many turns.
-func (c *httpConnection) Write(p []byte) (int, error) {
+func (c *HTTPConnection) Write(p []byte) (int, error) {
 	c.recount(func() {
 		if !c.judged {
 			c.headers, c.judged = min(c.headers+parsedHeaderBytes*c.commas, mostHeadersBytes), true
 		}
 	})
-	c.raw.hadItsChance()
-	c.raw.pause()
-	c.raw.answering.Add(1)
+	c.Raw.HadItsChance()
+	c.Raw.Pause()
+	c.Raw.Answering.Add(1)
 	n, err := c.Conn.Write(p)
-	c.raw.answering.Add(-1)
-	if c.raw.handled.Load() {
-		c.raw.resume()
+	c.Raw.Answering.Add(-1)
+	if c.Raw.handled.Load() {
+		c.Raw.Resume()
 	}
 	return n, err
 }
 
 // CloseWrite is what net/http calls before it sleeps for half a second, on a connection whose request it will not read.
-func (c *httpConnection) CloseWrite() error {
-	c.raw.hadItsChance()
-	c.raw.pause()
+func (c *HTTPConnection) CloseWrite() error {
+	c.Raw.HadItsChance()
+	c.Raw.Pause()
 	return nil
 }
 
 // handle runs a handler in the connection's turn. Requests that were sent together come out of one read, and take a turn each.
-func (c *httpConnection) handle(handler http.Handler, w http.ResponseWriter, r *http.Request) {
-	c.raw.handled.Store(true)
+func (c *HTTPConnection) handle(handler http.Handler, w http.ResponseWriter, r *http.Request) {
+	c.Raw.handled.Store(true)
 	c.chargeFor(r)
 	defer func() {
-		c.consumed()
-		c.raw.handled.Store(false)
-		c.raw.pause() // The server next waits for its own read to end, which may be waiting for this slot.
+		c.Consumed()
+		c.Raw.handled.Store(false)
+		c.Raw.Pause() // The server next waits for its own read to end, which may be waiting for this slot.
 	}()
 	if r.Body != http.NoBody {
 		body := &countedBody{ReadCloser: r.Body, of: c, request: r}
@@ -146,51 +152,51 @@ func (c *httpConnection) handle(handler http.Handler, w http.ResponseWriter, r *
 		r = new(*r) // net/http looks at the type of its own request's body
 		r.Body = body
 	}
-	if !c.raw.resume() {
+	if !c.Raw.Resume() {
 		panic(http.ErrAbortHandler)
 	}
 	handler.ServeHTTP(w, r)
 }
 
-func (c *httpConnection) chargeFor(r *http.Request) {
+func (c *HTTPConnection) chargeFor(r *http.Request) {
 	c.recount(func() { c.headers, c.judged = requestBytes(r), true })
 }
 
 // Answered ends a request's charge. That is later than its handler returns, since the server keeps it while it waits for the
 // caller to take the answer, or to send the rest of the body. The last read may have had the start of the next request.
-func (c *httpConnection) Answered() {
+func (c *HTTPConnection) Answered() {
 	c.recount(func() { c.headers, c.commas, c.judged = c.lastRead, c.lastCommas, false })
 }
 
-func (c *httpConnection) recount(change func()) {
+func (c *HTTPConnection) recount(change func()) {
 	c.mu.Lock()
 	before := c.headers
 	change()
 	more := c.headers - before
 	c.mu.Unlock()
-	c.raw.hold(more)
+	c.Raw.Hold(more)
 }
 
 // countedBody charges the connection twice for each byte, since a body's room doubles as it fills.
 type countedBody struct {
 	io.ReadCloser
-	of         *httpConnection
+	of         *HTTPConnection
 	request    *http.Request
 	ended      bool // it has been read to its end, or given up
 	discarding bool
 }
 
 func (b *countedBody) Read(p []byte) (int, error) {
-	c := b.of.raw
-	c.hadItsChance()
+	c := b.of.Raw
+	c.HadItsChance()
 	if body, can := b.ReadCloser.(interface{ Arrived() bool }); !can || !body.Arrived() {
-		c.pause()
+		c.Pause()
 	}
-	defer c.resume()
-	n, err := c.receive(b.ReadCloser, p, 0)
+	defer c.Resume()
+	n, err := c.Receive(b.ReadCloser, p, 0)
 	if !b.discarding {
 		b.of.body += 2 * n
-		c.arrived(2 * n)
+		c.Arrived(2 * n)
 	}
 	if errors.Is(err, io.EOF) {
 		b.ended = true
@@ -202,7 +208,7 @@ func (b *countedBody) Read(p []byte) (int, error) {
 // Discard implements [rest.Discarder].
 func (b *countedBody) Discard() {
 	b.discarding = true
-	b.of.consumed()
+	b.of.Consumed()
 }
 
 // mostSkipped is how much of a body is read only to keep its connection. It is net/http's limit too.
@@ -240,31 +246,32 @@ func (w afterBody) Write(p []byte) (int, error) {
 // Unwrap is for [http.ResponseController].
 func (w afterBody) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-// consumed notes that the body has been admitted or refused.
-func (c *httpConnection) consumed() {
-	c.raw.arrived(-c.body)
+// Consumed notes that the body has been admitted or refused.
+func (c *HTTPConnection) Consumed() {
+	c.Raw.Arrived(-c.body)
 	c.body = 0
 }
 
 type connectionKey struct{}
 
-func httpConnectionOf(request context.Context) *httpConnection {
-	return request.Value(connectionKey{}).(*httpConnection)
+// HTTPConnectionOf returns the connection of a request to a server that is [Gated].
+func HTTPConnectionOf(request context.Context) *HTTPConnection {
+	return request.Value(connectionKey{}).(*HTTPConnection)
 }
 
-// gated has every request of a server, whatever its path, handled in its connection's turn.
-func gated(server *http.Server) *http.Server {
+// Gated has every request of a server, whatever its path, handled in its connection's turn.
+func Gated(server *http.Server) *http.Server {
 	handler := server.Handler
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, conn.(*httpConnection))
+		return context.WithValue(ctx, connectionKey{}, conn.(*HTTPConnection))
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header()["Cache-Control"] = noStore
-		httpConnectionOf(r.Context()).handle(handler, w, r)
+		HTTPConnectionOf(r.Context()).handle(handler, w, r)
 	})
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateIdle {
-			conn.(*httpConnection).Answered()
+			conn.(*HTTPConnection).Answered()
 		}
 	}
 	server.DisableGeneralOptionsHandler = true
@@ -274,3 +281,8 @@ func gated(server *http.Server) *http.Server {
 // noStore is on every answer but the console's files. A proxy that is told to cache would otherwise give out an old
 // record, an old not_found or an old /readyz, and to callers with no token.
 var noStore = []string{"no-store"}
+
+// ServeStrangers runs a server of public pages, such as the witness's, behind a gate of its own. security may be nil.
+func ServeStrangers(server *http.Server, listener net.Listener, security *tls.Config) error {
+	return Gated(server).Serve(onlyStrangers(16<<20).ListenHTTP(listener, security))
+}

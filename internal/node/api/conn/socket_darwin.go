@@ -1,4 +1,4 @@
-package api
+package conn
 
 const askUnread = 0x4004667f // FIONREAD
 

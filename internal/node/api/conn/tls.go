@@ -1,4 +1,4 @@
-package api
+package conn
 
 import (
 	"errors"
@@ -14,7 +14,7 @@ const recordBytes = 20 << 10
 var errKeptByTLS = errors.New("the caller has sent a large message that is only for TLS")
 
 // TLS keeps a parsed hello until the handshake ends. A list of tiny items takes parsedHelloBytes for each of its bytes.
-// An honest hello has about usualHelloBytes, and is part of connectionBytes.
+// An honest hello has about usualHelloBytes, and is part of QuietBytes.
 const (
 	alertRecord      = 21 // TLS skips a warning that comes before the hello
 	handshakeRecord  = 22
@@ -28,7 +28,7 @@ type handshake struct {
 	arrived, charged atomic.Int64
 }
 
-func (c *connection) noteHello(read []byte) {
+func (c *Connection) noteHello(read []byte) {
 	if len(read) > 0 && !c.secured.Load() && (c.handshake.begun.Load() || !c.wasRead && (read[0] == handshakeRecord || read[0] == alertRecord)) {
 		c.handshake.begun.Store(true)
 		c.handshake.arrived.Add(int64(len(read)))
@@ -36,10 +36,10 @@ func (c *connection) noteHello(read []byte) {
 }
 
 // chargeForHello is called before each write. TLS answers only what it has parsed, so a first request that is arriving is not taken for a hello.
-func (c *connection) chargeForHello() {
+func (c *Connection) chargeForHello() {
 	if c.handshake.begun.Load() && !c.secured.Load() {
 		due := parsedHelloBytes * max(0, c.handshake.arrived.Load()-usualHelloBytes)
-		c.hold(int(due - c.handshake.charged.Swap(due)))
+		c.Hold(int(due - c.handshake.charged.Swap(due)))
 	}
 }
 
@@ -48,22 +48,25 @@ func (c *connection) chargeForHello() {
 const mostWritesOfTLS = 16
 
 // tlsWritesTooOften is called before each write.
-func (c *connection) tlsWritesTooOften() bool {
-	return c.secured.Load() && c.answering.Load() == 0 && c.writesOfTLS.Add(1) > mostWritesOfTLS
+func (c *Connection) tlsWritesTooOften() bool {
+	return c.secured.Load() && c.Answering.Load() == 0 && c.writesOfTLS.Add(1) > mostWritesOfTLS
 }
 
 // decrypted is a connection above TLS.
 type decrypted struct {
 	net.Conn
-	raw *connection
+	raw *Connection
 }
+
+// Decrypted wraps the TLS that reads from this connection, so that what TLS keeps is bounded.
+func (c *Connection) Decrypted(above net.Conn) net.Conn { return decrypted{above, c} }
 
 func (c decrypted) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
 		if !c.raw.secured.Swap(true) {
 			c.raw.buffered.Store(0) // TLS never gives back the room that a large hello took, so the charge for that stays.
-			c.raw.hold(-int(c.raw.handshake.charged.Swap(0)))
+			c.raw.Hold(-int(c.raw.handshake.charged.Swap(0)))
 		}
 		c.raw.undecrypted.Store(0)
 	}
@@ -71,7 +74,7 @@ func (c decrypted) Read(p []byte) (int, error) {
 }
 
 // readSocket reads no more than TLS may keep.
-func (c *connection) readSocket(p []byte) (int, error) {
+func (c *Connection) readSocket(p []byte) (int, error) {
 	if !c.secured.Load() {
 		return c.Conn.Read(p)
 	}

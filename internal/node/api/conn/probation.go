@@ -1,4 +1,4 @@
-package api
+package conn
 
 import (
 	"sync/atomic"
@@ -38,55 +38,60 @@ const (
 )
 
 // noteRead charges for bytes beyond the usual, twice as a buffer's room doubles. TLS would keep a hello of 64 KiB, and tell nobody.
-func (c *connection) noteRead(bytes int) {
+func (c *Connection) noteRead(bytes int) {
 	if c.judged.Load() {
 		return
 	}
 	if beyond := min(c.received.Add(int64(max(bytes, leastRead)))-usualBytes, int64(bytes)); beyond > 0 {
 		c.buffered.Add(2 * beyond)
-		c.hold(2 * int(beyond))
+		c.Hold(2 * int(beyond))
 	}
 }
 
 // stalling reports whether it is the caller's own doing that the connection is still a stranger's: it has had its chance to show a
 // token, or the node is waiting for it. Bytes stay in the kernel until reading is cleared, so a goroutine that runs late is no stall.
-func (c *connection) stalling() bool {
+func (c *Connection) stalling() bool {
 	switch {
-	case !c.onProbation():
+	case !c.OnProbation():
 		return true
 	case c.handled.Load(): // The read that net/http keeps open may have begun before the handler did.
 		return false
 	case c.writing.Load():
-		return wouldWait(c.socket, unix.POLLOUT)
+		return c.Backlogged()
 	default:
 		return c.reading.Load() && wouldWait(c.socket, unix.POLLIN) && c.reading.Load()
 	}
 }
 
-// hadItsChance notes that a request has been judged. If the connection is still a stranger's, that is no longer for want of being heard.
-func (c *connection) hadItsChance() {
+// Backlogged reports whether a write is waiting for the caller to read.
+func (c *Connection) Backlogged() bool { return c.writing.Load() && wouldWait(c.socket, unix.POLLOUT) }
+
+// HadItsChance notes that a request has been judged. If the connection is still a stranger's, that is no longer for want of being heard.
+func (c *Connection) HadItsChance() {
 	if !c.judged.Load() {
 		c.judged.Store(true)
-		c.hold(-int(c.buffered.Swap(0)))
+		c.Hold(-int(c.buffered.Swap(0)))
 	}
 }
 
-func (c *connection) onProbation() bool {
+// OnProbation reports whether the caller has yet to have its chance to show a token.
+func (c *Connection) OnProbation() bool {
 	return !c.judged.Load() && c.received.Load() <= 2*usualBytes && c.turns.Load() <= mostTurns
 }
 
-func (c *connection) isStranger() bool {
-	kind, _ := c.account()
+// IsStranger reports whether the connection has shown no valid token.
+func (c *Connection) IsStranger() bool {
+	kind, _ := c.Account()
 	return kind == gate.Stranger
 }
 
 // awaitStranger returns once a read would not wait. It keeps the turn if none would now, since TLS takes a hello in several reads.
-func (c *connection) awaitStranger() {
+func (c *Connection) awaitStranger() {
 	if c.socket != nil && !wouldWait(c.socket, unix.POLLIN) {
 		c.postponeDeadlines(limits.HeaderTime)
 		return
 	}
-	c.pause()
+	c.Pause()
 	left, began := limits.HeaderTime-c.waited, time.Now()
 	c.postponeDeadlines(left)
 	c.reading.Store(true)
@@ -103,7 +108,7 @@ func (c *connection) awaitStranger() {
 }
 
 // postponeDeadlines moves those that are set. It ignores errors, since the next read or write will meet them too.
-func (c *connection) postponeDeadlines(fromNow time.Duration) {
+func (c *Connection) postponeDeadlines(fromNow time.Duration) {
 	if c.readTimed.Load() {
 		_ = c.Conn.SetReadDeadline(time.Now().Add(fromNow))
 	}
@@ -112,12 +117,12 @@ func (c *connection) postponeDeadlines(fromNow time.Duration) {
 	}
 }
 
-func (c *connection) SetReadDeadline(t time.Time) error {
+func (c *Connection) SetReadDeadline(t time.Time) error {
 	c.readTimed.Store(!t.IsZero())
 	return c.Conn.SetReadDeadline(t)
 }
 
-func (c *connection) SetDeadline(t time.Time) error {
+func (c *Connection) SetDeadline(t time.Time) error {
 	c.readTimed.Store(!t.IsZero())
 	c.writeTimed.Store(!t.IsZero())
 	return c.Conn.SetDeadline(t)

@@ -1,4 +1,4 @@
-package api
+package conn
 
 import (
 	"bufio"
@@ -10,29 +10,24 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/frames"
-	"tidewell.dev/homeport/internal/system/quiet"
-	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/knownissue"
 )
 
-const honestRequest = "GET /v1/tenants/acme/records/k HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer " + tenantToken + "\r\n\r\n"
+const honestRequest = "GET /v1/tenants/acme/records/k HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer t\r\n\r\n"
 
 // smallDoor is a server whose pool has room for only a few strangers.
 type smallDoor struct {
-	*Server
-	t       *testing.T
-	address string
+	*testServer
+	t *testing.T
 }
 
 const smallDoorStrangers = 16
 
 func startSmallDoor(t *testing.T, yield func()) smallDoor {
-	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
-	s.connections.strangers.limit = smallDoorStrangers * connectionBytes
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go s.ServeHTTPOn(quiet.Listener{Listener: listener, Yield: yield})
-	return smallDoor{s, t, listener.Addr().String()}
+	s := newTestServer()
+	s.connections.Strangers.Limit = smallDoorStrangers * QuietBytes
+	s.serve(t, nil, yield)
+	return smallDoor{s, t}
 }
 
 func (d smallDoor) send(text string) net.Conn {
@@ -74,7 +69,7 @@ func TestNoStrangerIsClosedForTimeThatTheNodeTook(t *testing.T) {
 	for range 3 * smallDoorStrangers {
 		conns = append(conns, d.send(honestRequest))
 	}
-	await(func() bool { return d.connections.strangers.held.Load() > d.connections.strangers.limit*3/4 })
+	await(func() bool { return d.connections.Strangers.held.Load() > d.connections.Strangers.Limit*3/4 })
 	lobby := d.connections.lobby
 	for range 2 * longStall { // as many checks as four seconds would have
 		lobby.check()
@@ -128,14 +123,14 @@ func TestASlowCallerOutlastsAFloodFromItsOwnAddress(t *testing.T) {
 func TestStrangersWhoBeginLargeMessagesAreNotMadeToQueue(t *testing.T) {
 	table, open := opener()
 	first, second := open("192.0.2.1", "", 0), open("192.0.2.1", "", 0)
-	for _, c := range []*connection{first, second} {
+	for _, c := range []*Connection{first, second} {
 		defer c.Close()
-		c.arrived(max(int(table.strangers.share()), smallInbound) + 1)
+		c.Arrived(max(int(table.Strangers.share()), smallInbound) + 1)
 	}
 	read := make(chan error, 2)
 	go func() {
-		for _, c := range []*connection{first, second} {
-			_, err := c.receive(strings.NewReader("x"), make([]byte, 1), 0)
+		for _, c := range []*Connection{first, second} {
+			_, err := c.Receive(strings.NewReader("x"), make([]byte, 1), 0)
 			read <- err
 		}
 	}()
@@ -151,7 +146,7 @@ func TestStrangersWhoBeginLargeMessagesAreNotMadeToQueue(t *testing.T) {
 
 func TestAStrangersDeadlineDoesNotRunWhileTheNodeIsLate(t *testing.T) {
 	table, _ := opener()
-	listener := table.listen(must(net.Listen("tcp", "127.0.0.1:0")))
+	listener := table.Listen(must(net.Listen("tcp", "127.0.0.1:0")))
 	defer listener.Close()
 	caller := must(net.Dial("tcp", listener.Addr().String()))
 	defer caller.Close()
@@ -169,9 +164,9 @@ func TestAStrangersDeadlineDoesNotRunWhileTheNodeIsLate(t *testing.T) {
 func TestAConnectionWhoseAnswersCannotBeSentIsClosed(t *testing.T) {
 	table, _ := opener()
 	near, distant := net.Pipe()
-	c := table.open(remote{near, "192.0.2.1"})
+	c := table.Open(remote{near, "192.0.2.1"})
 	distant.Close()
-	if _, err := c.Write([]byte("an answer")); err == nil || !c.isClosed() {
+	if _, err := c.Write([]byte("an answer")); err == nil || !c.IsClosed() {
 		t.Errorf("the write got %v, and the connection's calls may go on", err)
 	}
 }
@@ -180,11 +175,11 @@ func TestAHandshakeThatIsHalfSentIsChargedFor(t *testing.T) {
 	const sent = 64 << 10
 	table, _ := opener()
 	near, distant := net.Pipe()
-	c := table.open(remote{near, "192.0.2.1"})
+	c := table.Open(remote{near, "192.0.2.1"})
 	defer c.Close()
 	go distant.Write(make([]byte, sent))
 	must(io.ReadFull(c, make([]byte, sent)))
-	if held := table.strangers.held.Load(); held < connectionBytes+sent {
+	if held := table.Strangers.held.Load(); held < QuietBytes+sent {
 		t.Errorf("it is charged for %d bytes", held)
 	}
 }
@@ -200,53 +195,16 @@ func TestAddressesTakeTurnsInTheLobby(t *testing.T) {
 	}
 }
 
-// Each frame has a turn of its own, and one read has hundreds. If only reads counted, then a pool full of such strangers would
-// need millions of turns before the lobby could close any of them.
-func TestFramesWithNoRequestEndAStrangersProbation(t *testing.T) {
-	for protocol, send := range map[string]func(s *Server, count int){
-		"HTTP/2": func(s *Server, count int) {
-			c := newRawCaller(t, s)
-			for range count {
-				must(0, c.WriteWindowUpdate(0, 1))
-			}
-			c.settle()
-		},
-		"plain frames": func(s *Server, count int) {
-			c := greet(t, s, frames.Gateway+" ")
-			must(c.Write(make([]byte, count*frames.HeaderBytes))) // Each is a ping.
-			c.receive()
-		},
-	} {
-		for count, ends := range map[int]bool{8: false, 60: true} {
-			s, _ := start(t, &script{})
-			send(s, count)
-			onProbation := func() (is bool) {
-				s.connections.mu.Lock()
-				defer s.connections.mu.Unlock()
-				for served := range s.connections.strangers.owners["127.0.0.1"].connections {
-					is = served.onProbation()
-				}
-				return is
-			}
-			if ends {
-				await(func() bool { return !onProbation() })
-			} else if !onProbation() {
-				t.Errorf("%s: %d frames, as an honest caller may send, ended it", protocol, count)
-			}
-		}
-	}
-}
-
 // The caller comes in while the pool is nearly empty, and is slow to begin. A flood has come by the time that it is half way through its handshake.
 func TestTheSilenceBeforeAStrangersFirstWordIsNoStall(t *testing.T) {
 	table, _ := opener()
-	listener := table.listen(must(net.Listen("tcp", "127.0.0.1:0")))
+	listener := table.Listen(must(net.Listen("tcp", "127.0.0.1:0")))
 	defer listener.Close()
 	caller := must(net.Dial("tcp", listener.Addr().String()))
 	defer caller.Close()
-	c := must(listener.Accept()).(*connection)
+	c := must(listener.Accept()).(*Connection)
 	defer c.Close()
-	table.strangers.limit = connectionBytes // so it is past the half of the pool that may stall in peace
+	table.Strangers.Limit = QuietBytes // so it is past the half of the pool that may stall in peace
 	go io.Copy(io.Discard, c)
 	check := func(times int) {
 		await(c.stalling)
@@ -257,10 +215,10 @@ func TestTheSilenceBeforeAStrangersFirstWordIsNoStall(t *testing.T) {
 	check(longStall)
 	must(io.WriteString(caller, "hello"))
 	await(c.heard.Load)
-	if check(shortStall - 1); c.isClosed() {
+	if check(shortStall - 1); c.IsClosed() {
 		t.Fatal("it was closed before it had stalled for as long as any stranger may")
 	}
-	if check(1); !c.isClosed() {
+	if check(1); !c.IsClosed() {
 		t.Error("it may stall for ever")
 	}
 }

@@ -1,4 +1,4 @@
-package api
+package conn
 
 import (
 	"bufio"
@@ -19,22 +19,18 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"tidewell.dev/homeport/internal/frames"
 )
 
 const probe = "GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n"
 
 // probedOverTLS returns a server, and a connection to it on which one request has been answered.
-func probedOverTLS(t *testing.T, config *tls.Config) (*Server, *tls.Conn) {
+func probedOverTLS(t *testing.T, config *tls.Config) (*testServer, *tls.Conn) {
 	lender := httptest.NewTLSServer(nil)
 	lender.Close()
-	s, _ := start(t, &script{})
-	s.config.TLS = &tls.Config{Certificates: lender.TLS.Certificates}
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go s.ServeHTTPOn(listener)
+	s := newTestServer()
+	s.serve(t, &tls.Config{Certificates: lender.TLS.Certificates}, nil)
 	config.InsecureSkipVerify = true
-	c := must(tls.Dial("tcp", listener.Addr().String(), config))
+	c := must(tls.Dial("tcp", s.address, config))
 	t.Cleanup(func() { c.Close() })
 	must(io.WriteString(c, probe))
 	must(0, must(http.ReadResponse(bufio.NewReader(c), nil)).Body.Close())
@@ -78,7 +74,7 @@ func TestACallerCannotMakeTLSKeepALargeMessage(t *testing.T) {
 
 func TestTheChargeForALargeHelloOutlastsTheFirstRequest(t *testing.T) {
 	s, _ := probedOverTLS(t, &tls.Config{NextProtos: slices.Repeat([]string{strings.Repeat("p", 255)}, 240)})
-	if held := s.connections.strangers.held.Load(); held < connectionBytes+60<<10 {
+	if held := s.connections.Strangers.held.Load(); held < QuietBytes+60<<10 {
 		t.Errorf("the connection is charged for %d bytes", held)
 	}
 }
@@ -97,8 +93,8 @@ func TestAHelloIsChargedAsItIsKeptUntilTheHandshakeEnds(t *testing.T) {
 	const names = 10_000 // of 2 bytes on the wire, and 16 once parsed
 	config := &tls.Config{NextProtos: slices.Repeat([]string{"p"}, names)}
 	s, finished := probedOverTLS(t, config)
-	before := s.connections.strangers.held.Load()
-	if before > connectionBytes+names*8 {
+	before := s.connections.Strangers.held.Load()
+	if before > QuietBytes+names*8 {
 		t.Errorf("after its handshake a connection is charged for %d bytes", before)
 	}
 	const warning = "\x15\x03\x01\x00\x02\x01\x5a"
@@ -107,8 +103,8 @@ func TestAHelloIsChargedAsItIsKeptUntilTheHandshakeEnds(t *testing.T) {
 		defer conn.Close()
 		must(io.WriteString(conn, first))
 		_ = tls.Client(deaf{conn}, config).Handshake()
-		held := s.connections.strangers.held.Load()
-		if held-before < connectionBytes+names*16 {
+		held := s.connections.Strangers.held.Load()
+		if held-before < QuietBytes+names*16 {
 			t.Errorf("in a handshake that began with %q, a connection is charged for %d bytes", first, held-before)
 		}
 		before = held
@@ -132,25 +128,4 @@ func TestAConnectionOnProbationIsNotWrittenToWithoutEnd(t *testing.T) {
 		}
 	}
 	t.Error("it was never closed")
-}
-
-func TestTLSAnswersOnlyAFewChangesOfKey(t *testing.T) {
-	_, open := opener()
-	raw := open("192.0.2.1", "shop", 0)
-	near, far := net.Pipe()
-	raw.Conn = near
-	go io.Copy(io.Discard, far)
-	defer raw.Close()
-	raw.secured.Store(true)
-	raw.hadItsChance()
-	for range 100 {
-		must((&httpConnection{Conn: raw, raw: raw}).Write([]byte{0}))
-		must((&securedConnection{Conn: raw, raw: raw, cork: &frames.Cork{Conn: raw}}).Write([]byte{0}))
-	}
-	for range 100 {
-		if _, err := raw.Write([]byte{0}); err != nil { // as TLS does, beneath those
-			return
-		}
-	}
-	t.Error("the connection was never closed")
 }

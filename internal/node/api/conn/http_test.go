@@ -1,4 +1,4 @@
-package api
+package conn
 
 import (
 	"fmt"
@@ -12,11 +12,10 @@ import (
 )
 
 // sendOverHTTP returns a new server, and a connection to it on which so much has been sent.
-func sendOverHTTP(t *testing.T, sent string) (*Server, net.Conn) {
-	s, _ := start(t, &script{})
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go s.ServeHTTPOn(listener)
-	conn := must(net.Dial("tcp", listener.Addr().String()))
+func sendOverHTTP(t *testing.T, sent string) (*testServer, net.Conn) {
+	s := newTestServer()
+	s.serve(t, nil, nil)
+	conn := must(net.Dial("tcp", s.address))
 	t.Cleanup(func() { conn.Close() })
 	must(io.WriteString(conn, sent))
 	return s, conn
@@ -28,7 +27,7 @@ func TestAStrangerWhoWithholdsABodyThatNoRouteReadsHasStalled(t *testing.T) {
 	stalled := func() bool {
 		s.connections.mu.Lock()
 		defer s.connections.mu.Unlock()
-		for _, o := range s.connections.strangers.owners {
+		for _, o := range s.connections.Strangers.owners {
 			for c := range o.connections {
 				return c.handled.Load() && c.stalling() && c.judged.Load()
 			}
@@ -59,7 +58,7 @@ func TestARequestIsChargedForAsLongAsTheServerKeepsIt(t *testing.T) {
 	} {
 		s, conn := sendOverHTTP(t, "GET /healthz HTTP/1.1\r\nHost: h\r\nExpect: 100-continue\r\n"+headers+"\r\n")
 		must(conn.Read(make([]byte, 1))) // The handler has returned, and the server waits for the body.
-		if held := s.connections.strangers.held.Load(); held < connectionBytes+count*parsedHeaderBytes {
+		if held := s.connections.Strangers.held.Load(); held < QuietBytes+count*parsedHeaderBytes {
 			t.Errorf("with %d %s, the connection is charged for %d bytes", count, name, held)
 		}
 	}
@@ -68,14 +67,14 @@ func TestARequestIsChargedForAsLongAsTheServerKeepsIt(t *testing.T) {
 func TestTheChargeForARequestEndsWithIt(t *testing.T) {
 	s, conn := sendOverHTTP(t, "GET /healthz HTTP/1.1\r\nHost: h\r\n"+shortNames(2000, ":\r\n")+"\r\n")
 	must(conn.Read(make([]byte, 1)))
-	await(func() bool { return s.connections.strangers.held.Load() < connectionBytes+1000*parsedHeaderBytes })
+	await(func() bool { return s.connections.Strangers.held.Load() < QuietBytes+1000*parsedHeaderBytes })
 }
 
 func TestARequestThatNoHandlerSeesIsChargedForItsTrailers(t *testing.T) {
 	const count = 2000
 	s, conn := sendOverHTTP(t, "GET /healthz HTTP/1.1\r\nHost: h\r\nExpect: x\r\nTransfer-Encoding: chunked\r\nTrailer: "+shortNames(count, ",")+"\r\n\r\n")
 	must(conn.Read(make([]byte, 1)))
-	if held := s.connections.strangers.held.Load(); held < connectionBytes+count*parsedHeaderBytes {
+	if held := s.connections.Strangers.held.Load(); held < QuietBytes+count*parsedHeaderBytes {
 		t.Errorf("the connection is charged for %d bytes", held)
 	}
 }
@@ -83,10 +82,10 @@ func TestARequestThatNoHandlerSeesIsChargedForItsTrailers(t *testing.T) {
 func TestHeadersThatComeWithTheEndOfABodyAreChargedFor(t *testing.T) {
 	const count = 500
 	s, conn := sendOverHTTP(t, "GET /healthz HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\n")
-	await(func() bool { return s.connections.strangers.held.Load() > connectionBytes })
+	await(func() bool { return s.connections.Strangers.held.Load() > QuietBytes })
 	time.Sleep(50 * time.Millisecond) // so that the handler reads what follows
 	must(io.WriteString(conn, "1GET /healthz HTTP/1.1\r\n"+shortNames(count, ":\r\n")))
-	for began := time.Now(); s.connections.strangers.held.Load() < connectionBytes+count*parsedHeaderBytes; time.Sleep(time.Millisecond) {
+	for began := time.Now(); s.connections.Strangers.held.Load() < QuietBytes+count*parsedHeaderBytes; time.Sleep(time.Millisecond) {
 		if time.Since(began) > limits.TransferTime {
 			t.Fatal("they were never charged for")
 		}

@@ -1,4 +1,4 @@
-package api
+package conn
 
 import (
 	"math"
@@ -25,7 +25,7 @@ type connectionCounts struct{ known, strangers, lobby int }
 // clientCounts gives newcomers the files that a pool of so many bytes has no use for, and a fifth at least.
 func clientCounts(poolBytes int) connectionCounts {
 	files, _ := callersFiles()
-	known := min(files*4/5, poolBytes/connectionBytes+1, limits.ClientConnections)
+	known := min(files*4/5, poolBytes/QuietBytes+1, limits.ClientConnections)
 	counts := newcomerCounts(files - known)
 	counts.known = known
 	return counts
@@ -36,12 +36,12 @@ func newcomerCounts(files int) connectionCounts {
 }
 
 // newPool returns a pool of so many bytes, which is also full when it has so many connections.
-func newPool(kind gate.Kind, bytes, connections int) pool {
-	return pool{
-		kind: kind, limit: int64(bytes), owners: map[string]*owner{},
-		slotBytes: int64(max(connectionBytes, bytes/connections)),
+func newPool(kind gate.Kind, bytes, connections int) Pool {
+	return Pool{
+		kind: kind, Limit: int64(bytes), owners: map[string]*owner{},
+		slotBytes: int64(max(QuietBytes, bytes/connections)),
 	}
 }
 
 // used is how much of its limit the pool has taken: by memory or by connections, whichever is more.
-func (p *pool) used() int64 { return max(p.held.Load(), p.count.Load()*p.slotBytes) }
+func (p *Pool) used() int64 { return max(p.held.Load(), p.count.Load()*p.slotBytes) }
