@@ -4,7 +4,7 @@
 
 **Cause.** Every request for a failover told the replicas to stop waiting, before anyone had judged it. So did one that was then refused.
 
-**Fix.** No failover does (`hurries` in `router/gather.go`). None needs to: a region that has taken over waits no longer, and a directory that gave up waiting would refuse the order until `vouch disks`, which ends the wait itself.
+**Fix.** No failover does (`hurries` in `router/words.go`). None needs to: a region that has taken over waits no longer, and a directory that gave up waiting would refuse the order until `vouch disks`, which ends the wait itself.
 
 **Test.** `TestAFailoverThatIsNotCarriedOutEndsNoWaitForAMachine`, in `test/stories`.
 

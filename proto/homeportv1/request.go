@@ -130,3 +130,6 @@ func (c *CommitRequest) OnlyDeletes() bool {
 	writes := func(op *Op) bool { return len(op.Value) > 0 || op.Edits() }
 	return slices.ContainsFunc(c.GetOps(), (*Op).Replaces) && !slices.ContainsFunc(c.Ops, writes)
 }
+
+// DoneResponse returns the answer to a request that succeeded, and has nothing to tell.
+func DoneResponse() *Response { return &Response{Body: &Response_Done{Done: &Done{}}} }

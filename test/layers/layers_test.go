@@ -29,6 +29,8 @@ var rows = [][]string{
 	{"node/api/validate", "node/console", "client", "clusterfile", "machine/process", "machine/sim"},
 	{"node/auth", "certs", "system/clock", "system/memory", "system/threads", "system/direct", "system/pace", "system/pagecache", "core"},
 	{"core/frontdoor/router"},
+	{"core/frontdoor/feed", "core/frontdoor/status"},
+	{"core/frontdoor/router/routerpb"},
 	{"core/shard/mirror"},
 	{"core/region/failover", "core/region/witness"},
 	{"core/shard"},

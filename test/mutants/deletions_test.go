@@ -97,7 +97,7 @@ var deletionMutants = []mutant{
 		"raft/replica/purge.go", "max(h.leftAt[id], h.logs.AtOpen.End.Segment)", "0",
 		catcher{deletionStories, "TestAMemberThatOnceHadTheShardIsPurgedToo"}),
 	oneEdit("say purged while a member is down",
-		"frontdoor/router/deletion.go", `{Obstacle: "does not answer"}`, "{}",
+		"frontdoor/status/deletion.go", `{Obstacle: "does not answer"}`, "{}",
 		catcher{deletionStories, "TestAMemberThatIsDownPutsOffOnlyThePurge"}),
 	oneEdit("say done while a replica that lags still shows the tenant",
 		"region/failover/deletion.go", " && now.Sub(d.deletedSince) >= surelyStaleAfter", "",

@@ -279,12 +279,12 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: presume that every shard has heard of the earlier takeovers",
-		[]edit{{"frontdoor/router/gather.go", "if unsettled && ", "if unsettled && t.Term >= g.lease.Standing().Term && "}},
+		[]edit{{"frontdoor/status/gather.go", "if unsettled && ", "if unsettled && t.Term >= r.Lease.Standing().Term && "}},
 		catcher{"test/stories/takeovers", "TestALaterTermDoesNotCompleteATakeoverThatAShardHasYetToHearOf"},
 	},
 	{
 		"door: answer a change of quota that was not audited as done",
-		[]edit{{"frontdoor/router/gather.go", "audited.GetError() != nil && response.GetError() == nil", "false"}},
+		[]edit{{"frontdoor/status/audited.go", "audited.GetError() != nil && response.GetError() == nil", "false"}},
 		catcher{"test/stories/requests", "TestAChangeOfQuotaIsNotAnsweredAsDoneUntilItIsAudited"},
 	},
 	{

@@ -84,7 +84,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: let a reset keep a consumer from the logs",
-		[]edit{{"frontdoor/router/feed_page.go", " || slices.ContainsFunc(p.cursor.places, hasBacklog)", ""}},
+		[]edit{{"frontdoor/feed/page.go", " || slices.ContainsFunc(p.cursor.places, hasBacklog)", ""}},
 		feedStory("TestALongResetDoesNotLetTheLogsOfAnotherShardOutrunItsConsumer"),
 	},
 	{
@@ -109,7 +109,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: let a stale place wait for its own backlog",
-		[]edit{{"frontdoor/router/feed_page.go", "place.Backlog && !place.AwaitsWalk()", "place.Backlog"}},
+		[]edit{{"frontdoor/feed/page.go", "place.Backlog && !place.AwaitsWalk()", "place.Backlog"}},
 		feedStory("TestAConsumerGoesOnIfOneLogFillsItsPageAndTheOtherIsTrimmed"),
 	},
 	{
@@ -134,7 +134,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: have every page wait for a silent shard",
-		[]edit{{"frontdoor/router/feed.go", "f.silent[q.Shard] = &silentShard{}", ""}},
+		[]edit{{"frontdoor/feed/feed.go", "f.silent[q.Shard] = &silentShard{}", ""}},
 		feedStory("TestASilentShardCostsTheOthersNothing"),
 	},
 	{

@@ -453,7 +453,7 @@ var mutants = []mutant{
 	},
 	{
 		"skip the lease check before the commit",
-		[]edit{{"frontdoor/router/fence.go", "return f.leaseCovers(s, standing) &&", "return"}},
+		[]edit{{"frontdoor/router/fence.go", "return f.LeaseCovers(s, standing) &&", "return"}},
 		catcher{"test/stories/requests", "TestARegionWithoutALeaseAppliesNothing"},
 	},
 	{
@@ -1004,7 +1004,7 @@ var mutants = []mutant{
 	},
 	{
 		"call a write stranded without a lease",
-		[]edit{{"frontdoor/router/read.go", "answer == shard.Provisional && r.fence.unconfirmed()", "false"}},
+		[]edit{{"frontdoor/router/read.go", "answer == shard.Provisional && r.fence.Unconfirmed()", "false"}},
 		catcher{"test/stories/takeovers", "TestASurvivorWithoutALeaseStrandsNothing"},
 	},
 	{

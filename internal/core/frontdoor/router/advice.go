@@ -1,10 +1,10 @@
 package router
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/frontdoor/status"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
@@ -26,9 +26,9 @@ type advice struct {
 	mirror    *mirror.Mirror
 	directory *directory.Service
 
-	local   *localReplicas
-	surveys *surveys
-	fence   *fence
+	local  *localReplicas
+	status *status.Region
+	fence  *fence
 
 	avoid, cutOff atomic.Bool
 	// regionBehind is set when this node is catching up, and stays set until no shard of the region is.
@@ -43,14 +43,14 @@ func (a *advice) reviewAdvice() {
 		a.regionBehind = true
 	} else if a.regionBehind && !a.rechecking {
 		a.rechecking = true
-		a.surveys.survey(func(s *survey) {
-			a.regionBehind = slices.ContainsFunc(s.shards, (*pb.ShardStatus).GetCatchingUp)
+		a.status.CatchingUp(func(behind bool) {
+			a.regionBehind = behind
 			a.m.After(recheckPeriod, func() { a.rechecking = false })
 		})
 	}
 	a.avoid.Store(a.regionBehind && a.mirror.RemoteIsCurrent() || a.showsNothing() || a.withholdsAsDeposed())
 	// The lease outlasts a change of leader, for which no client should leave.
-	a.cutOff.Store(a.directory.HearsNoLeader() && a.fence.unconfirmed())
+	a.cutOff.Store(a.directory.HearsNoLeader() && a.fence.Unconfirmed())
 }
 
 // CutOff reports whether this node has lost touch with its region's directory. Safe from any goroutine.

@@ -67,7 +67,7 @@ func (w *writer) confirmDelivery(j *job, s *shard.Shard) {
 	}
 	answer := func(confirmed bool) {
 		if confirmed {
-			w.jobs.respond(j, &pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}})
+			w.jobs.respond(j, pb.DoneResponse())
 		} else {
 			w.jobs.later(j, w.errUndelivered())
 		}

@@ -47,7 +47,7 @@ func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.
 	for request := range reads {
 		if s := r.local.shards[r.local.shardOf(request.Tenant())].Load(); s != nil && s.Current(now) {
 			if terms := s.Terms(); terms != judged {
-				judged, unconfirmed = terms, r.fence.unconfirmed() || !r.fence.covers(terms, r.fence.lease.Standing())
+				judged, unconfirmed = terms, r.fence.Unconfirmed() || !r.fence.covers(terms, r.fence.lease.Standing())
 			}
 			granted := r.fence.lease.Grant(s.ID, s.History()).Leased(now)
 			if response, answer := reader.Read(s, request); answer == shard.Final && !deniesTenant(response) && !deniesCaller(response) {
@@ -94,41 +94,41 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 			reply(shard.NoSuchItem().Response())
 		}
 	case *pb.Request_SetQuota:
-		r.gatherer.setQuota(actor, request, reply)
+		r.status.SetQuota(actor, request, reply)
 	case *pb.Request_DeletionStep:
 		r.jobs.askGroup(r.local.shardOf(request.Tenant()), actor, request, reply)
 	case *pb.Request_DeletionQuery:
-		r.gatherer.deletionProgress(actor, request, reply)
+		r.status.DeletionProgress(actor, request, reply)
 	case *pb.Request_PutCredential:
-		r.gatherer.putCredential(actor, request, reply)
+		r.status.PutCredential(actor, request, reply)
 	case *pb.Request_ReadLog:
 		r.jobs.askShard(actor, body.ReadLog.Shard, request, reply)
 	case *pb.Request_Changes:
-		r.feed.changes(actor, request, reply)
+		r.feed.Changes(actor, request, reply)
 	case *pb.Request_ShardChanges:
-		r.feed.askHere(actor, request, reply)
+		r.feed.AskHere(actor, request, reply)
 	case *pb.Request_Routes:
 		reply(r.routes())
 	case *pb.Request_Status:
-		r.reporter.status(body.Status, reply)
+		r.status.Status(body.Status, reply)
 	case *pb.Request_ListTenants:
-		r.gatherer.listTenants(actor, body.ListTenants, reply)
+		r.status.ListTenants(actor, body.ListTenants, reply)
 	case *pb.Request_ListStranded:
-		r.gatherer.listStranded(actor, request, reply)
+		r.status.ListStranded(actor, request, reply)
 	case *pb.Request_SummarizeStranded:
-		r.gatherer.summarizeStranded(actor, request, reply)
+		r.status.SummarizeStranded(actor, request, reply)
 	case *pb.Request_ReplayStep:
 		r.jobs.askShard(actor, body.ReplayStep.GetShard(), request, reply)
 	case *pb.Request_ListTakeovers:
-		r.gatherer.listTakeovers(actor, request, reply)
+		r.status.ListTakeovers(actor, request, reply)
 	case *pb.Request_ListLosses:
-		r.gatherer.listLosses(actor, request, reply)
+		r.status.ListLosses(actor, request, reply)
 	case *pb.Request_ClearLosses:
-		r.gatherer.clearLosses(actor, request, reply)
+		r.status.ClearLosses(actor, request, reply)
 	case *pb.Request_Digest:
-		r.gatherer.digest(actor, request, reply)
+		r.status.Digest(actor, request, reply)
 	case *pb.Request_Vouch:
-		r.gatherer.vouch(actor, request, reply)
+		r.status.Vouch(actor, request, reply)
 	default:
 		r.jobs.askGroup(directoryGroup, actor, request, reply)
 	}
@@ -138,15 +138,15 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
 	switch {
 	case q.GetSurvey().GetRegion():
-		r.surveys.surveyFor(answer)
+		r.status.SurveyFor(answer)
 	case q.GetSurvey().GetOnlyRescuing():
-		answer(r.surveys.reportRescuing())
+		answer(r.status.ReportRescuing())
 	case q.GetSurvey() != nil:
-		answer(r.surveys.report())
+		answer(r.status.Report())
 	case q.GetReplaced() != "":
 		answer(&routerpb.Answer{Replaced: r.local.hasReplaced(q.Group, q.GetReplaced())})
 	case q.GetDeletion() != nil:
-		r.surveys.reportDeletion(q.Group, q.GetDeletion(), answer)
+		r.status.ReportDeletion(q.Group, q.GetDeletion(), answer)
 	case q.GetHurry():
 		r.host.Hurry()
 		answer(&routerpb.Answer{})

@@ -25,9 +25,6 @@ func fixExpiry(request *pb.Request, now machine.Instant) {
 	}
 }
 
-// withoutExpiry returns a request for the audit trail, which must record what was done even if its client has gone.
-func withoutExpiry(request *pb.Request) *pb.Request { return &pb.Request{Body: request.Body} }
-
 // expiryOf returns the instant from which a request that entered at this node must not start. It is zero if there is none.
 func expiryOf(request *pb.Request) machine.Instant {
 	if !request.Writes() {

@@ -46,8 +46,8 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
 	}
 	switch noRoom, passing := w.lackOfRoom(j, s); {
-	case !w.fence.admits(s, standing):
-		w.hesitate(j, w.fence.errFenced(), standing.Deposed != w.region)
+	case !w.fence.Admits(s, standing):
+		w.hesitate(j, w.fence.ErrFenced(), standing.Deposed != w.region)
 	case (noRoom != nil || needsLink && !w.mirror.Linked(s.ID)) && !j.lookedForRepeat && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
 		// A repeat writes nothing, and its refusal must not say that the write was never applied.
 		w.reads.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func(repeats bool) {
@@ -81,7 +81,7 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 // demands, but only if some directory still remembers it, and the survivor may have lost its disks.
 func (w *writer) acknowledge(j *job, s *shard.Shard, result shard.Result) {
 	if result.Term != 0 && (!w.lease.Holds(max(result.Term.Tolerates(w.region), j.forgottenTerm)) || w.lease.Lapses() != j.lapses || !w.fence.granted(s)) {
-		e := w.fence.errFenced()
+		e := w.fence.ErrFenced()
 		e.OutcomeUnknown = result.Response.GetError() == nil
 		w.jobs.refuse(j, e)
 		return
@@ -104,17 +104,17 @@ type fence struct {
 	lease  lease.Holder
 }
 
-// admits reports whether the shard may propose a write.
-func (f *fence) admits(s *shard.Shard, standing lease.Standing) bool {
+// Admits reports whether the shard may propose a write.
+func (f *fence) Admits(s *shard.Shard, standing lease.Standing) bool {
 	a := s.ShardState()
 	if a.OutOfEpochs() {
 		return false
 	}
-	return f.leaseCovers(s, standing) && a.Outbox.EpochBumps >= standing.EpochBumps && !a.NeedsEpochBump
+	return f.LeaseCovers(s, standing) && a.Outbox.EpochBumps >= standing.EpochBumps && !a.NeedsEpochBump
 }
 
-// leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
-func (f *fence) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
+// LeaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
+func (f *fence) LeaseCovers(s *shard.Shard, standing lease.Standing) bool {
 	a := s.ShardState()
 	return f.granted(s) && f.covers(shard.Terms{Term: ownership.Term(a.Term), Forgotten: a.ForgottenTerm, TakeoverID: a.TakeoverId, EpochBumps: a.Outbox.EpochBumps}, standing)
 }
@@ -132,11 +132,13 @@ func (f *fence) covers(t shard.Terms, standing lease.Standing) bool {
 		!standing.PassedOver(t.TakeoverID, t.Forgotten) && t.EpochBumps >= standing.RestartEpochBumps
 }
 
-func (f *fence) errFenced() *pb.Error {
+// ErrFenced is the refusal of a region that may not write.
+func (f *fence) ErrFenced() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_FENCED, "%s does not hold the right to write just now; use %s, or try again", f.region.Name(), f.region.Other().Name())
 }
 
-func (f *fence) unconfirmed() bool { return !f.lease.Holds(f.lease.Standing().Term) }
+// Unconfirmed reports whether the region lacks its lease, and so may have been taken over.
+func (f *fence) Unconfirmed() bool { return !f.lease.Holds(f.lease.Standing().Term) }
 
 // soonConfirmed reports whether a shard is only waiting for a confirmation that is on its way.
 func (f *fence) soonConfirmed(s *shard.Shard) bool {
@@ -144,6 +146,6 @@ func (f *fence) soonConfirmed(s *shard.Shard) bool {
 	return s.ShardState().Waiting && standing.Deposed != f.region && (standing.LinkUp || standing.Term == 0)
 }
 
-// ledgerSettled reports whether the region knows of no takeover that its shards may have yet to hear of.
+// LedgerSettled reports whether the region knows of no takeover that its shards may have yet to hear of.
 // A region without its lease may itself have been taken over.
-func (f *fence) ledgerSettled() bool { return !f.lease.Standing().Deposed.Valid() && !f.unconfirmed() }
+func (f *fence) LedgerSettled() bool { return !f.lease.Standing().Deposed.Valid() && !f.Unconfirmed() }

@@ -17,7 +17,6 @@ import (
 const (
 	// hopTimeout is how long one node is given before a request that is safe to repeat goes to another.
 	hopTimeout = 700 * time.Millisecond
-	readWait   = 2 * time.Second
 	orderWait  = 15 * time.Second
 )
 
@@ -130,7 +129,7 @@ func (j *job) maxWait() time.Duration {
 	case request.Writes():
 		return limits.WriteWait
 	default:
-		return max(readWait, tokenWait(request)+hopTimeout)
+		return max(limits.ReadWait, tokenWait(request)+hopTimeout)
 	}
 }
 
@@ -317,7 +316,7 @@ func (d *dispatcher) end(j *job, response *pb.Response) {
 		e.LinkCut = d.lease.Standing().LinkCut
 	}
 	if !j.changes() && j.source == client {
-		response.Unconfirmed = response.Unconfirmed || d.fence.unconfirmed()
+		response.Unconfirmed = response.Unconfirmed || d.fence.Unconfirmed()
 	}
 	if j.counted {
 		d.openChanges--

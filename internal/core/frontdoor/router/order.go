@@ -96,11 +96,13 @@ func (o *orderRunner) errCannotRecord() *pb.Error {
 		"or, if most of them are up, vouch for their disks; then vouch for the region", o.region.Name())
 }
 
-func done() *pb.Response { return &pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}} }
-
 func describeQuota(q *pb.SetQuotaRequest) string {
 	if q == nil || q.MaxBytes == nil {
 		return q.GetTenant() + " has no quota of its own"
 	}
 	return fmt.Sprintf("%s may hold %d bytes", q.Tenant, *q.MaxBytes)
+}
+
+func describeErased(step *pb.DeletionStep) string {
+	return fmt.Sprintf("%d stranded writes went with the deleted tenant %s", step.GetStrandedWrites(), step.GetTenant())
 }

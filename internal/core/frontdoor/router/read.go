@@ -145,7 +145,7 @@ func (r *reader) consider(j *job, s *shard.Shard, response *pb.Response, answer 
 		r.considerEarly(j, s, response)
 	case answer == shard.Keyless:
 		r.inquireKeyless(j, s, response)
-	case answer == shard.Provisional && r.fence.unconfirmed():
+	case answer == shard.Provisional && r.fence.Unconfirmed():
 		r.jobs.refuse(j, pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s has no lease, so cannot say whether its takeover stands; try again, or read in %s",
 			r.region.Name(), r.region.Other().Name()))
 	case answer == shard.Damaged:

@@ -196,5 +196,5 @@ func (r *remoteReads) refuseRemoteRead(j *job, s *shard.Shard, owner pb.Region) 
 // Say East writes its own tenant, shows the write, and restarts before it has crossed the link. West's
 // replica lacks it, and so would a deposed West that has not yet heard of East's takeover.
 func (r *remoteReads) speaksFor(owner pb.Region, s *shard.Shard) bool {
-	return owner == r.region && s.ShardState().Writable() && r.fence.leaseCovers(s, r.lease.Standing())
+	return owner == r.region && s.ShardState().Writable() && r.fence.LeaseCovers(s, r.lease.Standing())
 }

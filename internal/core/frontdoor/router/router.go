@@ -1,6 +1,6 @@
 // Package router takes each request to where it is served: a read to any replica of its shard, a write
 // to the shard's leader, either of them perhaps over the link, an operator's order to the directory's
-// leader, and a question about the whole region to every shard.
+// leader. It hands a question about the whole region to package status, and a page of changes to package feed.
 //
 // It is also the only place where a write is acknowledged, and so where the lease is checked: see fence.go.
 //
@@ -12,12 +12,13 @@
 package router
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/frontdoor/feed"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/frontdoor/status"
 	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
@@ -97,12 +98,10 @@ type Router struct {
 	remote      remoteReads
 
 	// The parts that speak of the whole region.
-	gatherer gatherer
-	feed     feed
-	surveys  surveys
-	reporter statusReporter
-	advice   advice
-	behind   behind
+	status *status.Region
+	feed   *feed.Feed
+	advice advice
+	behind behind
 
 	creations uint64 // counts those that were given a key here
 }
@@ -166,25 +165,14 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	}
 	r.remote.line.SendLargeAnswersBy(machine.TopicRemotePage)
 
-	r.gatherer = gatherer{lease: r.Lease, local: &r.local, fence: &r.fence, jobs: &r.jobs, surveys: &r.surveys}
-	r.feed = feed{
-		m: m, region: r.region, lease: r.Lease,
-		local: &r.local, jobs: &r.jobs, remoteView: &r.remoteView,
-		rounds:    feedRounds{m: m, lines: map[quota.Account]*roundLine{}},
-		silent:    map[uint32]*silentShard{},
-		nextNudge: map[uint32]machine.Instant{}, spareBytes: passedBytes,
-	}
-	r.surveys = surveys{
-		m: m, region: r.region, directory: r.Directory, lease: r.Lease, mirror: r.Mirror, traffic: r.Traffic, mismatches: r.Mismatches,
-		fence: &r.fence, local: &r.local, peers: &r.peers,
-	}
-	r.reporter = statusReporter{
-		region: r.region, directory: r.Directory, lease: r.Lease, traffic: r.Traffic,
-		local: &r.local, fence: &r.fence, surveys: &r.surveys,
-	}
+	r.status = status.New(m, status.Parts{
+		Router: carrier{r}, Fence: &r.fence, Directory: r.Directory, Lease: r.Lease, Mirror: r.Mirror,
+		Shards: shards, Traffic: r.Traffic, Mismatches: r.Mismatches,
+	})
+	r.feed = feed.New(m, carrier{r}, r.Lease, shards, passedBytes)
 	r.advice = advice{
 		m: m, region: r.region, lease: r.Lease, mirror: r.Mirror, directory: r.Directory,
-		local: &r.local, surveys: &r.surveys, fence: &r.fence,
+		local: &r.local, status: r.status, fence: &r.fence,
 	}
 	r.behind.start(m, r.Directory, &r.local)
 
@@ -193,7 +181,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		r.behind.review()
 	})
 	r.Mirror.ServeRemote, r.Mirror.Reconciled = r.serveRemote, r.jobs.resume
-	r.Mirror.Audit = r.gatherer.auditErased
+	r.Mirror.Audit = r.status.AuditErased
 	return r
 }
 
@@ -201,8 +189,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 func (r *Router) Start(host *replica.Host, orders Orders) {
 	r.host = host
 	r.local.host = host
-	r.surveys.host = host
-	r.reporter.host = host
+	r.status.Start(host)
 	r.orderRunner.orders = orders
 }
 
@@ -255,7 +242,7 @@ func tenantOf(request *pb.Request) (string, bool) {
 func (r *Router) routes() *pb.Response {
 	topology := r.Directory.Near()
 	if topology == nil {
-		return errStarting().Response()
+		return status.ErrStarting().Response()
 	}
 	routes := &pb.RoutesResponse{Region: r.region, CatchingUp: r.Avoided() || r.Lease.Standing().Deposed == r.region}
 	for _, m := range topology.Members {
@@ -268,11 +255,7 @@ func (r *Router) routes() *pb.Response {
 		}
 		routes.Shards = append(routes.Shards, route)
 	}
-	return &pb.Response{Body: &pb.Response_Routes{Routes: routes}, Unconfirmed: r.fence.unconfirmed()}
-}
-
-func errStarting() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node has not yet heard from its region's directory; try again, or another node")
+	return &pb.Response{Body: &pb.Response_Routes{Routes: routes}, Unconfirmed: r.fence.Unconfirmed()}
 }
 
 // Avoided reports whether clients would do better in the other region. Safe from any goroutine.
@@ -292,17 +275,7 @@ func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64
 }
 
 // Survey implements failover.Shards.
-func (r *Router) Survey(done func([]*pb.ShardStatus)) {
-	r.surveys.surveyHere(func(s *survey) {
-		leaders := slices.Clone(s.shards)
-		for i, report := range leaders {
-			if report.GetLeader() == "" {
-				leaders[i] = nil
-			}
-		}
-		done(leaders)
-	})
-}
+func (r *Router) Survey(done func([]*pb.ShardStatus)) { r.status.Leaders(done) }
 
 // Replicas visits this node's replicas of shards, in order.
 func (r *Router) Replicas(visit func(*shard.Shard) bool) { r.local.all(visit) }

@@ -1,4 +1,4 @@
-package router
+package status
 
 import (
 	"fmt"
@@ -6,36 +6,22 @@ import (
 	"strings"
 
 	"tidewell.dev/homeport/internal/alarm"
-	"tidewell.dev/homeport/internal/core/raft/replica"
-	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// statusReporter turns a survey into the region's status and alarms.
-type statusReporter struct {
-	region    pb.Region
-	host      *replica.Host
-	directory *directory.Service
-	lease     lease.Holder
-	traffic   func() *pb.NodeTraffic
-
-	local   *localReplicas
-	fence   *fence
-	surveys *surveys
-}
-
-func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
-	r.surveys.survey(func(s *survey) {
-		standing := r.lease.Standing()
+// Status turns a survey into the region's status and alarms.
+func (r *Region) Status(q *pb.StatusRequest, reply func(*pb.Response)) {
+	r.survey(func(s *survey) {
+		standing := r.Lease.Standing()
 		status := &pb.StatusResponse{
 			Region: r.region, Term: standing.Term, Deposed: standing.Deposed, Witness: standing.Witness,
-			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.local.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
+			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(r.Shards), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
 		}
-		status.StrandedComplete, status.CopiesBehind = r.fence.ledgerSettled(), s.replicasBehind
-		status.NodesUnused = r.directory.Near().Unused()
-		status.Versions = r.directory.Versions()
+		status.StrandedComplete, status.CopiesBehind = r.Fence.LedgerSettled(), s.replicasBehind
+		status.NodesUnused = r.Directory.Near().Unused()
+		status.Versions = r.Directory.Versions()
 		states, awaitsOther := map[string]int{}, standing.Waiting
 		for _, report := range s.shards {
 			if report != nil && slices.Contains(s.rescuing, report.Shard) {
@@ -64,10 +50,10 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		}
 		status.Link.LagSeconds = pb.LagSecondsOf(s.shards)
 		status.Link.LagUnknown = !pb.LagKnown(status.Link.LagSeconds)
-		status.Waits = slices.Concat(r.surveys.foundingWaits(), s.waits)
+		status.Waits = slices.Concat(r.foundingWaits(), s.waits)
 		status.State = r.state(standing, s, status, states)
 		status.Alarms = append(append(r.alarms(standing, status, states, awaitsOther), status.Alarms...), s.alarms...)
-		status.History = pb.HistoryName(r.lease.History())
+		status.History = pb.HistoryName(r.Lease.History())
 		status.WitnessAnswers = standing.WitnessAnswers
 		status.WitnessKeepsNoFile = standing.WitnessKeepsNoFile
 		status.Alarms = append(waitAlarms(status.Waits), status.Alarms...)
@@ -76,9 +62,9 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 }
 
 // silentNodes names the members that neither reported nor send heartbeats.
-func (r *statusReporter) silentNodes(s *survey) (names []string) {
-	topology := r.directory.Near()
-	if topology == nil || r.traffic == nil {
+func (r *Region) silentNodes(s *survey) (names []string) {
+	topology := r.Directory.Near()
+	if topology == nil || r.Traffic == nil {
 		return nil
 	}
 	heard := map[string]bool{}
@@ -118,11 +104,11 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 }
 
 // state sums a region up in a word, from how many shards are in each state. No replica is ready of those with none.
-func (r *statusReporter) state(standing lease.Standing, s *survey, status *pb.StatusResponse, shards map[string]int) string {
+func (r *Region) state(standing lease.Standing, s *survey, status *pb.StatusResponse, shards map[string]int) string {
 	switch {
 	case standing.Deposed == r.region && standing.LinkUp || shards["rejoining"]+shards["reseeding"] > 0:
 		return "rejoining"
-	case !r.leased(standing, s) || shards["waiting"] > 0 || shards[""] == len(r.local.shards) || r.mostlyLost(status):
+	case !r.leased(standing, s) || shards["waiting"] > 0 || shards[""] == r.Shards || r.mostlyLost(status):
 		return "fenced"
 	default:
 		return "serving"
@@ -132,17 +118,17 @@ func (r *statusReporter) state(standing lease.Standing, s *survey, status *pb.St
 // leased reports whether any node of the region holds the lease. This node's own share does not tell: a share is shortened each
 // time that it is passed on, so the directory's leader goes on acknowledging writes for some milliseconds after the others have stopped.
 // A lease under another term does not count, since the rest of the status speaks of the term that this node knows.
-func (r *statusReporter) leased(standing lease.Standing, s *survey) bool {
-	return r.lease.Holds(standing.Term) || s.leaseTerm != 0 && s.leaseTerm == standing.Term && standing.Deposed != r.region
+func (r *Region) leased(standing lease.Standing, s *survey) bool {
+	return r.Lease.Holds(standing.Term) || s.leaseTerm != 0 && s.leaseTerm == standing.Term && standing.Deposed != r.region
 }
 
 // mostlyLost reports whether the region has lost most of its machines, and its shards with them. Shards
 // alone would not tell: they have no leader for a moment after any death.
-func (r *statusReporter) mostlyLost(status *pb.StatusResponse) bool {
-	return len(status.NodesSilent) > 0 && 2*len(status.NodesSilent) > len(r.directory.Near().Members) && 2*status.ShardsSilent >= status.ShardCount
+func (r *Region) mostlyLost(status *pb.StatusResponse) bool {
+	return len(status.NodesSilent) > 0 && 2*len(status.NodesSilent) > len(r.Directory.Near().Members) && 2*status.ShardsSilent >= status.ShardCount
 }
 
-func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusResponse, shards map[string]int, awaitsOther bool) (alarms []string) {
+func (r *Region) alarms(standing lease.Standing, status *pb.StatusResponse, shards map[string]int, awaitsOther bool) (alarms []string) {
 	here, other := r.region.Name(), r.region.Other().Name()
 	raise := func(code alarm.Code, when bool, format string, args ...any) {
 		if when {
@@ -177,13 +163,13 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(alarm.TakeoverUnrecorded, standing.WordHeldUp, "%s is taking over on an operator's word, and its directory's disks have yet to record that; do not vouch for %s", here, other)
 	raise(alarm.SettingsDiffer, standing.WitnessUnsettled, "the settings of %s and %s have yet to agree on whether there is a witness, so a cut would stop both; "+
 		"give every node of both the same", here, other)
-	formed := len(r.directory.AwaitedFounders()) == 0 // only a directory tries the link
+	formed := len(r.Directory.AwaitedFounders()) == 0 // only a directory tries the link
 	raise(alarm.LinkDown, !standing.LinkUp && formed, "%s cannot be reached", other)
 	raise(alarm.LinkDown, !standing.LinkUp && standing.Deposed != r.region.Other() && !listsWaits,
 		"if %s is down, and %s does not take over by itself, run `homeport recover`", other, here)
 	raise(alarm.TenantsInTransit, status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+
 		"Mend the link, or see `homeport failover --from %[2]s --dry-run`", status.TenantsInTransit, other, namesInTransit(status))
-	_, led := r.directory.Leader() // only the directory's leader talks to the witness
+	_, led := r.Directory.Leader() // only the directory's leader talks to the witness
 	raise(alarm.WitnessDown, standing.Witness == "down" && led && !standing.WitnessAnswers, "the witness cannot be reached, so there is no automatic failover")
 	raise(alarm.WitnessRefuses, standing.Witness == "down" && led && standing.WitnessAnswers, "the witness answers, but gives %s no lease or vote, so there is no automatic failover; "+
 		"it needs a majority of %[1]s's directory, and both regions to have registered it since it started. See the other alarms, here and in %s", here, other)

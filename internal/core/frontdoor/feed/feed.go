@@ -1,4 +1,19 @@
-package router
+// Package feed fills the pages of the change feed. It keeps nothing for a consumer, so any node of either region can
+// fill the next page.
+//
+// A request's cursor (cursor.go) has a place for each shard. A page (page.go) asks the shards what follows their
+// places, a few at a time and in rounds, until it is full or its time is up. The pages of one quota account take turns
+// (rounds.go). Feed takes each question to a replica that can answer it, in the other region if need be.
+// shard/feed.go says what a shard answers, and why that is right.
+//
+// Three rules hold throughout:
+//
+//   - A shard is asked only for what the page has room for, so no answer is dropped.
+//   - A place moves only to where its shard's answer puts it, or back when a quorum read says that its entry is lost.
+//   - A page says that it is caught up only if every shard said so, under a lease.
+//
+// Everything here runs on the node's loop.
+package feed
 
 import (
 	"time"
@@ -10,9 +25,6 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// The change feed keeps nothing for a consumer. Any node fills a page (feed_page.go) by asking shards what follows
-// their places in its cursor (feed_cursor.go). shard/feed.go says what a shard answers, and why that is right.
-
 const (
 	// feedGap is left before a page if the last one left nothing, so that an eager consumer gets many items for each
 	// round of the shards. It is also the first pause of a long poll.
@@ -21,15 +33,21 @@ const (
 	nudgeGap = 50 * time.Millisecond
 )
 
-// feed asks one shard at a time, wherever it takes to get a true answer.
-type feed struct {
+// Router carries the feed's questions. Each method calls reply exactly once, perhaps before it returns.
+type Router interface {
+	// AskShard takes a request to a replica of a shard in this region.
+	AskShard(actor string, id uint32, request *pb.Request, reply func(*pb.Response))
+	// AskOtherRegion takes a request over the link.
+	AskOtherRegion(actor string, request *pb.Request, reply func(*pb.Response))
+}
+
+// Feed asks one shard at a time, wherever it takes to get a true answer.
+type Feed struct {
 	m      machine.Machine
 	region pb.Region
 	lease  lease.Holder
-
-	local      *localReplicas
-	jobs       *dispatcher
-	remoteView *remoteView
+	router Router
+	shards int
 
 	rounds    feedRounds
 	nextNudge map[uint32]machine.Instant // by shard
@@ -38,15 +56,27 @@ type feed struct {
 	spareBytes int
 }
 
-func (f *feed) changes(actor string, request *pb.Request, reply func(*pb.Response)) {
+// New returns the feed of a cluster of so many shards. pageBytes is the memory for the pages that are being filled.
+func New(m machine.Machine, router Router, holder lease.Holder, shards, pageBytes int) *Feed {
+	return &Feed{
+		m: m, region: m.Self().Site.Region(), lease: holder, router: router, shards: shards,
+		rounds:     feedRounds{m: m, lines: map[quota.Account]*roundLine{}},
+		nextNudge:  map[uint32]machine.Instant{},
+		silent:     map[uint32]*silentShard{},
+		spareBytes: pageBytes,
+	}
+}
+
+// Changes answers with the page that follows a request's cursor.
+func (f *Feed) Changes(actor string, request *pb.Request, reply func(*pb.Response)) {
 	q := request.GetChanges()
-	cursor, refusal := openCursor(q, len(f.local.shards))
+	cursor, refusal := openCursor(q, f.shards)
 	if refusal != nil {
 		reply(refusal.Response())
 		return
 	}
 	p := &feedPage{
-		feed: f, actor: actor, scope: request.Scope, q: q, reply: reply, cursor: cursor, began: f.m.Now(),
+		Feed: f, actor: actor, scope: request.Scope, q: q, reply: reply, cursor: cursor, began: f.m.Now(),
 		account: quota.AccountFor(actor, request), room: feedRoom{limits.Page(q.Limit), feedPageBytes},
 	}
 	if cursor.drained {
@@ -58,7 +88,7 @@ func (f *feed) changes(actor string, request *pb.Request, reply func(*pb.Respons
 
 // ask goes first to the other region if that holds the snapshot which the consumer is in the middle of.
 // A consumer that is sent to each region in turn would otherwise never see the end of a busy tenant.
-func (f *feed) ask(actor string, request *pb.Request, reply func(*pb.Response)) {
+func (f *Feed) ask(actor string, request *pb.Request, reply func(*pb.Response)) {
 	consider := func(response *pb.Response) {
 		if response.GetShardChanges().GetStop() == pb.FeedStop_FEED_STOP_BEHIND {
 			f.inquire(actor, request, response, reply)
@@ -67,26 +97,27 @@ func (f *feed) ask(actor string, request *pb.Request, reply func(*pb.Response)) 
 		}
 	}
 	if request.Moment().Region != f.region.Other() {
-		f.askHere(actor, request, consider)
+		f.AskHere(actor, request, consider)
 		return
 	}
-	f.remoteView.askOtherRegion(actor, request, func(response *pb.Response) {
+	f.router.AskOtherRegion(actor, request, func(response *pb.Response) {
 		if part := response.GetShardChanges(); part == nil || part.Stop == pb.FeedStop_FEED_STOP_BEHIND {
-			f.askHere(actor, request, consider)
+			f.AskHere(actor, request, consider)
 		} else {
 			reply(response)
 		}
 	})
 }
 
-func (f *feed) askHere(actor string, request *pb.Request, reply func(*pb.Response)) {
+// AskHere asks one shard of this region what follows a place.
+func (f *Feed) AskHere(actor string, request *pb.Request, reply func(*pb.Response)) {
 	q, began := request.GetShardChanges(), f.m.Now()
 	if s := f.silent[q.Shard]; s != nil {
 		f.listen(actor, q.Shard, s)
 		reply(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d does not answer just now; try again", q.Shard).Response())
 		return
 	}
-	f.jobs.askShard(actor, q.Shard, request, func(response *pb.Response) {
+	f.router.AskShard(actor, q.Shard, request, func(response *pb.Response) {
 		part := response.GetShardChanges()
 		if f.wasSilent(response, began) {
 			f.silent[q.Shard] = &silentShard{}
@@ -102,19 +133,20 @@ func (f *feed) askHere(actor string, request *pb.Request, reply func(*pb.Respons
 // held up as long.
 type silentShard struct{ listening bool }
 
-func (f *feed) wasSilent(response *pb.Response, askedAt machine.Instant) bool {
+func (f *Feed) wasSilent(response *pb.Response, askedAt machine.Instant) bool {
 	e := response.GetError()
-	return e != nil && e.Code != pb.Code_CODE_OVERLOADED && f.m.Now().Sub(askedAt) >= readWait
+	return e != nil && e.Code != pb.Code_CODE_OVERLOADED && f.m.Now().Sub(askedAt) >= limits.ReadWait
 }
 
 // listen asks a silent shard for nothing, once at a time.
-func (f *feed) listen(actor string, id uint32, s *silentShard) {
+func (f *Feed) listen(actor string, id uint32, s *silentShard) {
 	if s.listening {
 		return
 	}
 	s.listening = true
 	q, began := &pb.ShardChangesRequest{Shard: id, Place: &pb.FeedPlace{}, Items: 1}, f.m.Now()
-	f.jobs.askShard(actor, id, &pb.Request{Body: &pb.Request_ShardChanges{ShardChanges: q}}, func(response *pb.Response) {
+	request := &pb.Request{Body: &pb.Request_ShardChanges{ShardChanges: q}}
+	f.router.AskShard(actor, id, request, func(response *pb.Response) {
 		s.listening = false
 		if !f.wasSilent(response, began) {
 			delete(f.silent, id)
@@ -122,19 +154,19 @@ func (f *feed) listen(actor string, id uint32, s *silentShard) {
 	})
 }
 
-// nudge has a shard's leader tell its replicas what has crossed the link (reader.readHere). That otherwise rides with
+// nudge has a shard's leader tell its replicas what has crossed the link (the router's reader.readHere). That otherwise rides with
 // the next command, which in a quiet shard is ten seconds away.
-func (f *feed) nudge(actor string, request *pb.Request) {
+func (f *Feed) nudge(actor string, request *pb.Request) {
 	id, now := request.GetShardChanges().Shard, f.m.Now()
 	if now >= f.nextNudge[id] {
 		f.nextNudge[id] = now.Add(nudgeGap)
-		f.jobs.askShard(actor, id, probeOfPlace(request), func(*pb.Response) {})
+		f.router.AskShard(actor, id, probeOfPlace(request), func(*pb.Response) {})
 	}
 }
 
 // inquire finds out whether a place that is beyond a replica's logs is yet to arrive, or never will. Only a quorum read
 // under a lease can say never, and only of its own region's log, or of one that its takeover has cut off.
-func (f *feed) inquire(actor string, request *pb.Request, behind *pb.Response, reply func(*pb.Response)) {
+func (f *Feed) inquire(actor string, request *pb.Request, behind *pb.Response, reply func(*pb.Response)) {
 	probe := probeOfPlace(request)
 	conclude := func(verdict *pb.Response) {
 		if verdict.GetError().GetCode() == pb.Code_CODE_LOST && !verdict.Unconfirmed {
@@ -143,9 +175,9 @@ func (f *feed) inquire(actor string, request *pb.Request, behind *pb.Response, r
 		}
 		reply(behind)
 	}
-	f.jobs.askShard(actor, probe.GetShardChanges().Shard, probe, func(verdict *pb.Response) {
+	f.router.AskShard(actor, probe.GetShardChanges().Shard, probe, func(verdict *pb.Response) {
 		if verdict.GetShardChanges().GetStop() == pb.FeedStop_FEED_STOP_BEHIND {
-			f.remoteView.askOtherRegion(actor, probe, conclude)
+			f.router.AskOtherRegion(actor, probe, conclude)
 		} else {
 			conclude(verdict)
 		}

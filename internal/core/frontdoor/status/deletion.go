@@ -1,8 +1,7 @@
-package router
+package status
 
 import (
 	"cmp"
-	"fmt"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/raft/replica"
@@ -10,28 +9,28 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// deletionProgress asks a deleted tenant's shard. About files, it then asks every member. Any may have had a
+// DeletionProgress asks a deleted tenant's shard. About files, it then asks every member. Any may have had a
 // replica once, and a member that is down still has its files.
-func (g *gatherer) deletionProgress(actor string, request *pb.Request, reply func(*pb.Response)) {
-	id, files := g.local.shardOf(request.Tenant()), request.GetDeletionQuery().GetFiles()
-	g.jobs.askGroup(id, actor, request, func(response *pb.Response) {
+func (r *Region) DeletionProgress(actor string, request *pb.Request, reply func(*pb.Response)) {
+	id, files := r.shardOf(request.Tenant()), request.GetDeletionQuery().GetFiles()
+	r.Router.AskGroup(id, actor, request, func(response *pb.Response) {
 		progress := response.GetDeletionProgress().CloneVT()
 		switch {
 		case progress != nil && response.Unconfirmed:
-			reply(g.fence.errFenced().Response())
+			reply(r.Fence.ErrFenced().Response())
 		case progress == nil || progress.Obstacle != "" || !files:
 			reply(response)
 		default:
-			g.surveys.askAboutDeletion(id, &pb.DeletionQuery{Earlier: progress}, reply)
+			r.askAboutDeletion(id, &pb.DeletionQuery{Earlier: progress}, reply)
 		}
 	})
 }
 
 // askAboutDeletion answers with the query's progress, and the first member's obstacle.
-func (v *surveys) askAboutDeletion(id uint32, query *pb.DeletionQuery, reply func(*pb.Response)) {
-	topology := v.directory.Near()
+func (r *Region) askAboutDeletion(id uint32, query *pb.DeletionQuery, reply func(*pb.Response)) {
+	topology := r.Directory.Near()
 	if topology == nil || len(topology.Members) == 0 {
-		reply(errStarting().Response())
+		reply(ErrStarting().Response())
 		return
 	}
 	var peers []machine.Peer
@@ -39,7 +38,7 @@ func (v *surveys) askAboutDeletion(id uint32, query *pb.DeletionQuery, reply fun
 		peers = append(peers, m.Peer)
 	}
 	q := &routerpb.Question{Group: id, Body: &routerpb.Question_Deletion{Deletion: query}}
-	v.askEach(peers, q, func(answers []*routerpb.Answer) {
+	r.askEach(peers, q, func(answers []*routerpb.Answer) {
 		progress := query.Earlier.CloneVT()
 		for i, a := range answers {
 			own := cmp.Or(a.GetResponse().GetDeletionProgress(), &pb.DeletionProgress{Obstacle: "does not answer"})
@@ -51,32 +50,28 @@ func (v *surveys) askAboutDeletion(id uint32, query *pb.DeletionQuery, reply fun
 	})
 }
 
-// reportDeletion says what this node still has of a tenant that its shard has deleted.
-func (v *surveys) reportDeletion(id uint32, query *pb.DeletionQuery, answer func(*routerpb.Answer)) {
-	if int(id) >= len(v.local.shards) {
+// ReportDeletion says what this node still has of a tenant that its shard has deleted.
+func (r *Region) ReportDeletion(id uint32, query *pb.DeletionQuery, answer func(*routerpb.Answer)) {
+	if int(id) >= r.Shards {
 		return
 	}
 	report := func(obstacle string) {
 		answer(&routerpb.Answer{Response: progressResponse(&pb.DeletionProgress{Obstacle: obstacle})})
 	}
-	s := v.local.shards[id].Load()
+	s := r.Router.Replica(id)
 	covers := func(mark []byte) bool { return s != nil && s.MarkCovers(mark, query.Earlier) }
-	v.host.CheckPurged(replica.GroupID(id), covers, report)
+	r.host.CheckPurged(replica.GroupID(id), covers, report)
 }
 
 func progressResponse(progress *pb.DeletionProgress) *pb.Response {
 	return &pb.Response{Body: &pb.Response_DeletionProgress{DeletionProgress: progress}}
 }
 
-// auditErased is mirror.Mirror.Audit.
-func (g *gatherer) auditErased(tenant string, writes uint64, done func(recorded bool)) {
+// AuditErased is mirror.Mirror.Audit.
+func (r *Region) AuditErased(tenant string, writes uint64, done func(recorded bool)) {
 	step := &pb.DeletionStep{Tenant: tenant, StrandedWrites: writes}
 	request := &pb.Request{Body: &pb.Request_DeletionStep{DeletionStep: step}}
-	g.jobs.askGroup(directoryGroup, g.jobs.m.Self().Name, request, func(response *pb.Response) {
+	r.Router.AskGroup(directoryGroup, r.m.Self().Name, request, func(response *pb.Response) {
 		done(response.GetError() == nil)
 	})
-}
-
-func describeErased(step *pb.DeletionStep) string {
-	return fmt.Sprintf("%d stranded writes went with the deleted tenant %s", step.GetStrandedWrites(), step.GetTenant())
 }

@@ -1,4 +1,4 @@
-package router
+package feed
 
 import (
 	"bytes"
@@ -32,7 +32,7 @@ type feedRoom struct{ items, bytes int }
 //
 // A shard is asked only for what there is room for, so no answer is ever dropped.
 type feedPage struct {
-	*feed
+	*Feed
 	actor   string
 	account quota.Account
 	scope   *pb.TenantScope

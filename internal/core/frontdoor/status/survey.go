@@ -1,4 +1,4 @@
-package router
+package status
 
 import (
 	"fmt"
@@ -10,8 +10,6 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
-	"tidewell.dev/homeport/internal/core/region/lease"
-	"tidewell.dev/homeport/internal/core/shard/mirror"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -23,26 +21,6 @@ const (
 	// would soon connect every pair, so one node surveys for all.
 	meshNodes = 16
 )
-
-// surveys collects what the nodes of the region say of themselves, and speaks for this one. Callers share a survey, but
-// only one that began after they asked: someone who has just written and then sees no backlog can rely on it.
-type surveys struct {
-	m          machine.Machine
-	region     pb.Region
-	host       *replica.Host
-	directory  *directory.Service
-	lease      lease.Holder
-	mirror     *mirror.Mirror
-	traffic    func() *pb.NodeTraffic
-	mismatches func() []string
-
-	local *localReplicas
-	fence *fence
-	peers *peers
-
-	running bool
-	next    []func(*survey) // the callers that wait for the next survey
-}
 
 // survey is what the region's nodes say of themselves.
 type survey struct {
@@ -58,19 +36,19 @@ type survey struct {
 }
 
 // askAll puts a question to every node, or to those that are not known to be down.
-func (v *surveys) askAll(q *routerpb.Question, evenDown bool, done func([]*routerpb.Answer)) {
-	_, peers := v.nodes(evenDown)
-	if leader, ignored := v.directory.IgnoredLeader(); ignored && !slices.Contains(peers, leader) {
+func (r *Region) askAll(q *routerpb.Question, evenDown bool, done func([]*routerpb.Answer)) {
+	_, peers := r.nodes(evenDown)
+	if leader, ignored := r.Directory.IgnoredLeader(); ignored && !slices.Contains(peers, leader) {
 		peers = append(peers, leader) // This node's map is not that directory's.
 	}
-	v.askEach(peers, q, done)
+	r.askEach(peers, q, done)
 }
 
-func (v *surveys) nodes(evenDown bool) (names []string, peers []machine.Peer) {
-	names, peers = []string{v.m.Self().Name}, []machine.Peer{v.m.Self().Peer}
-	if topology := v.directory.Near(); topology != nil {
+func (r *Region) nodes(evenDown bool) (names []string, peers []machine.Peer) {
+	names, peers = []string{r.m.Self().Name}, []machine.Peer{r.m.Self().Peer}
+	if topology := r.Directory.Near(); topology != nil {
 		for _, m := range topology.Members {
-			if m.Name != v.m.Self().Name && (evenDown || v.mayAnswer(m)) {
+			if m.Name != r.m.Self().Name && (evenDown || r.mayAnswer(m)) {
 				names = append(names, m.Name)
 				peers = append(peers, m.Peer)
 			}
@@ -80,10 +58,10 @@ func (v *surveys) nodes(evenDown bool) (names []string, peers []machine.Peer) {
 }
 
 // mayAnswer reports whether a node is worth asking. A directory with no majority cannot note that one is back, but its heartbeats show it.
-func (v *surveys) mayAnswer(m directory.Member) bool { return !m.Down || v.host.Up(m.Name) }
+func (r *Region) mayAnswer(m directory.Member) bool { return !m.Down || r.host.Up(m.Name) }
 
 // askEach gives nil for a node that does not answer. There must be at least one.
-func (v *surveys) askEach(peers []machine.Peer, q *routerpb.Question, done func([]*routerpb.Answer)) {
+func (r *Region) askEach(peers []machine.Peer, q *routerpb.Question, done func([]*routerpb.Answer)) {
 	answers, left := make([]*routerpb.Answer, len(peers)), len(peers)
 	for i, peer := range peers {
 		answered := func(a *routerpb.Answer) {
@@ -93,95 +71,97 @@ func (v *surveys) askEach(peers []machine.Peer, q *routerpb.Question, done func(
 				done(answers)
 			}
 		}
-		if deadline := v.m.Now().Add(surveyWait); q.GetWord() != nil {
-			v.peers.askInTime(peer, q, deadline, 0, 0, answered)
+		if deadline := r.m.Now().Add(surveyWait); q.GetWord() != nil {
+			r.Router.AskNodeInTime(peer, q, deadline, answered)
 		} else {
-			v.peers.line.Ask(peer, q, deadline, answered)
+			r.Router.AskNode(peer, q, deadline, answered)
 		}
 	}
 }
 
 // rescuing reports whether some replica of a shard has writes that are yet to be filed in the ledger. Any tenant can cause this
 // question, so it goes only to this node and to those on which the shard is placed, and they report nothing else.
-func (v *surveys) rescuing(id uint32, done func(bool)) {
-	peers := []machine.Peer{v.m.Self().Peer}
-	if topology := v.directory.Near(); topology != nil && int(id) < len(topology.Shards) {
+func (r *Region) rescuing(id uint32, done func(bool)) {
+	peers := []machine.Peer{r.m.Self().Peer}
+	if topology := r.Directory.Near(); topology != nil && int(id) < len(topology.Shards) {
 		for _, i := range topology.Shards[id] {
-			if m := topology.Members[i]; m.Name != v.m.Self().Name && v.mayAnswer(m) {
+			if m := topology.Members[i]; m.Name != r.m.Self().Name && r.mayAnswer(m) {
 				peers = append(peers, m.Peer)
 			}
 		}
 	}
 	q := &routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{OnlyRescuing: true}}}
-	v.askEach(peers, q, func(answers []*routerpb.Answer) {
+	r.askEach(peers, q, func(answers []*routerpb.Answer) {
 		done(slices.ContainsFunc(answers, func(a *routerpb.Answer) bool {
 			return slices.Contains(a.GetRescuing(), id) || slices.Contains(a.GetKeeping(), id)
 		}))
 	})
 }
 
-func (v *surveys) reportRescuing() *routerpb.Answer {
-	a := &routerpb.Answer{Rescuing: v.mirror.RemoteRescuing(), Keeping: v.mirror.RemoteKeeping()}
-	for _, id := range v.host.Keeping() {
+// ReportRescuing names the shards for which this node knows of writes that are yet to be filed in the ledger.
+func (r *Region) ReportRescuing() *routerpb.Answer {
+	a := &routerpb.Answer{Rescuing: r.Mirror.RemoteRescuing(), Keeping: r.Mirror.RemoteKeeping()}
+	for _, id := range r.host.Keeping() {
 		a.Keeping = append(a.Keeping, uint32(id))
 	}
-	for _, id := range v.host.Rescuing() {
+	for _, id := range r.host.Rescuing() {
 		a.Rescuing = append(a.Rescuing, uint32(id))
 	}
 	return a
 }
 
-func (v *surveys) report() *routerpb.Answer {
-	a := v.reportRescuing()
-	a.Alarms = append(v.mirror.Alarms(), v.directory.Alarms()...)
-	a.Waits = v.waits()
-	standing := v.lease.Standing()
-	if v.lease.Holds(standing.Term) {
+// Report is what this node says of itself in a survey.
+func (r *Region) Report() *routerpb.Answer {
+	a := r.ReportRescuing()
+	a.Alarms = append(r.Mirror.Alarms(), r.Directory.Alarms()...)
+	a.Waits = r.waits()
+	standing := r.Lease.Standing()
+	if r.Lease.Holds(standing.Term) {
 		a.LeaseTerm = standing.Term
 	}
-	for s := range v.local.all {
+	for s := range r.Router.Replicas {
 		if s.Status().Ready {
-			report := v.mirror.Report(s)
-			report.StrandedComplete = report.StrandedComplete && v.fence.leaseCovers(s, standing) // or else it may have missed a takeover
-			report.Writable = s.Status().Leading && s.ShardState().Writable() && !report.Stalled && v.fence.admits(s, standing)
+			report := r.Mirror.Report(s)
+			report.StrandedComplete = report.StrandedComplete && r.Fence.LeaseCovers(s, standing) // or else it may have missed a takeover
+			report.Writable = s.Status().Leading && s.ShardState().Writable() && !report.Stalled && r.Fence.Admits(s, standing)
 			a.Shards = append(a.Shards, report)
 		}
 	}
-	for _, c := range v.host.Replicas() {
+	for _, c := range r.host.Replicas() {
 		if c.Behind {
 			a.ReplicasBehind++
 		}
-		a.Alarms = append(a.Alarms, v.damageAlarms(c)...)
+		a.Alarms = append(a.Alarms, r.damageAlarms(c)...)
 	}
-	if v.traffic != nil {
-		a.Traffic = []*pb.NodeTraffic{v.traffic()}
+	if r.Traffic != nil {
+		a.Traffic = []*pb.NodeTraffic{r.Traffic()}
 	}
-	if v.mismatches != nil {
-		a.Alarms = append(a.Alarms, v.mismatches()...)
+	if r.Mismatches != nil {
+		a.Alarms = append(a.Alarms, r.Mismatches()...)
 	}
-	if v.directory.AwaitsCredentials() && standing.RemoteDirectoryUp {
+	if r.Directory.AwaitsCredentials() && standing.RemoteDirectoryUp {
 		a.Alarms = append(a.Alarms, alarm.CredentialsUnrecorded.Sayf("%s refuses every token but the bootstrap one until it has recorded what %s revoked. "+
-			"If that lasts, mend its directory's disks", v.region.Name(), v.region.Other().Name()))
+			"If that lasts, mend its directory's disks", r.region.Name(), r.region.Other().Name()))
 	}
-	if v.directory.ReseatHeld() && !v.lease.Standing().RemoteDirectoryUp {
+	if r.Directory.ReseatHeld() && !r.Lease.Standing().RemoteDirectoryUp {
 		a.Alarms = append(a.Alarms, alarm.DirectoryHeld.Sayf("%[1]s drains or replaces no further machine of its directory until %[2]s has heard of the last, "+
-			"since that would cost it its lease. Mend the link, or start %[2]s", v.region.Name(), v.region.Other().Name()))
+			"since that would cost it its lease. Mend the link, or start %[2]s", r.region.Name(), r.region.Other().Name()))
 	}
-	if cramped := v.directory.Cramped(); len(cramped) > 0 {
+	if cramped := r.Directory.Cramped(); len(cramped) > 0 {
 		a.Alarms = append(a.Alarms, alarm.NoRoomToRebuild.Sayf("replicas are not rebuilt on or moved to %s, "+
 			"since that would leave under a fifth of their disks. Bring back the nodes that are down, or add nodes",
 			strings.Join(cramped, ", ")))
 	}
-	for _, node := range v.host.BrokenLinks() {
-		self := v.m.Self().Name // both ends use the same words, so that the link is listed once
+	for _, node := range r.host.BrokenLinks() {
+		self := r.m.Self().Name // both ends use the same words, so that the link is listed once
 		a.Alarms = append(a.Alarms, alarm.NodesApart.Sayf("%s and %s cannot reach each other, so their shards would stop if the node that leads them did. "+
 			"Mend the network between the two before you stop any other node", min(self, node), max(self, node)))
 	}
-	for _, f := range v.host.KeptFiles() {
-		a.Alarms = append(a.Alarms, v.keptFileAlarm(f))
+	for _, f := range r.host.KeptFiles() {
+		a.Alarms = append(a.Alarms, r.keptFileAlarm(f))
 	}
-	if v.host.Pressure().DiskFull {
-		a.Alarms = append(a.Alarms, alarm.DiskFull.Sayf("the disk of %s is nearly full, and writes other than deletes are refused", v.m.Self().Name))
+	if r.host.Pressure().DiskFull {
+		a.Alarms = append(a.Alarms, alarm.DiskFull.Sayf("the disk of %s is nearly full, and writes other than deletes are refused", r.m.Self().Name))
 	}
 	return a
 }
@@ -193,32 +173,32 @@ const wideDamage = 512
 const mostNamedLosses = 10
 
 // damageAlarms names what a replica cannot read and cannot get. The words leave out the node, so that each is listed once.
-func (v *surveys) damageAlarms(c replica.ReplicaReport) (alarms []string) {
+func (r *Region) damageAlarms(c replica.ReplicaReport) (alarms []string) {
 	group, describe := "the directory", func(*engine.Damage) string { return "part of the directory" }
 	if c.ID != replica.DirectoryGroup {
-		group, describe = fmt.Sprint("shard ", c.ID), v.local.shards[c.ID].Load().Describe
+		group, describe = fmt.Sprint("shard ", c.ID), r.Router.Replica(uint32(c.ID)).Describe
 	}
 	if c.Held {
-		alarms = append(alarms, alarm.DamageUnrepaired.Sayf("damage on %s keeps its replica of %s from applying writes", v.m.Self().Name, group))
+		alarms = append(alarms, alarm.DamageUnrepaired.Sayf("damage on %s keeps its replica of %s from applying writes", r.m.Self().Name, group))
 	}
 	if c.Differs {
 		alarms = append(alarms, alarm.ReplicaDiffers.Sayf("the replica of %s on %s differs from another, and answers nothing. "+
 			"It is rebuilt once the other replicas' nodes are up; see docs/runbooks/damaged-data.md",
-			group, v.m.Self().Name))
+			group, r.m.Self().Name))
 	}
 	if c.Damaged-len(c.Lost) >= wideDamage {
 		alarms = append(alarms, alarm.DamageUnrepaired.Sayf("%s is repairing wide damage to its replica of %s. "+
-			"If the other replicas are sound, replace its disk", v.m.Self().Name, group))
+			"If the other replicas are sound, replace its disk", r.m.Self().Name, group))
 	}
 	for _, node := range c.Awaited {
 		alarms = append(alarms, alarm.ReplicaAwaited.Sayf("%s waits for %s, which may have what its other replicas have lost; start that node, on an empty disk if need be", group, node))
 	}
 	if c.Stuck != nil {
 		alarms = append(alarms, alarm.OnlyCopy.Sayf("%s may have the only copy of writes to %s, and its disk keeps it from handing them to the ledger. "+
-			"Do not empty it; see its log", v.m.Self().Name, group))
+			"Do not empty it; see its log", r.m.Self().Name, group))
 	} else if c.Unfiled {
 		alarms = append(alarms, alarm.OnlyCopy.Sayf("%s may have the only copy of writes to %s. They go to the ledger once both regions serve the shard; "+
-			"do not empty its disk until then", v.m.Self().Name, group))
+			"do not empty its disk until then", r.m.Self().Name, group))
 	}
 	for _, d := range c.Lost[:min(len(c.Lost), mostNamedLosses)] {
 		alarms = append(alarms, alarm.DamageUnrepaired.Sayf("damage to %s cannot be repaired from any replica within reach", describe(d)))
@@ -230,38 +210,38 @@ func (v *surveys) damageAlarms(c replica.ReplicaReport) (alarms []string) {
 }
 
 // survey asks the region's surveyor, if it has one that answers, and otherwise every node.
-func (v *surveys) survey(done func(*survey)) {
-	surveyor, ok := v.surveyor()
+func (r *Region) survey(done func(*survey)) {
+	surveyor, ok := r.surveyor()
 	if !ok {
-		v.surveyHere(done)
+		r.surveyHere(done)
 		return
 	}
 	q := &routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{Region: true}}}
 	// It may have to finish one survey before it begins this one.
-	v.peers.line.Ask(surveyor, q, v.m.Now().Add(surveyWait*5/2), func(a *routerpb.Answer) {
+	r.Router.AskNode(surveyor, q, r.m.Now().Add(surveyWait*5/2), func(a *routerpb.Answer) {
 		if a == nil {
-			v.surveyHere(done)
+			r.surveyHere(done)
 			return
 		}
-		done(v.sum(a))
+		done(r.sum(a))
 	})
 }
 
 // surveyor returns a node that holds the directory, and is not its busy leader if that can be helped.
-func (v *surveys) surveyor() (machine.Peer, bool) {
-	if topology := v.directory.Near(); topology != nil && len(topology.Members) > meshNodes {
+func (r *Region) surveyor() (machine.Peer, bool) {
+	if topology := r.Directory.Near(); topology != nil && len(topology.Members) > meshNodes {
 		for _, i := range slices.Backward(topology.Directory) {
 			if m := topology.Members[i]; !m.Down {
-				return m.Peer, m.Name != v.m.Self().Name
+				return m.Peer, m.Name != r.m.Self().Name
 			}
 		}
 	}
 	return machine.Peer{}, false
 }
 
-// surveyFor answers for the region as if it were one node.
-func (v *surveys) surveyFor(answer func(*routerpb.Answer)) {
-	v.surveyHere(func(s *survey) {
+// SurveyFor answers for the region as if it were one node.
+func (r *Region) SurveyFor(answer func(*routerpb.Answer)) {
+	r.surveyHere(func(s *survey) {
 		shards := slices.DeleteFunc(slices.Clone(s.shards), func(report *pb.ShardStatus) bool { return report == nil })
 		answer(&routerpb.Answer{
 			Shards: shards, Traffic: s.traffic, Alarms: s.alarms, ReplicasBehind: s.replicasBehind, Rescuing: s.rescuing, LeaseTerm: s.leaseTerm,
@@ -271,30 +251,48 @@ func (v *surveys) surveyFor(answer func(*routerpb.Answer)) {
 	})
 }
 
-func (v *surveys) surveyHere(done func(*survey)) {
-	v.next = append(v.next, done)
-	if !v.running {
-		v.runSurvey()
-	}
+// CatchingUp reports whether any shard of the region is catching up.
+func (r *Region) CatchingUp(done func(bool)) {
+	r.survey(func(s *survey) { done(slices.ContainsFunc(s.shards, (*pb.ShardStatus).GetCatchingUp)) })
 }
 
-func (v *surveys) runSurvey() {
-	callers := v.next
-	v.running, v.next = len(callers) > 0, nil
-	if !v.running {
-		return
-	}
-	v.askAll(&routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{}}}, false, func(answers []*routerpb.Answer) {
-		s := v.sum(answers...)
-		for _, done := range callers {
-			done(s)
+// Leaders gives the report of each shard's leader, and nil for a shard that has none.
+func (r *Region) Leaders(done func([]*pb.ShardStatus)) {
+	r.surveyHere(func(s *survey) {
+		leaders := slices.Clone(s.shards)
+		for i, report := range leaders {
+			if report.GetLeader() == "" {
+				leaders[i] = nil
+			}
 		}
-		v.runSurvey()
+		done(leaders)
 	})
 }
 
-func (v *surveys) sum(answers ...*routerpb.Answer) *survey {
-	s := &survey{shards: make([]*pb.ShardStatus, len(v.local.shards))}
+func (r *Region) surveyHere(done func(*survey)) {
+	r.next = append(r.next, done)
+	if !r.running {
+		r.runSurvey()
+	}
+}
+
+func (r *Region) runSurvey() {
+	callers := r.next
+	r.running, r.next = len(callers) > 0, nil
+	if !r.running {
+		return
+	}
+	r.askAll(&routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{}}}, false, func(answers []*routerpb.Answer) {
+		s := r.sum(answers...)
+		for _, done := range callers {
+			done(s)
+		}
+		r.runSurvey()
+	})
+}
+
+func (r *Region) sum(answers ...*routerpb.Answer) *survey {
+	s := &survey{shards: make([]*pb.ShardStatus, r.Shards)}
 	for _, a := range answers {
 		s.add(a)
 	}
@@ -333,7 +331,7 @@ func merge(best, report *pb.ShardStatus) *pb.ShardStatus {
 	return best
 }
 
-func (v *surveys) keptFileAlarm(f replica.KeptFile) string {
+func (r *Region) keptFileAlarm(f replica.KeptFile) string {
 	what, remedy := "the files of a replica with a damaged index", "Move that folder to a safe place"
 	if f.Diverged {
 		what = "the files of a replica that differed from the others"
@@ -342,5 +340,5 @@ func (v *surveys) keptFileAlarm(f replica.KeptFile) string {
 		what, remedy = "the commands of a damaged shard", "Copy that file to a safe place, and then truncate it"
 	}
 	return alarm.FilesKept.Sayf("%s has kept %s in %s. They may have the only copy of writes that the ledger lacks. "+
-		"%s, which ends this alarm; see docs/runbooks/damaged-data.md", v.m.Self().Name, what, f.Path, remedy)
+		"%s, which ends this alarm; see docs/runbooks/damaged-data.md", r.m.Self().Name, what, f.Path, remedy)
 }

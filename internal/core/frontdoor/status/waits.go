@@ -1,4 +1,4 @@
-package router
+package status
 
 import (
 	"cmp"
@@ -11,22 +11,22 @@ import (
 )
 
 // waits lists what this node knows to be waiting for an operator. It needs no leader of any group.
-func (v *surveys) waits() []*pb.Wait {
-	if v.directory.IsDuplicate() {
+func (r *Region) waits() []*pb.Wait {
+	if r.Directory.IsDuplicate() {
 		return nil // No word should let it go on.
 	}
-	here, other := v.region.Name(), v.region.Other().Name()
-	waits := append(v.lease.Waits(), v.standingWaits()...)
-	if v.directory.AwaitsCredentials() && !v.lease.Standing().RemoteDirectoryUp {
+	here, other := r.region.Name(), r.region.Other().Name()
+	waits := append(r.Lease.Waits(), r.standingWaits()...)
+	if r.Directory.AwaitsCredentials() && !r.Lease.Standing().RemoteDirectoryUp {
 		waits = append(waits, &pb.Wait{
-			Code: pb.WaitTokensRefused, History: pb.HistoryName(v.lease.History()),
+			Code: pb.WaitTokensRefused, History: pb.HistoryName(r.Lease.History()),
 			Detail: fmt.Sprintf("%s refuses every token but the bootstrap one, because it cannot learn what %s has revoked. "+
 				"Mend the link", here, other),
 		})
 	}
-	awaited := v.host.Awaited()
-	for _, node := range v.directory.Awaited() {
-		awaited = append(awaited, replica.AwaitedVoter{Node: node, Group: replica.DirectoryGroup, History: v.lease.History()})
+	awaited := r.host.Awaited()
+	for _, node := range r.Directory.Awaited() {
+		awaited = append(awaited, replica.AwaitedVoter{Node: node, Group: replica.DirectoryGroup, History: r.Lease.History()})
 	}
 	for _, voter := range awaited {
 		wait := &pb.Wait{
@@ -39,12 +39,12 @@ func (v *surveys) waits() []*pb.Wait {
 		}
 		waits = append(waits, wait)
 	}
-	return append(waits, v.mirror.Waits()...)
+	return append(waits, r.Mirror.Waits()...)
 }
 
 // foundingWaits is no part of a survey, since a node that can ask others knows more than this one.
-func (v *surveys) foundingWaits() []*pb.Wait {
-	founders := v.directory.AwaitedFounders()
+func (r *Region) foundingWaits() []*pb.Wait {
+	founders := r.Directory.AwaitedFounders()
 	if len(founders) == 0 {
 		return nil
 	}
@@ -52,15 +52,15 @@ func (v *surveys) foundingWaits() []*pb.Wait {
 		Code: pb.WaitFoundersMissing,
 		Detail: fmt.Sprintf("this node knows no directory of %s, and a new one needs every founder. "+
 			"Start or reconnect whichever is missing of %s, on an empty disk if its own is gone",
-			v.region.Name(), strings.Join(founders, ", ")),
+			r.region.Name(), strings.Join(founders, ", ")),
 	}}
 }
 
 // standingWaits lists those that any node can tell from the region's standing. A detail says what an operator sees, why,
 // and how to end it without a word.
-func (v *surveys) standingWaits() (waits []*pb.Wait) {
-	standing, history := v.lease.Standing(), pb.HistoryName(v.lease.History())
-	names := strings.NewReplacer("HERE", v.region.Name(), "OTHER", v.region.Other().Name())
+func (r *Region) standingWaits() (waits []*pb.Wait) {
+	standing, history := r.Lease.Standing(), pb.HistoryName(r.Lease.History())
+	names := strings.NewReplacer("HERE", r.region.Name(), "OTHER", r.region.Other().Name())
 	list := func(when bool, code, detail string) {
 		if when {
 			waits = append(waits, &pb.Wait{Code: code, History: history, Detail: names.Replace(detail)})
@@ -70,7 +70,7 @@ func (v *surveys) standingWaits() (waits []*pb.Wait) {
 	list(standing.AwaitsWitness, pb.WaitWitnessAwaited,
 		"HERE and OTHER take no writes, and wait for the witness: only it knows whether either runs on other machines. "+
 			"Start it. If it runs, power those machines off and restart it")
-	list(alone && standing.Deposed == v.region.Other() && !v.lease.Holds(standing.Term), pb.WaitLeaseLapsed,
+	list(alone && standing.Deposed == r.region.Other() && !r.Lease.Holds(standing.Term), pb.WaitLeaseLapsed,
 		"HERE has lost its lease since it took over, and OTHER may have taken over in turn. "+
 			"Start OTHER, on empty disks if its own are gone")
 	list(standing.MovedUnseen && !standing.RemoteDirectoryUp, pb.WaitLeaseLapsed,

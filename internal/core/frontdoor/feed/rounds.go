@@ -1,7 +1,8 @@
-package router
+package feed
 
 import (
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -33,7 +34,7 @@ func (r *feedRounds) enter(account quota.Account, begin, shed func()) {
 		r.lines[account] = line
 	}
 	if line.running == roundsAtOnce {
-		line.waiting = append(line.waiting, waitingRound{r.m.Now().Add(readWait), begin, shed})
+		line.waiting = append(line.waiting, waitingRound{r.m.Now().Add(limits.ReadWait), begin, shed})
 		return
 	}
 	line.running++

@@ -1,4 +1,4 @@
-package router
+package status
 
 import (
 	"cmp"
@@ -11,15 +11,15 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// listLosses lists every shard's possible losses, by when their windows ended. A cursor is an index in that list.
-func (g *gatherer) listLosses(actor string, request *pb.Request, reply func(*pb.Response)) {
+// ListLosses lists every shard's possible losses, by when their windows ended. A cursor is an index in that list.
+func (r *Region) ListLosses(actor string, request *pb.Request, reply func(*pb.Response)) {
 	q := request.GetListLosses()
 	first, err := strconv.ParseUint(cmp.Or(q.Cursor, "0"), 10, 64)
 	if err != nil {
 		reply(shard.BadCursor().Response())
 		return
 	}
-	g.gather(actor, request, reply, func(responses []*pb.Response) {
+	r.gather(actor, request, reply, func(responses []*pb.Response) {
 		var all []*pb.Loss
 		for _, response := range responses {
 			losses := response.GetListLosses().GetItems()
@@ -37,35 +37,35 @@ func (g *gatherer) listLosses(actor string, request *pb.Request, reply func(*pb.
 				page.Items = append(page.Items, all[i])
 			}
 		}
-		reply(&pb.Response{Unconfirmed: g.fence.unconfirmed(), Body: &pb.Response_ListLosses{ListLosses: page}})
+		reply(&pb.Response{Unconfirmed: r.Fence.Unconfirmed(), Body: &pb.Response_ListLosses{ListLosses: page}})
 	})
 }
 
-// clearLosses has the directory audit the order first, so that no alarm ends without a trace.
-func (g *gatherer) clearLosses(actor string, request *pb.Request, reply func(*pb.Response)) {
+// ClearLosses has the directory audit the order first, so that no alarm ends without a trace.
+func (r *Region) ClearLosses(actor string, request *pb.Request, reply func(*pb.Response)) {
 	byShard := map[uint32][]string{}
 	for _, id := range request.GetClearLosses().GetIds() {
 		number, ok := shard.OfLoss(id)
-		if !ok || int(number) >= len(g.local.shards) {
+		if !ok || int(number) >= r.Shards {
 			reply(shard.NoSuchLoss(id).Response())
 			return
 		}
 		byShard[number] = append(byShard[number], id)
 	}
-	g.jobs.askGroup(directoryGroup, actor, request, func(audited *pb.Response) {
+	r.Router.AskGroup(directoryGroup, actor, request, func(audited *pb.Response) {
 		if audited.GetError() != nil || len(byShard) == 0 {
 			reply(audited)
 		} else {
-			g.clearInShards(actor, request.Expiry, byShard, reply)
+			r.clearInShards(actor, request.Expiry, byShard, reply)
 		}
 	})
 }
 
-func (g *gatherer) clearInShards(actor string, expiry int64, byShard map[uint32][]string, reply func(*pb.Response)) {
-	left, outcome := len(byShard), done()
+func (r *Region) clearInShards(actor string, expiry int64, byShard map[uint32][]string, reply func(*pb.Response)) {
+	left, outcome := len(byShard), pb.DoneResponse()
 	for _, number := range slices.Sorted(maps.Keys(byShard)) {
 		request := &pb.Request{Expiry: expiry, Body: &pb.Request_ClearLosses{ClearLosses: &pb.ClearLossesRequest{Ids: byShard[number]}}}
-		g.jobs.askGroup(number, actor, request, func(response *pb.Response) {
+		r.Router.AskGroup(number, actor, request, func(response *pb.Response) {
 			if e := response.GetError(); e != nil {
 				e.OutcomeUnknown = e.OutcomeUnknown || len(byShard) > 1 // other shards may have cleared theirs
 				outcome = response
