@@ -209,6 +209,9 @@ func (c *Core) Avoided() bool { return c.router.Avoided() }
 // CutOff reports whether this node has lost touch with its region's directory. Safe from any goroutine.
 func (c *Core) CutOff() bool { return c.router.CutOff() }
 
+// Level returns the feature level that this node knows to be in use. Safe from any goroutine.
+func (c *Core) Level() release.Level { return c.directory.Level() }
+
 // Behind returns the shards whose reads are better sent to another of their replicas. Safe from any goroutine.
 func (c *Core) Behind() []uint32 { return c.router.Behind() }
 

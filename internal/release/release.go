@@ -13,7 +13,7 @@ import (
 )
 
 // Name is this release, as CHANGELOG.md has it.
-const Name = "0.3.0"
+const Name = "0.4.0"
 
 // Level is a feature level. A release adds one if it has anything that the release before it would misread or ignore.
 type Level uint32
@@ -31,9 +31,13 @@ const (
 	// its replica would differ from the others. So this upgrade stops both regions too.
 	Identities Level = 3
 
+	// Rolling is the first level that a cluster reaches with no stop. It has all that release 0.4.0 added to the wire,
+	// to the disk and to the effects of commands.
+	Rolling Level = 4
+
 	// Oldest and Newest bound the levels at which this binary can work.
 	Oldest = Identities
-	Newest = Identities
+	Newest = Rolling
 
 	// OldestStored is the lowest level of a data folder that this binary opens. It first raises the folder to Oldest.
 	OldestStored = First

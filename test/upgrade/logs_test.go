@@ -25,6 +25,7 @@ const forgingStories = "ReseedForgetsTheDictionaries|WhatADocumentTakes|Compress
 func TestEarlierReleasesLogsApplyAsTheyDid(t *testing.T) {
 	t.Run(first.name, func(t *testing.T) { first.testItsLogs(t, "./internal/core", "-skip", forgingStories) })
 	t.Run(second.name, func(t *testing.T) { second.testItsLogs(t, "./test/stories/...") })
+	t.Run(third.name, func(t *testing.T) { third.testItsLogs(t, "./test/stories/...") })
 }
 
 // testItsLogs takes the arguments with which `go test` finds the release's stories.

@@ -8,9 +8,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"tidewell.dev/homeport/internal/release"
-	"tidewell.dev/homeport/test/harness"
 )
 
 // earlier is a release before this tree's.
@@ -19,9 +16,10 @@ type earlier struct{ name, commit string }
 var (
 	first  = earlier{"0.1.0", "59cbc9ed3738f69bafd8e5649c5775566acdbc15"}
 	second = earlier{"0.2.0", "25bedfddff108500f5d8200deb08e096a0fdde27"}
+	third  = earlier{"0.3.0", "af4c072f7c4a04eaa78977a7595b86c98e9c7bf2"}
 
 	// earlierReleases are all of them, in order. Add one whenever release.Name changes.
-	earlierReleases = []earlier{first, second}
+	earlierReleases = []earlier{first, second, third}
 )
 
 // checkOut returns a folder with the release, from the repository's history.
@@ -79,30 +77,4 @@ func rewrite(t *testing.T, from, to, pattern, replacement string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-}
-
-// buildNext builds this tree as the release after it would be, with one more feature level.
-func buildNext(t *testing.T) string {
-	t.Helper()
-	const file = "internal/release/release.go"
-	dir := t.TempDir()
-	next := dir + "/release.go"
-	rewrite(t, "../../"+file, next, `^const Name = ".*"$`, `$0 + "-next"`)
-	rewrite(t, next, next, `^\tNewest = \w+$`, `$0 + 1`)
-	asNext := overlay(t, file, next)
-	runIn(t, "../..", "go", "build", "-buildvcs=false", harness.SelfChecks, asNext, "-o", dir, "./cmd/homeport")
-	return dir + "/homeport"
-}
-
-// rollingPair returns the previous release and this tree. If those share no level, it returns this tree and the next.
-func rollingPair(t *testing.T) (older, newer binary) {
-	current := describe(t, harness.PlainBinary(t))
-	if release.OldestStored == release.Oldest {
-		return describe(t, earlierReleases[len(earlierReleases)-1].build(t)), current
-	}
-	next := describe(t, buildNext(t))
-	if next.FeatureLevels[1] != release.Newest+1 {
-		t.Fatalf("the next release has the levels %v", next.FeatureLevels)
-	}
-	return current, next
 }

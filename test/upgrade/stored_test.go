@@ -42,6 +42,9 @@ func (e earlier) testWhatItStored(t *testing.T) {
 		"dated takeover, killed":       {"--no-witness", (*site).takeOverByDate, (*site).killAndSwitch},
 		"dated and rejoined, rebooted": {"--no-witness", (*site).takeOverByDateAndRejoin, (*site).rebootAndSwitch},
 	} {
+		if e == third && name == "new, one node first" {
+			continue // It rolls, as upgrade_test.go shows.
+		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startSite(t, e, old, current, strings.Fields(story.flags))

@@ -104,7 +104,7 @@ func (c *cluster) expect(level release.Level, running ...binary) {
 }
 
 func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T) {
-	old, current := rollingPair(t)
+	old, current := describe(t, third.build(t)), describe(t, harness.PlainBinary(t))
 	oldLevel, newLevel := old.FeatureLevels[1], current.FeatureLevels[1]
 	c := &cluster{t: t, installed: filepath.Join(t.TempDir(), "homeport")}
 	c.install(old)

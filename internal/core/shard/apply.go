@@ -12,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -61,6 +62,7 @@ type commandContext struct {
 func (c *change) beginEntry() {
 	c.commandContext = commandContext{}
 	c.beforeThirdRelease = false
+	c.Level = levelOf(c.state)
 	c.LostDictionaries = nil
 	c.MetHidden, c.MetLostDictionary = false, false
 }
@@ -76,8 +78,11 @@ func (s *Shard) change(b storage.Batch) *change { return s.changeIn(&change{}, b
 func (s *Shard) changeIn(c *change, b storage.Batch) *change {
 	w := &s.work
 	*c = change{
-		source: sourceOf(keyspace.Source{Keys: keyspace.BankOf(s.prefix, w.state), From: b, Dictionaries: w.bankDictionaries, Applying: w.state}), workspace: w,
-		shard: s, batch: b, shardState: w.state.ShardState, here: s.region, leading: s.behind.Load().leading,
+		source: sourceOf(keyspace.Source{
+			Keys: keyspace.BankOf(s.prefix, w.state), From: b, Dictionaries: w.bankDictionaries,
+			Level: levelOf(w.state), Applying: w.state,
+		}),
+		workspace: w, shard: s, batch: b, shardState: w.state.ShardState, here: s.region, leading: s.behind.Load().leading,
 		drafts: emptied(c.drafts), appended: emptied(c.appended), results: emptied(c.results),
 	}
 	return c
@@ -221,6 +226,7 @@ func (ap *applier) command(c *change, data []byte) {
 	if c.Err != nil {
 		return
 	}
+	c.raiseLevel(release.Level(command.Level))
 	c.unixMs, c.defaultMaxBytes = command.UnixMs, command.DefaultMaxBytes
 	c.mayRecount, c.calendarAgreed = command.MayRecount, command.CalendarAgreed
 	c.afterFirstRelease = command.AfterFirstRelease || command.AfterSecondRelease

@@ -92,7 +92,7 @@ func (r *reading) addDeletesOfFiledPuts(deletes, lists []*shardpb.Item) []*shard
 	start, end := r.Table(schema.Ledger)
 	r.Check(storage.ScanPastDamage(r.From, start, end, func(_, value []byte, damage *engine.Damage) bool {
 		if put := (&shardpb.Item{}); damage == nil && put.UnmarshalVT(value) == nil && put.Write != nil {
-			s := sourceOf(keyspace.Source{Keys: r.Keys, From: r.From})
+			s := sourceOf(keyspace.Source{Keys: r.Keys, From: r.From, Level: r.Level})
 			deletes = append(deletes, s.deletesOfPut(put, lists, r, added)...)
 		}
 		return len(deletes) < mostLostDeletes
@@ -171,7 +171,7 @@ func (s *source) deletesOf(tenant, key string, visit func(*shardpb.Item)) {
 // hasDelete reports whether the ledger has a delete, or another that came after the write which put its record.
 // It reads items through a source of its own, so that a damaged one holds up no delete.
 func (r *reading) hasDelete(d *shardpb.Item, rec keyspace.Record, known *ownership.ShardState) (has bool) {
-	s, w := sourceOf(keyspace.Source{Keys: r.Keys, From: r.From}), d.Write
+	s, w := sourceOf(keyspace.Source{Keys: r.Keys, From: r.From, Level: r.Level}), d.Write
 	s.deletesOf(w.Tenant, w.Ops[0].Key, func(item *shardpb.Item) {
 		switch p, log := ledger.PlaceOf(item), known.Log(item.Origin); {
 		case p.Seq != 0:

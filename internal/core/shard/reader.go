@@ -108,7 +108,9 @@ func (r *reading) look(s *Shard, read func(*reading)) bool {
 	r.shard, r.view, r.answer, r.documents = s, s.behind.Load(), Final, r.documents[:0]
 	r.remote = false
 	r.beginRead()
-	r.source = sourceOf(keyspace.Source{Keys: r.view.keys, From: s.group.Store(), Dictionaries: r.view.dictionaries})
+	r.source = sourceOf(keyspace.Source{
+		Keys: r.view.keys, From: s.group.Store(), Dictionaries: r.view.dictionaries, Level: s.Level(),
+	})
 	if !r.view.ready {
 		return false
 	}

@@ -16,6 +16,7 @@ import (
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -33,6 +34,9 @@ type Shard struct {
 	TrialBytes int
 	// Moments are shared by the node's shards. It never changes.
 	Moments *Moments
+	// ClusterLevel returns the feature level that this node knows to be in use. It never changes, and must be safe from
+	// any goroutine.
+	ClusterLevel func() release.Level
 
 	m        machine.Machine
 	group    *replica.Group
@@ -142,6 +146,7 @@ func New(m machine.Machine, group *replica.Group, observer Observer, library *co
 	s.library, s.dictionaries, s.idempotencyRecords = library, keyspace.NewDictionaries(library), &bloomFilter{partial: true}
 	s.lastDictionary.Store(s.lastProposal)
 	s.Moments = NewMoments(m, 0)
+	s.ClusterLevel = func() release.Level { return release.Newest }
 	s.state = &shardpb.State{ShardState: ownership.NewShardState(s.region)}
 	s.keys, s.undelivered.byTenant = keyspace.BankOf(s.prefix, s.state), map[string]undelivered{}
 	s.tenants.Store(newTenantCache(s.keys, memory, 0))
@@ -224,6 +229,7 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, need replica.Need, done
 	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), wall.UnixMilli()
 	c.CalendarAgreed, c.RestartId = s.group.CalendarAgreed(wall, now), s.group.HistoryTag()
 	c.AfterSecondRelease = true
+	c.Level = s.levelToAnnounce()
 	c.Delivery, s.delivery = s.delivery, nil
 	c.DefaultMaxBytes = s.DefaultMaxBytes // Replicas must agree on it, even while their settings differ.
 	s.clock.attach(c, now, s.status.RaftTerm)
@@ -249,7 +255,7 @@ func (s *Shard) replicate(c *shardpb.Command, rest []byte, need replica.Need) er
 func refused(e *pb.Error) Result { return Result{Response: e.Response()} }
 
 func (s *Shard) source(from storage.Reader) *source {
-	return new(sourceOf(keyspace.Source{Keys: s.keys, From: from, Dictionaries: s.dictionaries}))
+	return new(sourceOf(keyspace.Source{Keys: s.keys, From: from, Dictionaries: s.dictionaries, Level: s.Level()}))
 }
 
 // Changed implements replica.StateMachine.

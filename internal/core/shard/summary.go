@@ -120,7 +120,9 @@ func (r *reading) beginTrial() (*change, *applier) {
 	}
 	tried := &trial{beneath: r.From}
 	c := &change{
-		source:    sourceOf(keyspace.Source{Keys: r.Keys, From: tried, Dictionaries: r.Dictionaries, Applying: state}),
+		source: sourceOf(keyspace.Source{
+			Keys: r.Keys, From: tried, Dictionaries: r.Dictionaries, Level: r.Level, Applying: state,
+		}),
 		workspace: &workspace{state: state, tenants: newTenantCache(r.Keys, &TenantMemory{}, 0)},
 		shard:     r.shard, trial: tried, shardState: state.ShardState, here: r.shard.region,
 

@@ -6,6 +6,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -36,6 +37,7 @@ type view struct {
 	// purges rises whenever a tenant's records are dropped, so that a read which has found it live starts over.
 	purges       uint64
 	hasDeletions bool
+	level        release.Level
 }
 
 func (v *view) readable() bool { return v.ready && v.Readable() }
@@ -87,6 +89,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		v.heldGenerations, v.oldKeys = state.HeldGenerations, furthest(furthest(state.KeysExpired, state.KeysExpiring), oldInboxKeys(state))
 		v.history = s.group.History()
 		v.purges, v.hasDeletions = s.purges, state.HasDeletions
+		v.level = levelOf(state)
 		v.doubts = doubtsOfNonOwner(state)
 		v.losses, v.idempotencyGeneration = state.Losses, state.IdempotencyGeneration
 	} else {

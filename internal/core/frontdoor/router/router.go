@@ -199,6 +199,7 @@ func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	s.DefaultMaxBytes = r.DefaultMaxBytes
 	s.StepTenants = r.StepTenants
 	s.Moments = r.moments
+	s.ClusterLevel = r.Directory.Level
 	s.TrialBytes = max(r.PassedBytes, leastPassedBytes)
 	r.local.shards[s.ID].Store(s)
 	r.Mirror.Opened(s)

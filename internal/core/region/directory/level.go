@@ -49,6 +49,10 @@ func lowest(members []*member, of func(*member) uint32) release.Level {
 	return level(of(slices.MinFunc(members, func(a, b *member) int { return int(of(a)) - int(of(b)) })))
 }
 
+// Level returns the feature level that this node knows to be in use. Every member of both regions can then work at it.
+// A node that has just started knows only the first. Safe from any goroutine.
+func (s *Service) Level() release.Level { return s.view.Load().levels.inUse }
+
 // Allows returns nil if a feature of this level may be used, and otherwise the refusal for a caller who wants to do
 // what is described. Ask it where a request enters, and never when applying a log: nodes learn of a new level at
 // different moments. Safe from any goroutine.

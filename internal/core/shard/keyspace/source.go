@@ -3,6 +3,7 @@ package keyspace
 import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // Source reads a shard's keys from the store, a snapshot or a batch. It keeps the first error, so
@@ -11,6 +12,8 @@ type Source struct {
 	Keys
 	From         storage.Reader
 	Dictionaries *Dictionaries
+	// Level is the feature level whose rules hold for whatever is decided from these reads (shard/level.go).
+	Level release.Level
 	// Applying is the state, if the reads are a command's (shard/lostitems.go).
 	Applying *shardpb.State
 	// JudgingListed has a listing's reads go by the notes of items, as a command's do.
@@ -29,8 +32,13 @@ type Source struct {
 
 // Apart returns a source of the same keys whose errors are its own.
 func (s *Source) Apart() Source {
-	return Source{Keys: s.Keys, From: s.From, Dictionaries: s.Dictionaries, LostDictionaries: s.LostDictionaries}
+	return Source{
+		Keys: s.Keys, From: s.From, Dictionaries: s.Dictionaries, Level: s.Level, LostDictionaries: s.LostDictionaries,
+	}
 }
+
+// Allows reports whether the rules of a feature level hold.
+func (s *Source) Allows(feature release.Level) bool { return s.Level >= feature }
 
 // Check keeps an error, if it is the first.
 func (s *Source) Check(err error) {

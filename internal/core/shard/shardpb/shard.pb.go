@@ -246,6 +246,8 @@ type Command struct {
 	// Later releases set the second, on every command.
 	AfterFirstRelease  bool `protobuf:"varint,600,opt,name=after_first_release,json=afterFirstRelease,proto3" json:"after_first_release,omitempty"`
 	AfterSecondRelease bool `protobuf:"varint,601,opt,name=after_second_release,json=afterSecondRelease,proto3" json:"after_second_release,omitempty"`
+	// A higher feature level for the shard, from this command on. See level.go.
+	Level uint32 `protobuf:"varint,602,opt,name=level,proto3" json:"level,omitempty"`
 	// Rides with a leader's first command, and then with one every few seconds.
 	TimePassed *TimePassed `protobuf:"bytes,300,opt,name=time_passed,json=timePassed,proto3" json:"time_passed,omitempty"`
 	// Another of the shard's machines has the same calendar as the one that gave unix_ms. See key_doubts.go.
@@ -747,6 +749,13 @@ func (x *Command) GetAfterSecondRelease() bool {
 		return x.AfterSecondRelease
 	}
 	return false
+}
+
+func (x *Command) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 func (x *Command) GetTimePassed() *TimePassed {
@@ -6019,8 +6028,10 @@ type State struct {
 	// The latest that a salvage went without.
 	LostEntries []*LostEntries `protobuf:"bytes,111,rep,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	// Set until every tenant of this region's is raised for the last epoch bump. Those before this name are.
-	RaiseFrom     *string     `protobuf:"bytes,620,opt,name=raise_from,json=raiseFrom,proto3,oneof" json:"raise_from,omitempty"`
-	Leftovers     []*Leftover `protobuf:"bytes,994,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	RaiseFrom *string     `protobuf:"bytes,620,opt,name=raise_from,json=raiseFrom,proto3,oneof" json:"raise_from,omitempty"`
+	Leftovers []*Leftover `protobuf:"bytes,994,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	// The feature level by whose rules commands are applied. It is zero below level 4. See level.go.
+	Level         uint32 `protobuf:"varint,995,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6522,6 +6533,13 @@ func (x *State) GetLeftovers() []*Leftover {
 		return x.Leftovers
 	}
 	return nil
+}
+
+func (x *State) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // Leftover says that a deleted tenant's dictionaries were kept, since another's lost write under its name may need them.
@@ -7752,7 +7770,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xff\x16\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x96\x17\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -7813,7 +7831,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05scope\x18\xa0\x01 \x01(\v2\x18.homeport.v1.TenantScopeR\x05scope\x12<\n" +
 	"\fproposed_for\x18\x9d\x03 \x01(\v2\x18.homeport.v1.TenantScopeR\vproposedFor\x12/\n" +
 	"\x13after_first_release\x18\xd8\x04 \x01(\bR\x11afterFirstRelease\x121\n" +
-	"\x14after_second_release\x18\xd9\x04 \x01(\bR\x12afterSecondRelease\x12<\n" +
+	"\x14after_second_release\x18\xd9\x04 \x01(\bR\x12afterSecondRelease\x12\x15\n" +
+	"\x05level\x18\xda\x04 \x01(\rR\x05level\x12<\n" +
 	"\vtime_passed\x18\xac\x02 \x01(\v2\x1a.homeport.shard.TimePassedR\n" +
 	"timePassed\x12(\n" +
 	"\x0fcalendar_agreed\x18\xca\x03 \x01(\bR\x0ecalendarAgreed\x12\x1e\n" +
@@ -8287,7 +8306,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\x97\x18\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xae\x18\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -8375,7 +8394,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flost_entries\x18o \x03(\v2\x1b.homeport.shard.LostEntriesR\vlostEntries\x12#\n" +
 	"\n" +
 	"raise_from\x18\xec\x04 \x01(\tH\x03R\traiseFrom\x88\x01\x01\x127\n" +
-	"\tleftovers\x18\xe2\a \x03(\v2\x18.homeport.shard.LeftoverR\tleftoversB\x14\n" +
+	"\tleftovers\x18\xe2\a \x03(\v2\x18.homeport.shard.LeftoverR\tleftovers\x12\x15\n" +
+	"\x05level\x18\xe3\a \x01(\rR\x05levelB\x14\n" +
 	"\x12_review_watches_atB\r\n" +
 	"\v_match_fromB\x1e\n" +
 	"\x1c_delivered_before_abandoningB\r\n" +
