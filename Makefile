@@ -43,12 +43,11 @@ compare:
 ## To change it.
 .PHONY: generate quick test generated lint core core-alone core-threaded unit simulated processes
 
-# Regenerates the Go code of every .proto file. Its strings are never optional, since that would make them pointers.
+# Regenerates the Go code of every .proto file.
 generate: OUTPUT := .
 generate:
 	rm -rf bin/schema && mkdir -p bin/schema
 	find internal proto -name '*.proto' | tar -cf - -T - | tar -xf - -C bin/schema
-	sed -E -i.orig 's/^  optional (string|bytes) /  \1 /' bin/schema/proto/homeportv1/*.proto
 	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.yaml
 	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.nocopy.yaml
 	rm -r bin/schema

@@ -122,9 +122,9 @@ var spareCalls = sync.Pool{New: func() any { return new(call) }}
 // can make several hundred thousand a second. It neither adds tokens to reads nor remembers them.
 func (c *Client) Send(spec Call) {
 	request := spec.Request
-	if key := keyOf(request); key != nil && *key == "" && !spec.Once {
+	if key := keyOf(request); key != nil && *key == nil && !spec.Once {
 		request = request.CloneVT()
-		*keyOf(request) = c.newKey()
+		*keyOf(request) = new(c.newKey())
 	}
 	now, timeout := time.Now(), cmp.Or(spec.Timeout, limits.SendTimeout)
 	if spec.Request.TimeoutMs != 0 {
@@ -205,7 +205,7 @@ func (k *call) shortenPoll() {
 func (c *cluster) newKey() string { return c.keyPrefix + strconv.FormatUint(c.keys.Add(1), 36) }
 
 // keyOf returns the place of a request's idempotency key, or nil if it takes none.
-func keyOf(r *pb.Request) *string {
+func keyOf(r *pb.Request) **string {
 	switch {
 	case r.GetCommit() != nil:
 		return &r.GetCommit().IdempotencyKey

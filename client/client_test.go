@@ -57,7 +57,7 @@ func TestWriteGoesAroundItsLeaderWithTheSameKey(t *testing.T) {
 			if len(first) != 1 || len(second) != 1 {
 				t.Fatalf("the leader saw %v and the others %v", first, second)
 			}
-			if key := first[0].GetCommit().IdempotencyKey; key == "" || key != second[0].GetCommit().IdempotencyKey {
+			if key := first[0].GetCommit().GetIdempotencyKey(); key == "" || key != second[0].GetCommit().GetIdempotencyKey() {
 				t.Errorf("the attempts were %v and %v", first, second)
 			}
 		})
@@ -152,7 +152,7 @@ func TestReadsCarryTokensAndTellOfStrandedOnes(t *testing.T) {
 		switch {
 		case r.GetCommit() != nil:
 			return next.Load().CloneVT()
-		case r.GetGet().After == "stranded":
+		case r.GetGet().GetAfter() == "stranded":
 			return refusing(pb.Code_CODE_STRANDED)(r)
 		}
 		return echo(r)
@@ -170,7 +170,7 @@ func TestReadsCarryTokensAndTellOfStrandedOnes(t *testing.T) {
 		_, err := c.Get(t.Context(), "acme", "k")
 		var tokens []string
 		for _, r := range seen(east...) {
-			tokens = append(tokens, r.GetGet().After)
+			tokens = append(tokens, r.GetGet().GetAfter())
 		}
 		slices.Sort(tokens)
 		if !errors.Is(err, want) || !slices.Equal(tokens, wantTokens) {
@@ -203,7 +203,7 @@ func TestTokensOfOneEpochAreKeptApartAcrossOldDisks(t *testing.T) {
 				switch {
 				case r.GetCommit() != nil:
 					return <-saves
-				case r.GetGet().After == "lost":
+				case r.GetGet().GetAfter() == "lost":
 					return refusing(pb.Code_CODE_LOST)(r)
 				}
 				return echo(r)
@@ -221,7 +221,7 @@ func TestTokensOfOneEpochAreKeptApartAcrossOldDisks(t *testing.T) {
 		}
 		seen(east...)
 		_, err := c.Get(t.Context(), "acme", "k")
-		if reads := seen(east...); err != nil || len(reads) != 1 || reads[0].GetGet().After != "new" {
+		if reads := seen(east...); err != nil || len(reads) != 1 || reads[0].GetGet().GetAfter() != "new" {
 			t.Errorf("with a new seq of %d, the second read was %v, and gave %v", seq, reads, err)
 		}
 	}
@@ -245,7 +245,7 @@ func TestReadsAfterALostWriteStillWaitForWhatOutlivedIt(t *testing.T) {
 		t.Helper()
 		seen(east...)
 		_, err := c.Get(t.Context(), "acme", "k")
-		if reads := seen(east...); !errors.Is(err, want) || !slices.ContainsFunc(reads, func(r *pb.Request) bool { return r.GetGet().After == wantToken }) {
+		if reads := seen(east...); !errors.Is(err, want) || !slices.ContainsFunc(reads, func(r *pb.Request) bool { return r.GetGet().GetAfter() == wantToken }) {
 			t.Errorf("got %v after %v, want %v after %q", err, reads, want, wantToken)
 		}
 	}

@@ -51,8 +51,8 @@ func (c *Client) Get(ctx context.Context, tenant, key string, options ...ReadOpt
 	if err := applyReadOptions(request, options); err != nil {
 		return nil, err
 	}
-	response, err := c.read(ctx, tenant, request.After, func(after string) *pb.Request {
-		request.After = after
+	response, err := c.read(ctx, tenant, request.GetAfter(), func(after string) *pb.Request {
+		request.After = pb.NilIfEmpty(after)
 		return &pb.Request{Body: &pb.Request_Get{Get: request}}
 	})
 	return response.GetGet(), err
@@ -67,8 +67,8 @@ func (c *Client) GetMany(
 	if err := applyReadOptions(&chosen, options); err != nil {
 		return nil, err
 	}
-	response, err := c.read(ctx, tenant, chosen.After, func(after string) *pb.Request {
-		request := &pb.GetManyRequest{Tenant: tenant, Keys: keys, After: after, WaitMs: chosen.WaitMs}
+	response, err := c.read(ctx, tenant, chosen.GetAfter(), func(after string) *pb.Request {
+		request := &pb.GetManyRequest{Tenant: tenant, Keys: keys, After: pb.NilIfEmpty(after), WaitMs: chosen.WaitMs}
 		return &pb.Request{Body: &pb.Request_GetMany{GetMany: request}}
 	})
 	return response.GetGetMany(), err
@@ -76,9 +76,12 @@ func (c *Client) GetMany(
 
 // List returns one page of a tenant's records, in key order or in reverse.
 func (c *Client) List(ctx context.Context, request *pb.ListRequest) (*pb.ListResponse, error) {
+	if err := checkGuard("After", request.After); err != nil {
+		return nil, err
+	}
 	request = request.CloneVT()
-	response, err := c.read(ctx, request.Tenant, request.After, func(after string) *pb.Request {
-		request.After = after
+	response, err := c.read(ctx, request.Tenant, request.GetAfter(), func(after string) *pb.Request {
+		request.After = pb.NilIfEmpty(after)
 		return &pb.Request{Body: &pb.Request_List{List: request}}
 	})
 	return response.GetList(), err
@@ -94,7 +97,7 @@ func (c *Client) Records(ctx context.Context, tenant, prefix string) iter.Seq2[*
 			written := c.tokens.of(tenant)
 			request := &pb.ListRequest{Tenant: tenant, Prefix: prefix, Cursor: cursor, Limit: limits.PageItems}
 			if page == nil || slices.Equal(written, shown) {
-				request.After = page.GetToken()
+				request.After = pb.NilIfEmpty(page.GetToken())
 				page, err = c.List(ctx, request)
 			} else {
 				page, err = untilOneRegionAnswers(ctx, func() (*pb.ListResponse, error) {
@@ -118,7 +121,7 @@ func (c *Client) listAfterOwnWrites(
 	if err != nil {
 		return nil, err
 	}
-	request.After, probe.After = own.Token, before.Token
+	request.After, probe.After = pb.NilIfEmpty(own.Token), pb.NilIfEmpty(before.Token)
 	if cmp.Or(cmp.Compare(own.Epoch, before.Epoch), cmp.Compare(own.Seq, before.Seq)) < 0 {
 		request.After, probe.After = probe.After, request.After
 	}
@@ -144,7 +147,7 @@ func (c *Client) CreateTenant(
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.CreateTenantRequest{Tenant: name, Home: home, IdempotencyKey: key, ByName: key == ""}
+	request := &pb.CreateTenantRequest{Tenant: name, Home: home, IdempotencyKey: pb.NilIfEmpty(key), ByName: key == ""}
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: request}})
 	if made := response.GetCreateTenant().GetMade(); made != nil {
 		c.tokens.remember(name, made)
@@ -155,7 +158,9 @@ func (c *Client) CreateTenant(
 // Tenant returns a tenant as the region that answers knows it. Like any read, it waits for the client's own writes.
 func (c *Client) Tenant(ctx context.Context, name string) (*pb.Tenant, error) {
 	response, err := c.read(ctx, name, "", func(after string) *pb.Request {
-		return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name, After: after}}}
+		return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{
+			Tenant: name, After: pb.NilIfEmpty(after),
+		}}}
 	})
 	return response.GetTenant(), err
 }

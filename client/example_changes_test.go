@@ -11,7 +11,7 @@ import (
 func ExampleClient_Follow() {
 	ctx, homeport := exampleClient("apiary")
 	defer homeport.Close()
-	for page, err := range homeport.Follow(ctx, &pb.ChangesRequest{Tenant: "apiary"}) {
+	for page, err := range homeport.Follow(ctx, &pb.ChangesRequest{Tenant: new("apiary")}) {
 		if err != nil {
 			log.Fatal(err)
 		}

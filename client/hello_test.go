@@ -15,8 +15,8 @@ func TestAnOldReleaseIsSentNothingThatItMightIgnore(t *testing.T) {
 		direct, refused bool
 	}{
 		{request: list(&pb.ListRequest{Prefix: "a"})},
-		{request: list(&pb.ListRequest{Start: "a"}), refused: true},
-		{request: list(&pb.ListRequest{End: "a"}), refused: true},
+		{request: list(&pb.ListRequest{Start: new("a")}), refused: true},
+		{request: list(&pb.ListRequest{End: new("a")}), refused: true},
 		{request: list(&pb.ListRequest{Reverse: true}), refused: true},
 		{request: deleted, refused: true},
 		{request: list(&pb.ListRequest{}), onlyIn: pb.East, refused: true},

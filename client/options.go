@@ -9,13 +9,8 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// empty marks an option that was given as "". In a request "" means no option at all, so the ETag
-// of a read that failed would turn a conditional write into a blind one. It is not UTF-8, so no
-// valid request has it.
-const empty = "\xff"
-
-// contradicted marks, in the same way, an option that was given two different values. To keep either would drop the
-// other's guard.
+// contradicted marks an option that was given two different values. To keep either would drop the other's guard. It is
+// not UTF-8, so no valid request has it.
 const contradicted = "\xfe"
 
 // In a request the epoch zero means any, so another that no tenant has is sent in its place.
@@ -25,12 +20,19 @@ const (
 )
 
 // guard returns what a field holds once an option has given it a value.
-func guard(had, given string) string {
-	given = cmp.Or(given, empty)
-	if had != "" && had != given {
-		return contradicted
+func guard(had *string, given string) *string {
+	if had != nil && *had != given {
+		return new(contradicted)
 	}
-	return given
+	return &given
+}
+
+// conditionsOf returns an operation's `if` in the form of the other guards.
+func conditionsOf(op *pb.Op) *string {
+	if op.GetIf() == nil {
+		return nil
+	}
+	return new(string(op.If))
 }
 
 // A WriteOption changes a Put, Delete, Add, Merge or Commit. One that is given nothing, or two different values, makes
@@ -50,7 +52,7 @@ func IfAbsent() WriteOption { return eachOp(func(op *pb.Op) { op.IfAbsent = true
 // "open"}. In a Commit it holds for every operation. If one has other conditions already, the write fails with
 // [ErrInvalid].
 func If(conditions string) WriteOption {
-	return eachOp(func(op *pb.Op) { op.If = []byte(guard(string(op.If), conditions)) })
+	return eachOp(func(op *pb.Op) { op.If = []byte(*guard(conditionsOf(op), conditions)) })
 }
 
 func eachOp(change func(*pb.Op)) WriteOption {
@@ -110,14 +112,16 @@ func applyWriteOptions(r *pb.CommitRequest, options []WriteOption) error {
 		option(r)
 	}
 	if r.Epoch == contradictedEpoch {
-		return checkGuard("Epoch", contradicted)
+		return checkGuard("Epoch", new(contradicted))
 	}
 	err := checkGuard("IdempotencyKey", r.IdempotencyKey)
 	for _, op := range r.Ops {
-		err = cmp.Or(err, checkGuard("IfMatch", op.GetIfMatch()), checkGuard("If", string(op.GetIf())))
+		if op != nil {
+			err = cmp.Or(err, checkGuard("IfMatch", op.IfMatch), checkGuard("If", conditionsOf(op)))
+		}
 	}
 	for _, id := range r.Resolves {
-		err = cmp.Or(err, checkGuard("Resolves", id))
+		err = cmp.Or(err, checkGuard("Resolves", &id))
 	}
 	return err
 }
@@ -129,12 +133,15 @@ func onlyKey(options []WriteOption) (string, error) {
 	if !proto.Equal(chosen, &pb.CommitRequest{Ops: []*pb.Op{{}}, IdempotencyKey: chosen.IdempotencyKey}) {
 		err = pb.Errorf(pb.Code_CODE_INVALID, "this call takes no option but IdempotencyKey")
 	}
-	return chosen.IdempotencyKey, err
+	return chosen.GetIdempotencyKey(), err
 }
 
-func checkGuard(option, value string) error {
-	switch value {
-	case empty:
+func checkGuard(option string, value *string) error {
+	if value == nil {
+		return nil
+	}
+	switch *value {
+	case "":
 		return pb.Errorf(pb.Code_CODE_INVALID, "the option %s is empty; give it a value or leave it out", option)
 	case contradicted:
 		return pb.Errorf(pb.Code_CODE_INVALID, "the option %s differs from one already given; give only one", option)

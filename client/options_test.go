@@ -38,9 +38,45 @@ func TestAnEmptyOptionIsNeverTakenForNone(t *testing.T) {
 	}
 }
 
+func TestAnEmptyGuardInAStructFailsTheCall(t *testing.T) {
+	ctx, homeport := exampleClient("blank")
+	defer homeport.Close()
+	if _, err := homeport.Put(ctx, "blank", "k", []byte("1")); err != nil {
+		t.Fatal(err)
+	}
+	failed, _ := homeport.Get(ctx, "blank", "misspelt")
+	nothing := new(failed.GetEtag())
+	commit := func(op *pb.Op) error {
+		_, err := homeport.Commit(ctx, "blank", []*pb.Op{op})
+		return err
+	}
+	list := func(request *pb.ListRequest) error {
+		_, err := homeport.List(ctx, request)
+		return err
+	}
+	keyed := &pb.CommitRequest{Tenant: "blank", Ops: []*pb.Op{{Key: "k"}}, IdempotencyKey: nothing}
+	_, sending := homeport.Do(ctx, &pb.Request{Body: &pb.Request_Commit{Commit: keyed}})
+	_, following := homeport.Changes(ctx, &pb.ChangesRequest{Tenant: nothing})
+	for field, err := range map[string]error{
+		"IfMatch":        commit(&pb.Op{Key: "k", IfMatch: nothing}),
+		"If":             commit(&pb.Op{Key: "k", If: []byte(*nothing)}),
+		"IdempotencyKey": sending,
+		"After":          list(&pb.ListRequest{Tenant: "blank", After: nothing}),
+		"End":            list(&pb.ListRequest{Tenant: "blank", End: nothing}),
+		"Tenant":         following,
+	} {
+		if !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("%s: got %v", field, err)
+		}
+	}
+	if read, err := homeport.Get(ctx, "blank", "k"); err != nil || read.Seq != 1 {
+		t.Errorf("the record was written again: %v, %v", read, err)
+	}
+}
+
 func TestAnOptionDoesNotReplaceAnOperationsOwnGuard(t *testing.T) {
 	east := stage(t, echo)
-	ops := []*pb.Op{{Key: "k", Value: []byte("1"), IfMatch: "stale"}}
+	ops := []*pb.Op{{Key: "k", Value: []byte("1"), IfMatch: new("stale")}}
 	if _, err := connect(t, east, nil).Commit(t.Context(), "t", ops, client.IfMatch("*")); !errors.Is(err, client.ErrInvalid) || len(seen(east...)) > 0 {
 		t.Errorf("got %v", err)
 	}
@@ -84,7 +120,7 @@ func TestOnlyItsKeyMakesACreationARepeat(t *testing.T) {
 		if sent.ByName != (len(options) == 0) {
 			t.Errorf("with %d options, it sent %v", len(options), sent)
 		}
-		return sent.IdempotencyKey
+		return sent.GetIdempotencyKey()
 	}
 	if key := keyOf(client.IdempotencyKey("sign-up")); key != "sign-up" {
 		t.Errorf("the creation had the key %q", key)

@@ -132,7 +132,9 @@ func (c *Client) ledger(
 	ctx context.Context, tenant string, state pb.StrandedState, kind string,
 ) iter.Seq2[*pb.StrandedWrite, error] {
 	return pages(func(cursor string) ([]*pb.StrandedWrite, string, error) {
-		request := &pb.ListStrandedRequest{Tenant: tenant, State: state, Kind: kind, Cursor: cursor, Limit: limits.PageItems}
+		request := &pb.ListStrandedRequest{
+			Tenant: pb.NilIfEmpty(tenant), State: state, Kind: kind, Cursor: cursor, Limit: limits.PageItems,
+		}
 		response, err := c.list(ctx, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}})
 		return response.GetListStranded().GetItems(), response.GetListStranded().GetNext(), err
 	})

@@ -11,7 +11,7 @@ import (
 // and how many it would leave open. An empty tenant means any.
 func (c *Client) StrandedSummary(ctx context.Context, tenant string) iter.Seq2[*pb.StrandedSummary, error] {
 	return pages(func(cursor string) ([]*pb.StrandedSummary, string, error) {
-		request := &pb.SummarizeStrandedRequest{Tenant: tenant, Cursor: cursor}
+		request := &pb.SummarizeStrandedRequest{Tenant: pb.NilIfEmpty(tenant), Cursor: cursor}
 		response, err := c.list(ctx, &pb.Request{Body: &pb.Request_SummarizeStranded{SummarizeStranded: request}})
 		return response.GetSummarizeStranded().GetItems(), response.GetSummarizeStranded().GetNext(), err
 	})
@@ -20,7 +20,7 @@ func (c *Client) StrandedSummary(ctx context.Context, tenant string) iter.Seq2[*
 // ReplayClean has the servers replay every open write that needs no force, each tenant's in order. An empty tenant
 // means any. Follow it with [Client.Operation]. It needs an admin's token, and is safe to repeat.
 func (c *Client) ReplayClean(ctx context.Context, tenant string) (*pb.Operation, error) {
-	request := &pb.ReplayStrandedRequest{Tenant: tenant}
+	request := &pb.ReplayStrandedRequest{Tenant: pb.NilIfEmpty(tenant)}
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: request}})
 	return response.GetOperation(), err
 }
@@ -29,7 +29,7 @@ func (c *Client) ReplayClean(ctx context.Context, tenant string) (*pb.Operation,
 // Unless all are open, it fails with [ErrPreconditionFailed]. With no id it fails with [ErrInvalid].
 func Resolves(ids ...string) WriteOption {
 	if len(ids) == 0 {
-		ids = []string{empty}
+		ids = []string{""}
 	}
 	return func(r *pb.CommitRequest) { r.Resolves = append(r.Resolves, ids...) }
 }

@@ -28,7 +28,7 @@ func TestAWriteGoesAroundNodesThatAnswerOnlyPings(t *testing.T) {
 		}
 		attempts := seen(append(east, west...)...)
 		first, last := attempts[0].GetCommit(), attempts[len(attempts)-1].GetCommit()
-		if first.IdempotencyKey != last.IdempotencyKey {
+		if first.GetIdempotencyKey() != last.GetIdempotencyKey() {
 			t.Errorf("%v was repeated as %v", first, last)
 		}
 		for tries := 0; send(c, client.Call{Request: write()}).Attempts > 1; tries++ {

@@ -43,7 +43,7 @@ func orderByRewrites(ctx context.Context, c *client.Client, tenant string, keys 
 		readers.Go(func() error {
 			record, err := c.Get(ctx, tenant, key)
 			n, rest := splitStock(record.GetValue())
-			ops[i] = &pb.Op{Key: key, Value: joinStock(n-1, rest), IfMatch: record.GetEtag()}
+			ops[i] = &pb.Op{Key: key, Value: joinStock(n-1, rest), IfMatch: pb.NilIfEmpty(record.GetEtag())}
 			return err
 		})
 	}

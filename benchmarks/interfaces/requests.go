@@ -55,7 +55,9 @@ func (k requestKind) request(record int) *pb.Request {
 		page := &pb.ListRequest{Tenant: tenant, Cursor: key, Limit: uint32(k.limit)}
 		return &pb.Request{Body: &pb.Request_List{List: page}}
 	case reverse:
-		page := &pb.ListRequest{Tenant: tenant, End: k.data.key(record + k.limit), Reverse: true, Limit: uint32(k.limit)}
+		page := &pb.ListRequest{
+			Tenant: tenant, End: pb.NilIfEmpty(k.data.key(record + k.limit)), Reverse: true, Limit: uint32(k.limit),
+		}
 		return &pb.Request{Body: &pb.Request_List{List: page}}
 	case reads:
 		return &pb.Request{Body: &pb.Request_GetMany{GetMany: &pb.GetManyRequest{Tenant: tenant, Keys: k.keys(record)}}}

@@ -132,7 +132,7 @@ func (r *run) ledger(ctx context.Context, t *tenant, end oracle.Position) ([]ora
 		return nil, nil
 	}
 	var filed []oracle.Filed
-	list := &pb.ListStrandedRequest{Tenant: t.name, Limit: limits.PageItems}
+	list := &pb.ListStrandedRequest{Tenant: pb.NilIfEmpty(t.name), Limit: limits.PageItems}
 	for {
 		response, err := r.insist(ctx, ownerOf(end.Epoch), &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}})
 		if err != nil {

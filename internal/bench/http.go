@@ -78,8 +78,8 @@ func (p *pool) appendRequest(b []byte, request *pb.Request) []byte {
 	header("Homeport-After", request.Token())
 	if commit := request.GetCommit(); commit != nil {
 		header("Content-Length", strconv.Itoa(len(body)))
-		header("Idempotency-Key", commit.IdempotencyKey)
-		header("If-Match", commit.Ops[0].IfMatch)
+		header("Idempotency-Key", commit.GetIdempotencyKey())
+		header("If-Match", commit.Ops[0].GetIfMatch())
 		if commit.Ops[0].IfAbsent {
 			header("If-None-Match", "*")
 		}

@@ -138,14 +138,14 @@ func (r *run) loadCommit(t *tenant, first, end int) *pb.CommitRequest {
 	}
 	random := rand.New(rand.NewPCG(t.seal, uint64(first)))
 	return &pb.CommitRequest{
-		Tenant: t.name, IdempotencyKey: fmt.Sprintf("load-%d-%d", t.rank, first),
+		Tenant: t.name, IdempotencyKey: pb.NilIfEmpty(fmt.Sprintf("load-%d-%d", t.rank, first)),
 		Ops: puts(t, keys, oracle.Stamp{}, r.Workload.ValueBytes, random),
 	}
 }
 
 // newest returns a page with the tenant's newest key, if it has any.
 func (r *run) newest(ctx context.Context, region pb.Region, t *tenant, after string) (*pb.ListResponse, error) {
-	list := &pb.ListRequest{Tenant: t.name, Limit: 1, After: after}
+	list := &pb.ListRequest{Tenant: t.name, Limit: 1, After: pb.NilIfEmpty(after)}
 	for deadline := time.Now().Add(10 * time.Second); ; {
 		response, err := r.insist(ctx, region, &pb.Request{Body: &pb.Request_List{List: list}})
 		// A new tenant with no records has no token to wait for, so this region may not have it yet.

@@ -77,7 +77,7 @@ type wholeGet struct {
 }
 
 func (w *wholeGet) of(t *tenant, key uint32, after string) *pb.Request {
-	w.get = pb.GetRequest{Tenant: t.name, Key: t.keyName(key), After: after}
+	w.get = pb.GetRequest{Tenant: t.name, Key: t.keyName(key), After: pb.NilIfEmpty(after)}
 	w.request.Body, w.body.Get = &w.body, &w.get
 	return &w.request
 }

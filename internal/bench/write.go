@@ -90,14 +90,16 @@ func (t *tenant) begin(w *write) {
 
 // compose makes the request of a write that has begun.
 func (r *run) compose(t *tenant, w *write, etag string, random *rand.Rand) {
-	commit := &pb.CommitRequest{Tenant: t.name, IdempotencyKey: r.keyPrefix(t) + strconv.FormatUint(uint64(w.Serial), 36)}
+	commit := &pb.CommitRequest{
+		Tenant: t.name, IdempotencyKey: pb.NilIfEmpty(r.keyPrefix(t) + strconv.FormatUint(uint64(w.Serial), 36)),
+	}
 	if w.Deletes {
 		commit.Ops = []*pb.Op{{Key: t.keyName(w.Keys[0])}}
 	} else {
 		commit.Ops = puts(t, w.Keys, oracle.Stamp{Run: r.id, Serial: w.Serial}, r.Workload.ValueBytes, random)
 	}
 	if w.If != nil {
-		commit.Ops[0].IfMatch, commit.Ops[0].IfAbsent = etag, w.If.Version == oracle.Absent
+		commit.Ops[0].IfMatch, commit.Ops[0].IfAbsent = pb.NilIfEmpty(etag), w.If.Version == oracle.Absent
 	}
 	w.request = &pb.Request{Body: &pb.Request_Commit{Commit: commit}}
 }

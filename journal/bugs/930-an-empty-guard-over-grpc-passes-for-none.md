@@ -1,25 +1,23 @@
 # 930. An empty guard over gRPC passes for none
 
-**How it showed.** A caller of gRPC sets `if_match`, `if`, `if_current`, `idempotency_key`, `after`, a bound or a
-filter to an empty string, as after a read that failed. The request is served as if it had none. HTTP and the options
-of the Go client refuse it. **This is open for the Go structs, and for code that was generated earlier.**
+**How it showed.** A caller of gRPC set `if_match`, `if`, `if_current`, `idempotency_key`, `after`, a bound or a
+filter to an empty string, as after a read that failed. The request was served as if it had none. HTTP and the options
+of the Go client refused it.
 
-**Cause.** These fields were not `optional`, so most protobuf libraries did not send an empty one. A node refuses one
-that does arrive.
+**Cause.** These fields were not `optional`, so most protobuf libraries did not send an empty one. In a Go struct,
+`Op{IfMatch: ""}` and `Op{}` were one value.
 
-**Fix.** The `.proto` files mark them `optional`, and so does the schema that reflection serves (`validate/schema.go`).
-`make generate` drops the word before it generates Go, so the Go types are as they were.
+**Fix.** The `.proto` files mark them `optional`, and the Go types are generated from those files as they are, so each is a
+pointer. A node refuses any optional text that arrives empty, and needs no list of them.
 
-**Cost.** A caller that generates its code again must leave such a field unset to mean none.
+**A half fix that came first.** Release 0.3.0 dropped the word `optional` before it generated Go, so that programs went on
+compiling. That left the bug to every Go program, and needed a second schema for reflection. A compile error is the
+better cost: it shows each place, and the changelog has the step.
 
-**Why no node can mend the rest.** Earlier code encodes a request with an empty guard, byte for byte, as one with none,
-which must be served. In a Go struct, `Op{IfMatch: ""}` and `Op{}` are one value, so no client can tell them apart
-either. Only another type for the field could.
+**What no node can mend.** Code that was generated from 0.2.0's schema encodes a request with an empty guard, byte for byte,
+as one with none. In Go, a nil `If` is none, and an empty one that is not nil is refused.
 
-**An attempt that failed.** Generating Go from the marked fields turned them into pointers, and code that uses them
-stopped compiling. That would be every program that gives the Go client an `Op` with a guard, however correctly.
-
-**Tests.** `TestAnEmptyGuardFromAStockProtobufLibraryIsRefused` and `TestTheProtoFilesMakeJustTheGuardsOptional`.
-`TestAnEmptyGuardInAGoStructIsRefused` is marked as expected to fail.
+**Tests.** `TestAnEmptyGuardFromAStockProtobufLibraryIsRefused`, `TestAnEmptyGuardInAGoStructIsRefused` and
+`TestAnEmptyGuardInAStructFailsTheCall`. The program that first showed it sets `IfMatch` to a string, and no longer compiles.
 
 **Found by** an independent test of the clients, made by a model.

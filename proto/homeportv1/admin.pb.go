@@ -702,7 +702,7 @@ func (x *StrandedOp) GetNullDocuments() []string {
 // ListStrandedRequest pages through the ledger. A tenant's items come in the order they were written.
 type ListStrandedRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant *string                `protobuf:"bytes,1,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
 	State  StrandedState          `protobuf:"varint,2,opt,name=state,proto3,enum=homeport.v1.StrandedState" json:"state,omitempty"`
 	Cursor string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Limit  uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -743,8 +743,8 @@ func (*ListStrandedRequest) Descriptor() ([]byte, []int) {
 }
 
 func (x *ListStrandedRequest) GetTenant() string {
-	if x != nil {
-		return x.Tenant
+	if x != nil && x.Tenant != nil {
+		return *x.Tenant
 	}
 	return ""
 }
@@ -848,7 +848,7 @@ type ResolveRequest struct {
 	// Answer with the item, but not its ops.
 	Brief bool `protobuf:"varint,4,opt,name=brief,proto3" json:"brief,omitempty"`
 	// Replay only if the records still hold the documents that came with this current_digest. Force does not override it.
-	IfCurrent string `protobuf:"bytes,5,opt,name=if_current,json=ifCurrent,proto3" json:"if_current,omitempty"`
+	IfCurrent *string `protobuf:"bytes,5,opt,name=if_current,json=ifCurrent,proto3,oneof" json:"if_current,omitempty"`
 	// Replay only if no record holds a later item that was made again since the tenant last had none open.
 	// Replay a creation only if no other tenant has its name. Force overrides neither.
 	InOrder       bool `protobuf:"varint,6,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
@@ -915,8 +915,8 @@ func (x *ResolveRequest) GetBrief() bool {
 }
 
 func (x *ResolveRequest) GetIfCurrent() string {
-	if x != nil {
-		return x.IfCurrent
+	if x != nil && x.IfCurrent != nil {
+		return *x.IfCurrent
 	}
 	return ""
 }
@@ -932,9 +932,9 @@ func (x *ResolveRequest) GetInOrder() bool {
 type SummarizeStrandedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset means every tenant.
-	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Tenant        *string `protobuf:"bytes,1,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
+	Cursor        string  `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Limit         uint32  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -970,8 +970,8 @@ func (*SummarizeStrandedRequest) Descriptor() ([]byte, []int) {
 }
 
 func (x *SummarizeStrandedRequest) GetTenant() string {
-	if x != nil {
-		return x.Tenant
+	if x != nil && x.Tenant != nil {
+		return *x.Tenant
 	}
 	return ""
 }
@@ -1148,7 +1148,7 @@ type DeleteTenantRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// A repeat with the same key, in either region, deletes no later tenant of the name.
-	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	IdempotencyKey *string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1191,8 +1191,8 @@ func (x *DeleteTenantRequest) GetTenant() string {
 }
 
 func (x *DeleteTenantRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -1441,7 +1441,7 @@ func (x *DeletionProgress) GetObstacle() string {
 type ReplayStrandedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset means every tenant. One that is sent empty is refused.
-	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant        *string `protobuf:"bytes,1,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1477,8 +1477,8 @@ func (*ReplayStrandedRequest) Descriptor() ([]byte, []int) {
 }
 
 func (x *ReplayStrandedRequest) GetTenant() string {
-	if x != nil {
-		return x.Tenant
+	if x != nil && x.Tenant != nil {
+		return *x.Tenant
 	}
 	return ""
 }
@@ -5105,29 +5105,32 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\acurrent\x18\x04 \x01(\fR\acurrent\x12\x19\n" +
 	"\bif_match\x18\x05 \x01(\tR\aifMatch\x12\x1b\n" +
 	"\tif_absent\x18\x06 \x01(\bR\bifAbsent\x12%\n" +
-	"\x0enull_documents\x18\a \x03(\tR\rnullDocuments\"\xa1\x01\n" +
-	"\x13ListStrandedRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
+	"\x0enull_documents\x18\a \x03(\tR\rnullDocuments\"\xb1\x01\n" +
+	"\x13ListStrandedRequest\x12\x1b\n" +
+	"\x06tenant\x18\x01 \x01(\tH\x00R\x06tenant\x88\x01\x01\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04kind\x18\x05 \x01(\tR\x04kind\"x\n" +
+	"\x04kind\x18\x05 \x01(\tR\x04kindB\t\n" +
+	"\a_tenant\"x\n" +
 	"\x14ListStrandedResponse\x120\n" +
 	"\x05items\x18\x01 \x03(\v2\x1a.homeport.v1.StrandedWriteR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
-	"\bcomplete\x18\x1e \x01(\bR\bcomplete\"\xa0\x01\n" +
+	"\bcomplete\x18\x1e \x01(\bR\bcomplete\"\xb4\x01\n" +
 	"\x0eResolveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
-	"\x05brief\x18\x04 \x01(\bR\x05brief\x12\x1d\n" +
+	"\x05brief\x18\x04 \x01(\bR\x05brief\x12\"\n" +
 	"\n" +
-	"if_current\x18\x05 \x01(\tR\tifCurrent\x12\x19\n" +
-	"\bin_order\x18\x06 \x01(\bR\ainOrder\"`\n" +
-	"\x18SummarizeStrandedRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
+	"if_current\x18\x05 \x01(\tH\x00R\tifCurrent\x88\x01\x01\x12\x19\n" +
+	"\bin_order\x18\x06 \x01(\bR\ainOrderB\r\n" +
+	"\v_if_current\"p\n" +
+	"\x18SummarizeStrandedRequest\x12\x1b\n" +
+	"\x06tenant\x18\x01 \x01(\tH\x00R\x06tenant\x88\x01\x01\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x7f\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limitB\t\n" +
+	"\a_tenant\"\x7f\n" +
 	"\x19SummarizeStrandedResponse\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.homeport.v1.StrandedSummaryR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
@@ -5140,10 +5143,11 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\bunjudged\x18\x05 \x01(\x04R\bunjudged\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x06 \x01(\x04R\n" +
-	"superseded\"V\n" +
+	"superseded\"o\n" +
 	"\x13DeleteTenantRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"\xfb\x01\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12,\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
+	"\x10_idempotency_key\"\xfb\x01\n" +
 	"\fDeletionStep\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x122\n" +
 	"\n" +
@@ -5165,9 +5169,10 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"eastOffset\x12\x1f\n" +
 	"\vwest_offset\x18\x04 \x01(\x04R\n" +
 	"westOffset\x12\x1a\n" +
-	"\bobstacle\x18\x05 \x01(\tR\bobstacle\"/\n" +
-	"\x15ReplayStrandedRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xa6\x01\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle\"?\n" +
+	"\x15ReplayStrandedRequest\x12\x1b\n" +
+	"\x06tenant\x18\x01 \x01(\tH\x00R\x06tenant\x88\x01\x01B\t\n" +
+	"\a_tenant\"\xa6\x01\n" +
 	"\n" +
 	"ReplayStep\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x06R\x05order\x12\x14\n" +
@@ -5623,6 +5628,11 @@ func file_proto_homeportv1_admin_proto_init() {
 	}
 	file_proto_homeportv1_data_proto_init()
 	file_proto_homeportv1_admin_proto_msgTypes[1].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[5].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[7].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[11].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[15].OneofWrappers = []any{}
 	file_proto_homeportv1_admin_proto_msgTypes[33].OneofWrappers = []any{}
 	file_proto_homeportv1_admin_proto_msgTypes[44].OneofWrappers = []any{}
 	file_proto_homeportv1_admin_proto_msgTypes[48].OneofWrappers = []any{}

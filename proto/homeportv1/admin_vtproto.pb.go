@@ -191,11 +191,14 @@ func (m *ListStrandedRequest) CloneVT() *ListStrandedRequest {
 		return (*ListStrandedRequest)(nil)
 	}
 	r := new(ListStrandedRequest)
-	r.Tenant = m.Tenant
 	r.State = m.State
 	r.Cursor = m.Cursor
 	r.Limit = m.Limit
 	r.Kind = m.Kind
+	if rhs := m.Tenant; rhs != nil {
+		tmpVal := *rhs
+		r.Tenant = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -241,8 +244,11 @@ func (m *ResolveRequest) CloneVT() *ResolveRequest {
 	r.Discard = m.Discard
 	r.Force = m.Force
 	r.Brief = m.Brief
-	r.IfCurrent = m.IfCurrent
 	r.InOrder = m.InOrder
+	if rhs := m.IfCurrent; rhs != nil {
+		tmpVal := *rhs
+		r.IfCurrent = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -259,9 +265,12 @@ func (m *SummarizeStrandedRequest) CloneVT() *SummarizeStrandedRequest {
 		return (*SummarizeStrandedRequest)(nil)
 	}
 	r := new(SummarizeStrandedRequest)
-	r.Tenant = m.Tenant
 	r.Cursor = m.Cursor
 	r.Limit = m.Limit
+	if rhs := m.Tenant; rhs != nil {
+		tmpVal := *rhs
+		r.Tenant = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -326,7 +335,10 @@ func (m *DeleteTenantRequest) CloneVT() *DeleteTenantRequest {
 	}
 	r := new(DeleteTenantRequest)
 	r.Tenant = m.Tenant
-	r.IdempotencyKey = m.IdempotencyKey
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -406,7 +418,10 @@ func (m *ReplayStrandedRequest) CloneVT() *ReplayStrandedRequest {
 		return (*ReplayStrandedRequest)(nil)
 	}
 	r := new(ReplayStrandedRequest)
-	r.Tenant = m.Tenant
+	if rhs := m.Tenant; rhs != nil {
+		tmpVal := *rhs
+		r.Tenant = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2116,10 +2131,10 @@ func (m *ListStrandedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Tenant) > 0 {
-		i -= len(m.Tenant)
-		copy(dAtA[i:], m.Tenant)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tenant)))
+	if m.Tenant != nil {
+		i -= len(*m.Tenant)
+		copy(dAtA[i:], *m.Tenant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Tenant)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2230,10 +2245,10 @@ func (m *ResolveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if len(m.IfCurrent) > 0 {
-		i -= len(m.IfCurrent)
-		copy(dAtA[i:], m.IfCurrent)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IfCurrent)))
+	if m.IfCurrent != nil {
+		i -= len(*m.IfCurrent)
+		copy(dAtA[i:], *m.IfCurrent)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IfCurrent)))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -2319,10 +2334,10 @@ func (m *SummarizeStrandedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i--
 		dAtA[i] = 0x12
 	}
-	if len(m.Tenant) > 0 {
-		i -= len(m.Tenant)
-		copy(dAtA[i:], m.Tenant)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tenant)))
+	if m.Tenant != nil {
+		i -= len(*m.Tenant)
+		copy(dAtA[i:], *m.Tenant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Tenant)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2486,10 +2501,10 @@ func (m *DeleteTenantRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -2743,10 +2758,10 @@ func (m *ReplayStrandedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Tenant) > 0 {
-		i -= len(m.Tenant)
-		copy(dAtA[i:], m.Tenant)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tenant)))
+	if m.Tenant != nil {
+		i -= len(*m.Tenant)
+		copy(dAtA[i:], *m.Tenant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Tenant)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -6161,8 +6176,8 @@ func (m *ListStrandedRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Tenant)
-	if l > 0 {
+	if m.Tenant != nil {
+		l = len(*m.Tenant)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.State != 0 {
@@ -6225,8 +6240,8 @@ func (m *ResolveRequest) SizeVT() (n int) {
 	if m.Brief {
 		n += 2
 	}
-	l = len(m.IfCurrent)
-	if l > 0 {
+	if m.IfCurrent != nil {
+		l = len(*m.IfCurrent)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.InOrder {
@@ -6242,8 +6257,8 @@ func (m *SummarizeStrandedRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Tenant)
-	if l > 0 {
+	if m.Tenant != nil {
+		l = len(*m.Tenant)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Cursor)
@@ -6319,8 +6334,8 @@ func (m *DeleteTenantRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6412,8 +6427,8 @@ func (m *ReplayStrandedRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Tenant)
-	if l > 0 {
+	if m.Tenant != nil {
+		l = len(*m.Tenant)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -9125,7 +9140,8 @@ func (m *ListStrandedRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenant = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.Tenant = &s
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
@@ -9539,7 +9555,8 @@ func (m *ResolveRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IfCurrent = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IfCurrent = &s
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
@@ -9642,7 +9659,8 @@ func (m *SummarizeStrandedRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenant = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.Tenant = &s
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
@@ -10123,7 +10141,8 @@ func (m *DeleteTenantRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -10690,7 +10709,8 @@ func (m *ReplayStrandedRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenant = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.Tenant = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -19897,7 +19917,8 @@ func (m *ListStrandedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Tenant = stringValue
+			s := stringValue
+			m.Tenant = &s
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
@@ -20331,7 +20352,8 @@ func (m *ResolveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IfCurrent = stringValue
+			s := stringValue
+			m.IfCurrent = &s
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
@@ -20438,7 +20460,8 @@ func (m *SummarizeStrandedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Tenant = stringValue
+			s := stringValue
+			m.Tenant = &s
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
@@ -20939,7 +20962,8 @@ func (m *DeleteTenantRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -21518,7 +21542,8 @@ func (m *ReplayStrandedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Tenant = stringValue
+			s := stringValue
+			m.Tenant = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

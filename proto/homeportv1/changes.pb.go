@@ -87,7 +87,7 @@ type ChangesRequest struct {
 	// The last page's `next`, from either region. Without one, every tenant starts with a reset.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Only this tenant. A cursor must be sent with the tenant and the partition that it was given for.
-	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant *string `protobuf:"bytes,2,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
 	// Only one of so many parts of the tenants, counted from zero. Zero partitions means one.
 	Partition  uint32 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Partitions uint32 `protobuf:"varint,4,opt,name=partitions,proto3" json:"partitions,omitempty"`
@@ -136,8 +136,8 @@ func (x *ChangesRequest) GetCursor() string {
 }
 
 func (x *ChangesRequest) GetTenant() string {
-	if x != nil {
-		return x.Tenant
+	if x != nil && x.Tenant != nil {
+		return *x.Tenant
 	}
 	return ""
 }
@@ -939,16 +939,17 @@ var File_proto_homeportv1_changes_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x1eproto/homeportv1/changes.proto\x12\vhomeport.v1\x1a\x1bproto/homeportv1/data.proto\"\xad\x01\n" +
+	"\x1eproto/homeportv1/changes.proto\x12\vhomeport.v1\x1a\x1bproto/homeportv1/data.proto\"\xbd\x01\n" +
 	"\x0eChangesRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1c\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1b\n" +
+	"\x06tenant\x18\x02 \x01(\tH\x00R\x06tenant\x88\x01\x01\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x04 \x01(\rR\n" +
 	"partitions\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"\xbf\x01\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limitB\t\n" +
+	"\a_tenant\"\xbf\x01\n" +
 	"\x0fChangesResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.ChangeR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1b\n" +
@@ -1081,6 +1082,7 @@ func file_proto_homeportv1_changes_proto_init() {
 		return
 	}
 	file_proto_homeportv1_data_proto_init()
+	file_proto_homeportv1_changes_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

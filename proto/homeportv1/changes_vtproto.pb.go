@@ -27,11 +27,14 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	}
 	r := new(ChangesRequest)
 	r.Cursor = m.Cursor
-	r.Tenant = m.Tenant
 	r.Partition = m.Partition
 	r.Partitions = m.Partitions
 	r.WaitMs = m.WaitMs
 	r.Limit = m.Limit
+	if rhs := m.Tenant; rhs != nil {
+		tmpVal := *rhs
+		r.Tenant = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -299,10 +302,10 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.Tenant) > 0 {
-		i -= len(m.Tenant)
-		copy(dAtA[i:], m.Tenant)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tenant)))
+	if m.Tenant != nil {
+		i -= len(*m.Tenant)
+		copy(dAtA[i:], *m.Tenant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Tenant)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1032,8 +1035,8 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Tenant)
-	if l > 0 {
+	if m.Tenant != nil {
+		l = len(*m.Tenant)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Partition != 0 {
@@ -1414,7 +1417,8 @@ func (m *ChangesRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenant = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.Tenant = &s
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
@@ -3355,7 +3359,8 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Tenant = stringValue
+			s := stringValue
+			m.Tenant = &s
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {

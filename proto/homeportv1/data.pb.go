@@ -573,7 +573,7 @@ type SetQuotaRequest struct {
 	// Unset lifts the tenant's own quota.
 	MaxBytes *uint64 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	// For an hour, a repeat with this key and the same max_bytes changes nothing, and is answered with the tenant as it then is.
-	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	IdempotencyKey *string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	// As in CommitRequest.
 	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -625,8 +625,8 @@ func (x *SetQuotaRequest) GetMaxBytes() uint64 {
 }
 
 func (x *SetQuotaRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -724,7 +724,7 @@ type CreateTenantRequest struct {
 	// that clients knew in the old cluster is valid in the new. It may be at most 2^62.
 	AfterEpoch uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	// If a takeover undoes the creation, only a repeat with the same key and home gives the same tenant again.
-	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	IdempotencyKey *string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	// For a restore: after_epoch is one that a tenant has reached, which may be up to 2^61 higher.
 	Restores bool `protobuf:"varint,94,opt,name=restores,proto3" json:"restores,omitempty"`
 	// The caller knows the tenant by its name alone, and the key only ties this call's attempts together. If a takeover
@@ -791,8 +791,8 @@ func (x *CreateTenantRequest) GetAfterEpoch() uint64 {
 }
 
 func (x *CreateTenantRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -890,8 +890,8 @@ type GetTenantRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// As in GetRequest.
-	After  string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	After  *string `protobuf:"bytes,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	WaitMs uint32  `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Answer only after a quorum read, and so with all that this region had committed when it was asked.
 	// If the name is free, the refusal's owner is the region that may create it. If its tenant is being deleted, the
 	// refusal's epoch is that tenant's first_epoch.
@@ -940,8 +940,8 @@ func (x *GetTenantRequest) GetTenant() string {
 }
 
 func (x *GetTenantRequest) GetAfter() string {
-	if x != nil {
-		return x.After
+	if x != nil && x.After != nil {
+		return *x.After
 	}
 	return ""
 }
@@ -974,7 +974,7 @@ type Op struct {
 	// A JSON document, or a merge's patch. Empty deletes the record.
 	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// Apply only if the record has this ETag, or exists at all if it is "*". ETags have no quotes here.
-	IfMatch string `protobuf:"bytes,3,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
+	IfMatch *string `protobuf:"bytes,3,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
 	// Apply only if the record does not exist.
 	IfAbsent bool `protobuf:"varint,4,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// Write nothing, and only judge the conditions. With if_absent, the record must not exist.
@@ -983,7 +983,7 @@ type Op struct {
 	Merge bool `protobuf:"varint,6,opt,name=merge,proto3" json:"merge,omitempty"`
 	Add   *Add `protobuf:"bytes,7,opt,name=add,proto3" json:"add,omitempty"`
 	// A JSON object of JSON Pointers (RFC 6901) and values. Apply only if the record holds each value there.
-	If            []byte `protobuf:"bytes,8,opt,name=if,proto3" json:"if,omitempty"`
+	If            []byte `protobuf:"bytes,8,opt,name=if,proto3,oneof" json:"if,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,8 +1033,8 @@ func (x *Op) GetValue() []byte {
 }
 
 func (x *Op) GetIfMatch() string {
-	if x != nil {
-		return x.IfMatch
+	if x != nil && x.IfMatch != nil {
+		return *x.IfMatch
 	}
 	return ""
 }
@@ -1195,7 +1195,7 @@ type CommitRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Tenant         string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Ops            []*Op                  `protobuf:"bytes,2,rep,name=ops,proto3" json:"ops,omitempty"`
-	IdempotencyKey string                 `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	IdempotencyKey *string                `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	// Write only under this epoch. Zero means any.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Answer only once both regions have the write.
@@ -1251,8 +1251,8 @@ func (x *CommitRequest) GetOps() []*Op {
 }
 
 func (x *CommitRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -1371,7 +1371,7 @@ type GetRequest struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Key    string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// Read at or after this token.
-	After string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	After *string `protobuf:"bytes,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// How long to wait for it. Zero means one second.
 	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1423,8 +1423,8 @@ func (x *GetRequest) GetKey() string {
 }
 
 func (x *GetRequest) GetAfter() string {
-	if x != nil {
-		return x.After
+	if x != nil && x.After != nil {
+		return *x.After
 	}
 	return ""
 }
@@ -1529,8 +1529,8 @@ type GetManyRequest struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Keys   []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// As in GetRequest.
-	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	After         *string `protobuf:"bytes,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	WaitMs        uint32  `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,8 +1580,8 @@ func (x *GetManyRequest) GetKeys() []string {
 }
 
 func (x *GetManyRequest) GetAfter() string {
-	if x != nil {
-		return x.After
+	if x != nil && x.After != nil {
+		return *x.After
 	}
 	return ""
 }
@@ -1678,12 +1678,12 @@ type SnapshotRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// For the first page, as in GetRequest.
-	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	After *string `protobuf:"bytes,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// For every later page, the first one's.
-	Moment string `protobuf:"bytes,3,opt,name=moment,proto3" json:"moment,omitempty"`
+	Moment *string `protobuf:"bytes,3,opt,name=moment,proto3,oneof" json:"moment,omitempty"`
 	// As in ListRequest.
-	Start string `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
-	End   string `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	Start *string `protobuf:"bytes,4,opt,name=start,proto3,oneof" json:"start,omitempty"`
+	End   *string `protobuf:"bytes,5,opt,name=end,proto3,oneof" json:"end,omitempty"`
 	// Zero means as many records as fit in 4 MiB.
 	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Hold the moment even if the first page is the last.
@@ -1732,29 +1732,29 @@ func (x *SnapshotRequest) GetTenant() string {
 }
 
 func (x *SnapshotRequest) GetAfter() string {
-	if x != nil {
-		return x.After
+	if x != nil && x.After != nil {
+		return *x.After
 	}
 	return ""
 }
 
 func (x *SnapshotRequest) GetMoment() string {
-	if x != nil {
-		return x.Moment
+	if x != nil && x.Moment != nil {
+		return *x.Moment
 	}
 	return ""
 }
 
 func (x *SnapshotRequest) GetStart() string {
-	if x != nil {
-		return x.Start
+	if x != nil && x.Start != nil {
+		return *x.Start
 	}
 	return ""
 }
 
 func (x *SnapshotRequest) GetEnd() string {
-	if x != nil {
-		return x.End
+	if x != nil && x.End != nil {
+		return *x.End
 	}
 	return ""
 }
@@ -1882,12 +1882,12 @@ type ListRequest struct {
 	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Cursor string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Zero means 100, here and in every other page.
-	Limit  uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	After  string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
-	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Limit  uint32  `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	After  *string `protobuf:"bytes,5,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	WaitMs uint32  `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Only the keys from start up to, but not including, end. Unset means no bound. Reverse does not swap the two.
-	Start string `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
-	End   string `protobuf:"bytes,8,opt,name=end,proto3" json:"end,omitempty"`
+	Start *string `protobuf:"bytes,7,opt,name=start,proto3,oneof" json:"start,omitempty"`
+	End   *string `protobuf:"bytes,8,opt,name=end,proto3,oneof" json:"end,omitempty"`
 	// The greatest key comes first.
 	Reverse       bool `protobuf:"varint,9,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1953,8 +1953,8 @@ func (x *ListRequest) GetLimit() uint32 {
 }
 
 func (x *ListRequest) GetAfter() string {
-	if x != nil {
-		return x.After
+	if x != nil && x.After != nil {
+		return *x.After
 	}
 	return ""
 }
@@ -1967,15 +1967,15 @@ func (x *ListRequest) GetWaitMs() uint32 {
 }
 
 func (x *ListRequest) GetStart() string {
-	if x != nil {
-		return x.Start
+	if x != nil && x.Start != nil {
+		return *x.Start
 	}
 	return ""
 }
 
 func (x *ListRequest) GetEnd() string {
-	if x != nil {
-		return x.End
+	if x != nil && x.End != nil {
+		return *x.End
 	}
 	return ""
 }
@@ -2716,50 +2716,55 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05token\x18\xac\a \x01(\tR\x05token\x12 \n" +
 	"\vunconfirmed\x18( \x01(\bR\vunconfirmedB\f\n" +
 	"\n" +
-	"_max_bytes\"\x98\x01\n" +
+	"_max_bytes\"\xb1\x01\n" +
 	"\x0fSetQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
-	"\tmax_bytes\x18\x02 \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12,\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tH\x01R\x0eidempotencyKey\x88\x01\x01\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epochB\f\n" +
 	"\n" +
-	"_max_bytes\"\x9a\x01\n" +
+	"_max_bytesB\x12\n" +
+	"\x10_idempotency_key\"\x9a\x01\n" +
 	"\vEpochChange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x1b\n" +
 	"\tafter_seq\x18\x03 \x01(\x04R\bafterSeq\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xaa\x02\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xc3\x02\n" +
 	"\x13CreateTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
-	"afterEpoch\x12'\n" +
-	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
+	"afterEpoch\x12,\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x12\x1a\n" +
 	"\brestores\x18^ \x01(\bR\brestores\x12\x17\n" +
 	"\aby_name\x18\x05 \x01(\bR\x06byName\x12%\n" +
 	"\x0eunless_deleted\x18_ \x01(\bR\runlessDeleted\x12,\n" +
-	"\x12unless_region_away\x18` \x01(\bR\x10unlessRegionAway\"\x8e\x01\n" +
+	"\x12unless_region_away\x18` \x01(\bR\x10unlessRegionAwayB\x12\n" +
+	"\x10_idempotency_key\"\x8e\x01\n" +
 	"\x14CreateTenantResponse\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12/\n" +
-	"\x04made\x18\x03 \x01(\v2\x1b.homeport.v1.CommitResponseR\x04made\"\x90\x01\n" +
+	"\x04made\x18\x03 \x01(\v2\x1b.homeport.v1.CommitResponseR\x04made\"\x9f\x01\n" +
 	"\x10GetTenantRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\x12\x17\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
+	"\x05after\x18\x02 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\bR\x06latest\x12\x1d\n" +
 	"\n" +
-	"deleted_by\x18\x05 \x01(\x06R\tdeletedBy\"\xc4\x01\n" +
+	"deleted_by\x18\x05 \x01(\x06R\tdeletedByB\b\n" +
+	"\x06_after\"\xe2\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\x12\x19\n" +
-	"\bif_match\x18\x03 \x01(\tR\aifMatch\x12\x1b\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1e\n" +
+	"\bif_match\x18\x03 \x01(\tH\x00R\aifMatch\x88\x01\x01\x12\x1b\n" +
 	"\tif_absent\x18\x04 \x01(\bR\bifAbsent\x12\x14\n" +
 	"\x05check\x18\x05 \x01(\bR\x05check\x12\x14\n" +
 	"\x05merge\x18\x06 \x01(\bR\x05merge\x12\"\n" +
-	"\x03add\x18\a \x01(\v2\x10.homeport.v1.AddR\x03add\x12\x0e\n" +
-	"\x02if\x18\b \x01(\fR\x02if\"g\n" +
+	"\x03add\x18\a \x01(\v2\x10.homeport.v1.AddR\x03add\x12\x13\n" +
+	"\x02if\x18\b \x01(\fH\x01R\x02if\x88\x01\x01B\v\n" +
+	"\t_if_matchB\x05\n" +
+	"\x03_if\"g\n" +
 	"\x03Add\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x12R\x02by\x12\x15\n" +
@@ -2769,54 +2774,61 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x04_max\"/\n" +
 	"\bOpResult\x12\x19\n" +
 	"\x05value\x18\x01 \x01(\x12H\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"\xb9\x01\n" +
+	"\x06_value\"\xd2\x01\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
-	"\x03ops\x18\x02 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
+	"\x03ops\x18\x02 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12,\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04both\x18\x05 \x01(\bR\x04both\x12\x1a\n" +
-	"\bresolves\x18\x06 \x03(\tR\bresolves\"\xa7\x01\n" +
+	"\bresolves\x18\x06 \x03(\tR\bresolvesB\x12\n" +
+	"\x10_idempotency_key\"\xa7\x01\n" +
 	"\x0eCommitResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04etag\x18\x04 \x01(\tR\x04etag\x12\x12\n" +
 	"\x04span\x18\x05 \x01(\x06R\x04span\x12/\n" +
-	"\aresults\x18\x06 \x03(\v2\x15.homeport.v1.OpResultR\aresults\"e\n" +
+	"\aresults\x18\x06 \x03(\v2\x15.homeport.v1.OpResultR\aresults\"t\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\x97\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x19\n" +
+	"\x05after\x18\x03 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\b\n" +
+	"\x06_after\"\x97\x01\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12 \n" +
-	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"k\n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"z\n" +
 	"\x0eGetManyRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\x9c\x01\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x19\n" +
+	"\x05after\x18\x03 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\b\n" +
+	"\x06_after\"\x9c\x01\n" +
 	"\x0fGetManyResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.RecordR\x05items\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12 \n" +
-	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\xc3\x01\n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\xfe\x01\n" +
 	"\x0fSnapshotRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\x12\x16\n" +
-	"\x06moment\x18\x03 \x01(\tR\x06moment\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\tR\x05start\x12\x10\n" +
-	"\x03end\x18\x05 \x01(\tR\x03end\x12\x14\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
+	"\x05after\x18\x02 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x1b\n" +
+	"\x06moment\x18\x03 \x01(\tH\x01R\x06moment\x88\x01\x01\x12\x19\n" +
+	"\x05start\x18\x04 \x01(\tH\x02R\x05start\x88\x01\x01\x12\x15\n" +
+	"\x03end\x18\x05 \x01(\tH\x03R\x03end\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04hold\x18\a \x01(\bR\x04hold\x12\x18\n" +
-	"\adigests\x18\b \x01(\bR\adigests\"\xb5\x01\n" +
+	"\adigests\x18\b \x01(\bR\adigestsB\b\n" +
+	"\x06_afterB\t\n" +
+	"\a_momentB\b\n" +
+	"\x06_startB\x06\n" +
+	"\x04_end\"\xb5\x01\n" +
 	"\x10SnapshotResponse\x12!\n" +
 	"\x03ops\x18\x01 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12\x16\n" +
 	"\x06moment\x18\x02 \x01(\tR\x06moment\x12\x12\n" +
@@ -2824,17 +2836,20 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05ahead\x18\a \x03(\tR\x05ahead\"\xdc\x01\n" +
+	"\x05ahead\x18\a \x03(\tR\x05ahead\"\x87\x02\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05after\x18\x05 \x01(\tR\x05after\x12\x17\n" +
-	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x14\n" +
-	"\x05start\x18\a \x01(\tR\x05start\x12\x10\n" +
-	"\x03end\x18\b \x01(\tR\x03end\x12\x18\n" +
-	"\areverse\x18\t \x01(\bR\areverse\"\\\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x19\n" +
+	"\x05after\x18\x05 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x17\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x19\n" +
+	"\x05start\x18\a \x01(\tH\x01R\x05start\x88\x01\x01\x12\x15\n" +
+	"\x03end\x18\b \x01(\tH\x02R\x03end\x88\x01\x01\x12\x18\n" +
+	"\areverse\x18\t \x01(\bR\areverseB\b\n" +
+	"\x06_afterB\b\n" +
+	"\x06_startB\x06\n" +
+	"\x04_end\"\\\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x12\n" +
@@ -3004,8 +3019,16 @@ func file_proto_homeportv1_data_proto_init() {
 	}
 	file_proto_homeportv1_data_proto_msgTypes[2].OneofWrappers = []any{}
 	file_proto_homeportv1_data_proto_msgTypes[3].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[5].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[7].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[8].OneofWrappers = []any{}
 	file_proto_homeportv1_data_proto_msgTypes[9].OneofWrappers = []any{}
 	file_proto_homeportv1_data_proto_msgTypes[10].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[11].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[13].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[15].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[17].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[19].OneofWrappers = []any{}
 	file_proto_homeportv1_data_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -122,11 +122,14 @@ func (m *SetQuotaRequest) CloneVT() *SetQuotaRequest {
 	}
 	r := new(SetQuotaRequest)
 	r.Tenant = m.Tenant
-	r.IdempotencyKey = m.IdempotencyKey
 	r.Epoch = m.Epoch
 	if rhs := m.MaxBytes; rhs != nil {
 		tmpVal := *rhs
 		r.MaxBytes = &tmpVal
+	}
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -168,11 +171,14 @@ func (m *CreateTenantRequest) CloneVT() *CreateTenantRequest {
 	r.Tenant = m.Tenant
 	r.Home = m.Home
 	r.AfterEpoch = m.AfterEpoch
-	r.IdempotencyKey = m.IdempotencyKey
 	r.Restores = m.Restores
 	r.ByName = m.ByName
 	r.UnlessDeleted = m.UnlessDeleted
 	r.UnlessRegionAway = m.UnlessRegionAway
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -209,10 +215,13 @@ func (m *GetTenantRequest) CloneVT() *GetTenantRequest {
 	}
 	r := new(GetTenantRequest)
 	r.Tenant = m.Tenant
-	r.After = m.After
 	r.WaitMs = m.WaitMs
 	r.Latest = m.Latest
 	r.DeletedBy = m.DeletedBy
+	if rhs := m.After; rhs != nil {
+		tmpVal := *rhs
+		r.After = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -230,7 +239,6 @@ func (m *Op) CloneVT() *Op {
 	}
 	r := new(Op)
 	r.Key = m.Key
-	r.IfMatch = m.IfMatch
 	r.IfAbsent = m.IfAbsent
 	r.Check = m.Check
 	r.Merge = m.Merge
@@ -239,6 +247,10 @@ func (m *Op) CloneVT() *Op {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Value = tmpBytes
+	}
+	if rhs := m.IfMatch; rhs != nil {
+		tmpVal := *rhs
+		r.IfMatch = &tmpVal
 	}
 	if rhs := m.If; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -308,7 +320,6 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 	}
 	r := new(CommitRequest)
 	r.Tenant = m.Tenant
-	r.IdempotencyKey = m.IdempotencyKey
 	r.Epoch = m.Epoch
 	r.Both = m.Both
 	if rhs := m.Ops; rhs != nil {
@@ -317,6 +328,10 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Ops = tmpContainer
+	}
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
 	}
 	if rhs := m.Resolves; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -369,8 +384,11 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r := new(GetRequest)
 	r.Tenant = m.Tenant
 	r.Key = m.Key
-	r.After = m.After
 	r.WaitMs = m.WaitMs
+	if rhs := m.After; rhs != nil {
+		tmpVal := *rhs
+		r.After = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -414,12 +432,15 @@ func (m *GetManyRequest) CloneVT() *GetManyRequest {
 	}
 	r := new(GetManyRequest)
 	r.Tenant = m.Tenant
-	r.After = m.After
 	r.WaitMs = m.WaitMs
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Keys = tmpContainer
+	}
+	if rhs := m.After; rhs != nil {
+		tmpVal := *rhs
+		r.After = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -465,13 +486,25 @@ func (m *SnapshotRequest) CloneVT() *SnapshotRequest {
 	}
 	r := new(SnapshotRequest)
 	r.Tenant = m.Tenant
-	r.After = m.After
-	r.Moment = m.Moment
-	r.Start = m.Start
-	r.End = m.End
 	r.Limit = m.Limit
 	r.Hold = m.Hold
 	r.Digests = m.Digests
+	if rhs := m.After; rhs != nil {
+		tmpVal := *rhs
+		r.After = &tmpVal
+	}
+	if rhs := m.Moment; rhs != nil {
+		tmpVal := *rhs
+		r.Moment = &tmpVal
+	}
+	if rhs := m.Start; rhs != nil {
+		tmpVal := *rhs
+		r.Start = &tmpVal
+	}
+	if rhs := m.End; rhs != nil {
+		tmpVal := *rhs
+		r.End = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -525,11 +558,20 @@ func (m *ListRequest) CloneVT() *ListRequest {
 	r.Prefix = m.Prefix
 	r.Cursor = m.Cursor
 	r.Limit = m.Limit
-	r.After = m.After
 	r.WaitMs = m.WaitMs
-	r.Start = m.Start
-	r.End = m.End
 	r.Reverse = m.Reverse
+	if rhs := m.After; rhs != nil {
+		tmpVal := *rhs
+		r.After = &tmpVal
+	}
+	if rhs := m.Start; rhs != nil {
+		tmpVal := *rhs
+		r.Start = &tmpVal
+	}
+	if rhs := m.End; rhs != nil {
+		tmpVal := *rhs
+		r.End = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1143,10 +1185,10 @@ func (m *SetQuotaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -1301,10 +1343,10 @@ func (m *CreateTenantRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -1442,10 +1484,10 @@ func (m *GetTenantRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.After) > 0 {
-		i -= len(m.After)
-		copy(dAtA[i:], m.After)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.After)))
+	if m.After != nil {
+		i -= len(*m.After)
+		copy(dAtA[i:], *m.After)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.After)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1489,7 +1531,7 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.If) > 0 {
+	if m.If != nil {
 		i -= len(m.If)
 		copy(dAtA[i:], m.If)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.If)))
@@ -1536,10 +1578,10 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if len(m.IfMatch) > 0 {
-		i -= len(m.IfMatch)
-		copy(dAtA[i:], m.IfMatch)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IfMatch)))
+	if m.IfMatch != nil {
+		i -= len(*m.IfMatch)
+		copy(dAtA[i:], *m.IfMatch)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IfMatch)))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -1707,10 +1749,10 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -1846,10 +1888,10 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if len(m.After) > 0 {
-		i -= len(m.After)
-		copy(dAtA[i:], m.After)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.After)))
+	if m.After != nil {
+		i -= len(*m.After)
+		copy(dAtA[i:], *m.After)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.After)))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -1981,10 +2023,10 @@ func (m *GetManyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if len(m.After) > 0 {
-		i -= len(m.After)
-		copy(dAtA[i:], m.After)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.After)))
+	if m.After != nil {
+		i -= len(*m.After)
+		copy(dAtA[i:], *m.After)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.After)))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -2136,31 +2178,31 @@ func (m *SnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if len(m.End) > 0 {
-		i -= len(m.End)
-		copy(dAtA[i:], m.End)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.End)))
+	if m.End != nil {
+		i -= len(*m.End)
+		copy(dAtA[i:], *m.End)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.End)))
 		i--
 		dAtA[i] = 0x2a
 	}
-	if len(m.Start) > 0 {
-		i -= len(m.Start)
-		copy(dAtA[i:], m.Start)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Start)))
+	if m.Start != nil {
+		i -= len(*m.Start)
+		copy(dAtA[i:], *m.Start)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Start)))
 		i--
 		dAtA[i] = 0x22
 	}
-	if len(m.Moment) > 0 {
-		i -= len(m.Moment)
-		copy(dAtA[i:], m.Moment)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Moment)))
+	if m.Moment != nil {
+		i -= len(*m.Moment)
+		copy(dAtA[i:], *m.Moment)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Moment)))
 		i--
 		dAtA[i] = 0x1a
 	}
-	if len(m.After) > 0 {
-		i -= len(m.After)
-		copy(dAtA[i:], m.After)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.After)))
+	if m.After != nil {
+		i -= len(*m.After)
+		copy(dAtA[i:], *m.After)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.After)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -2299,17 +2341,17 @@ func (m *ListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if len(m.End) > 0 {
-		i -= len(m.End)
-		copy(dAtA[i:], m.End)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.End)))
+	if m.End != nil {
+		i -= len(*m.End)
+		copy(dAtA[i:], *m.End)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.End)))
 		i--
 		dAtA[i] = 0x42
 	}
-	if len(m.Start) > 0 {
-		i -= len(m.Start)
-		copy(dAtA[i:], m.Start)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Start)))
+	if m.Start != nil {
+		i -= len(*m.Start)
+		copy(dAtA[i:], *m.Start)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Start)))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -2318,10 +2360,10 @@ func (m *ListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if len(m.After) > 0 {
-		i -= len(m.After)
-		copy(dAtA[i:], m.After)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.After)))
+	if m.After != nil {
+		i -= len(*m.After)
+		copy(dAtA[i:], *m.After)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.After)))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -3138,8 +3180,8 @@ func (m *SetQuotaRequest) SizeVT() (n int) {
 	if m.MaxBytes != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxBytes))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Epoch != 0 {
@@ -3191,8 +3233,8 @@ func (m *CreateTenantRequest) SizeVT() (n int) {
 	if m.AfterEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterEpoch))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ByName {
@@ -3242,8 +3284,8 @@ func (m *GetTenantRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.After)
-	if l > 0 {
+	if m.After != nil {
+		l = len(*m.After)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WaitMs != 0 {
@@ -3273,8 +3315,8 @@ func (m *Op) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.IfMatch)
-	if l > 0 {
+	if m.IfMatch != nil {
+		l = len(*m.IfMatch)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IfAbsent {
@@ -3290,8 +3332,8 @@ func (m *Op) SizeVT() (n int) {
 		l = m.Add.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.If)
-	if l > 0 {
+	if m.If != nil {
+		l = len(m.If)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3350,8 +3392,8 @@ func (m *CommitRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Epoch != 0 {
@@ -3417,8 +3459,8 @@ func (m *GetRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.After)
-	if l > 0 {
+	if m.After != nil {
+		l = len(*m.After)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WaitMs != 0 {
@@ -3475,8 +3517,8 @@ func (m *GetManyRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	l = len(m.After)
-	if l > 0 {
+	if m.After != nil {
+		l = len(*m.After)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WaitMs != 0 {
@@ -3525,20 +3567,20 @@ func (m *SnapshotRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.After)
-	if l > 0 {
+	if m.After != nil {
+		l = len(*m.After)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Moment)
-	if l > 0 {
+	if m.Moment != nil {
+		l = len(*m.Moment)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Start)
-	if l > 0 {
+	if m.Start != nil {
+		l = len(*m.Start)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.End)
-	if l > 0 {
+	if m.End != nil {
+		l = len(*m.End)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Limit != 0 {
@@ -3615,19 +3657,19 @@ func (m *ListRequest) SizeVT() (n int) {
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
 	}
-	l = len(m.After)
-	if l > 0 {
+	if m.After != nil {
+		l = len(*m.After)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
 	}
-	l = len(m.Start)
-	if l > 0 {
+	if m.Start != nil {
+		l = len(*m.Start)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.End)
-	if l > 0 {
+	if m.End != nil {
+		l = len(*m.End)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Reverse {
@@ -4878,7 +4920,8 @@ func (m *SetQuotaRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
@@ -5209,7 +5252,8 @@ func (m *CreateTenantRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
@@ -5547,7 +5591,8 @@ func (m *GetTenantRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.After = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.After = &s
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
@@ -5745,7 +5790,8 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IfMatch = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IfMatch = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
@@ -6245,7 +6291,8 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
@@ -6660,7 +6707,8 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.After = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.After = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
@@ -7033,7 +7081,8 @@ func (m *GetManyRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.After = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.After = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
@@ -7342,7 +7391,8 @@ func (m *SnapshotRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.After = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.After = &s
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
@@ -7374,7 +7424,8 @@ func (m *SnapshotRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Moment = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.Moment = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
@@ -7406,7 +7457,8 @@ func (m *SnapshotRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Start = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.Start = &s
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
@@ -7438,7 +7490,8 @@ func (m *SnapshotRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.End = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.End = &s
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
@@ -7946,7 +7999,8 @@ func (m *ListRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.After = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.After = &s
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
@@ -7997,7 +8051,8 @@ func (m *ListRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Start = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.Start = &s
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
@@ -8029,7 +8084,8 @@ func (m *ListRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.End = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.End = &s
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
@@ -10671,7 +10727,8 @@ func (m *SetQuotaRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
@@ -11014,7 +11071,8 @@ func (m *CreateTenantRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
@@ -11360,7 +11418,8 @@ func (m *GetTenantRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.After = stringValue
+			s := stringValue
+			m.After = &s
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
@@ -11563,7 +11622,8 @@ func (m *Op) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IfMatch = stringValue
+			s := stringValue
+			m.IfMatch = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
@@ -12072,7 +12132,8 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
@@ -12511,7 +12572,8 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.After = stringValue
+			s := stringValue
+			m.After = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
@@ -12901,7 +12963,8 @@ func (m *GetManyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.After = stringValue
+			s := stringValue
+			m.After = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
@@ -13222,7 +13285,8 @@ func (m *SnapshotRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.After = stringValue
+			s := stringValue
+			m.After = &s
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
@@ -13258,7 +13322,8 @@ func (m *SnapshotRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Moment = stringValue
+			s := stringValue
+			m.Moment = &s
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
@@ -13294,7 +13359,8 @@ func (m *SnapshotRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Start = stringValue
+			s := stringValue
+			m.Start = &s
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
@@ -13330,7 +13396,8 @@ func (m *SnapshotRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.End = stringValue
+			s := stringValue
+			m.End = &s
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
@@ -13870,7 +13937,8 @@ func (m *ListRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.After = stringValue
+			s := stringValue
+			m.After = &s
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
@@ -13925,7 +13993,8 @@ func (m *ListRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Start = stringValue
+			s := stringValue
+			m.Start = &s
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
@@ -13961,7 +14030,8 @@ func (m *ListRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.End = stringValue
+			s := stringValue
+			m.End = &s
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {

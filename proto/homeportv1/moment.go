@@ -34,7 +34,7 @@ func ParseMoment(text string) Moment {
 // Moment returns the one at which a request reads on, or zero. Such a request goes to the moment's holder.
 func (r *Request) Moment() Moment {
 	if q := r.GetSnapshot(); q != nil {
-		return ParseMoment(q.Moment)
+		return ParseMoment(q.GetMoment())
 	}
 	if q := r.GetShardChanges(); q != nil {
 		return ParseMoment(q.Place.GetWalk().GetMoment())

@@ -88,7 +88,7 @@ func (r *Request) MayAskFar() bool {
 // Token returns the token that a read is to be served at or after, if any.
 func (r *Request) Token() string {
 	if q := r.GetSnapshot(); q != nil {
-		return cmp.Or(r.Moment().Token, q.After)
+		return cmp.Or(r.Moment().Token, q.GetAfter())
 	}
 	return cmp.Or(r.GetGet().GetAfter(), r.GetList().GetAfter(), r.GetGetMany().GetAfter(), r.GetGetTenant().GetAfter())
 }

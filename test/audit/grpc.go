@@ -69,20 +69,28 @@ func (c *client) overGRPC(n *node, k *call) {
 func (c *client) request(k *call) *pb.Request {
 	switch k.Kind {
 	case "get":
-		return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: k.Tenant, Key: k.Subject, After: k.After}}}
+		return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
+			Tenant: k.Tenant, Key: k.Subject, After: pb.NilIfEmpty(k.After),
+		}}}
 	case "list":
-		return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: k.Tenant, After: k.After}}}
+		return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{
+			Tenant: k.Tenant, After: pb.NilIfEmpty(k.After),
+		}}}
 	case "page":
-		list := &pb.ListRequest{Tenant: k.Tenant, After: k.After, Prefix: k.Page.Prefix, Cursor: k.Page.Cursor, Limit: uint32(k.Page.Limit)}
+		list := &pb.ListRequest{
+			Tenant: k.Tenant, After: pb.NilIfEmpty(k.After), Prefix: k.Page.Prefix, Cursor: k.Page.Cursor, Limit: uint32(k.Page.Limit),
+		}
 		return &pb.Request{Body: &pb.Request_List{List: list}}
 	}
 	w := k.Write
-	commit := &pb.CommitRequest{Tenant: k.Tenant, IdempotencyKey: w.ID, Epoch: uint64(w.Epoch), Both: w.Both}
+	commit := &pb.CommitRequest{
+		Tenant: k.Tenant, IdempotencyKey: pb.NilIfEmpty(w.ID), Epoch: uint64(w.Epoch), Both: w.Both,
+	}
 	for _, o := range w.Ops {
 		commit.Ops = append(commit.Ops, &pb.Op{Key: o.Key, Value: []byte(c.bulk.add(o.Doc))})
 	}
 	if commit.Ops[0].IfAbsent = w.Cond == "*"; w.Cond != "*" {
-		commit.Ops[0].IfMatch = strings.Trim(w.Cond, `"`)
+		commit.Ops[0].IfMatch = pb.NilIfEmpty(strings.Trim(w.Cond, `"`))
 	}
 	return &pb.Request{Body: &pb.Request_Commit{Commit: commit}}
 }

@@ -64,22 +64,22 @@ func lies() []lie {
 		}},
 		{name: "an ignored token", evidence: "a read after the token", request: func(_ bench.Target, r *pb.Request) {
 			if get := r.GetGet(); get != nil {
-				get.After = ""
+				get.After = nil
 			}
 		}},
 		{name: "an ignored condition", evidence: "its condition was", request: func(_ bench.Target, r *pb.Request) {
 			for _, op := range r.GetCommit().GetOps() {
-				op.IfMatch = ""
+				op.IfMatch = nil
 			}
 		}},
 		{name: "a condition that fails for no reason", evidence: "no write had changed it", request: func(_ bench.Target, r *pb.Request) {
 			for _, op := range r.GetCommit().GetOps() {
-				op.IfAbsent, op.IfMatch = op.IfAbsent || op.IfMatch != "", ""
+				op.IfAbsent, op.IfMatch = op.IfAbsent || op.GetIfMatch() != "", nil
 			}
 		}},
 		{name: "a repeat that is applied", evidence: "and its repeat at", request: func(_ bench.Target, r *pb.Request) {
 			if commit := r.GetCommit(); commit != nil {
-				commit.IdempotencyKey += fmt.Sprint(unique.Add(1))
+				commit.IdempotencyKey = new(fmt.Sprint(commit.GetIdempotencyKey(), unique.Add(1)))
 			}
 		}},
 		{name: "a gap in the order", evidence: "has a gap", request: func(honest bench.Target, r *pb.Request) {

@@ -22,7 +22,7 @@ func (w *ifAbsentWrites) first(call client.Call) bool {
 	if len(commit.GetOps()) != 1 || !commit.Ops[0].IfAbsent {
 		return false
 	}
-	_, repeat := w.seen.LoadOrStore(commit.IdempotencyKey, true)
+	_, repeat := w.seen.LoadOrStore(commit.GetIdempotencyKey(), true)
 	return !repeat
 }
 

@@ -80,7 +80,7 @@ func TestARestoreSparesTheSuccessorOfAStrandedDeletion(t *testing.T) {
 	c := harness.Start(t, local.Options{Shards: 1})
 	tools := toolsFor(c)
 	create := func(region pb.Region) {
-		request := &pb.CreateTenantRequest{Tenant: "shop", Home: pb.East, IdempotencyKey: "create-shop"}
+		request := &pb.CreateTenantRequest{Tenant: "shop", Home: pb.East, IdempotencyKey: new("create-shop")}
 		body := &pb.Request_CreateTenant{CreateTenant: request}
 		_, err := toolsFor(c).Client.In(region).Do(t.Context(), &pb.Request{Body: body})
 		c.Must(err)

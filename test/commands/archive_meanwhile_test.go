@@ -173,7 +173,7 @@ func TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade(t *testing.T)
 			c := harness.Start(t, local.Options{Shards: 1})
 			tools := toolsFor(c)
 			create := func() {
-				request := &pb.CreateTenantRequest{Tenant: "shop", Home: pb.East, IdempotencyKey: "create-shop"}
+				request := &pb.CreateTenantRequest{Tenant: "shop", Home: pb.East, IdempotencyKey: new("create-shop")}
 				_, err := tools.Client.Do(t.Context(), &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: request}})
 				c.Must(err)
 			}

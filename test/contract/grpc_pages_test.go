@@ -23,7 +23,7 @@ func TestAGRPCClientWithDefaultLimitsCanListEveryRecord(t *testing.T) {
 	for i := range records {
 		saved := c.Do("east-0", "PUT", fmt.Sprint("/v1/tenants/acme/records/", i), `"`+strings.Repeat("a", 1<<20-2)+`"`)
 		c.Must(saved.OK())
-		request.After = saved.Header.Get("Homeport-Token")
+		request.After = pb.NilIfEmpty(saved.Header.Get("Homeport-Token"))
 	}
 	conn, err := grpc.NewClient(c.Node("east-0").GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	c.Must(err)

@@ -67,7 +67,7 @@ func (r *run) newWrite(tenant string, ops ...*pb.Op) *pb.Request {
 	if len(ops) == 0 {
 		ops = []*pb.Op{put("note", fmt.Sprintf(`{"note":%d}`, r.written))}
 	}
-	commit := &pb.CommitRequest{Tenant: tenant, Ops: ops, IdempotencyKey: fmt.Sprint("test-", r.written)}
+	commit := &pb.CommitRequest{Tenant: tenant, Ops: ops, IdempotencyKey: pb.NilIfEmpty(fmt.Sprint("test-", r.written))}
 	return &pb.Request{Body: &pb.Request_Commit{Commit: commit}}
 }
 
@@ -211,7 +211,9 @@ func (r *run) owner(region pb.Region, tenant string, home, owner pb.Region) *pb.
 // filed waits until a region's ledger has so many of a tenant's writes, and returns them.
 func (r *run) filed(region pb.Region, tenant string, writes int) []*pb.StrandedWrite {
 	r.t.Helper()
-	request := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: tenant, Limit: 1000}}}
+	request := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{
+		Tenant: pb.NilIfEmpty(tenant), Limit: 1000,
+	}}}
 	writesOf := func(c *history.Call) []*pb.StrandedWrite { return c.Response.GetListStranded().GetItems() }
 	return writesOf(r.until(region, request, fmt.Sprintf("has %d stranded writes of %s", writes, tenant), func(c *history.Call) bool {
 		return c.OK() && len(writesOf(c)) == writes

@@ -11,7 +11,9 @@ func put(key, document string) *pb.Op { return &pb.Op{Key: key, Value: []byte(do
 func remove(key string) *pb.Op { return &pb.Op{Key: key} }
 
 func read(tenant, key, after string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: tenant, Key: key, After: after}}}
+	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
+		Tenant: tenant, Key: key, After: pb.NilIfEmpty(after),
+	}}}
 }
 
 func creation(tenant string, home pb.Region) *pb.Request {

@@ -186,7 +186,9 @@ func TestEveryKindOfClientIsServedOverTLS(t *testing.T) {
 	c.Must(err)
 	stream, err := pb.NewHomeportClient(conn).Exchange(ctx)
 	c.Must(err)
-	c.Must(stream.Send(&pb.RequestBatch{Requests: []*pb.Request{{Id: 7, Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: s.name, Key: "k", After: saved.Token}}}}}))
+	c.Must(stream.Send(&pb.RequestBatch{Requests: []*pb.Request{{Id: 7, Body: &pb.Request_Get{Get: &pb.GetRequest{
+		Tenant: s.name, Key: "k", After: pb.NilIfEmpty(saved.Token),
+	}}}}}))
 	batch, err := stream.Recv()
 	c.Must(err)
 	if read := batch.Responses[0]; read.Id != 7 || string(read.GetGet().GetValue()) != `"mussels"` {

@@ -8,7 +8,7 @@ import (
 
 // noteBulkReplay counts a call as a replay, without force, of every item that it is for. It may be made at any later time.
 func (c *checker) noteBulkReplay(call *Call, tenantOfItem map[string]*tenant) {
-	only := call.Request.GetReplayStranded().Tenant
+	only := call.Request.GetReplayStranded().GetTenant()
 	for id, t := range tenantOfItem {
 		if only == "" || only == t.name {
 			t.resolves[id] = append(t.resolves[id], call)

@@ -193,7 +193,7 @@ func TestAllowed(t *testing.T) {
 			s.strandsResolvingCommit("", discarded)
 		},
 		"a failed precondition": func(s *story) {
-			s.commit(pb.West, "", &pb.Op{Key: "a", IfMatch: "etag-1.1"}, refused(pb.Code_CODE_PRECONDITION_FAILED))
+			s.commit(pb.West, "", &pb.Op{Key: "a", IfMatch: new("etag-1.1")}, refused(pb.Code_CODE_PRECONDITION_FAILED))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -492,7 +492,7 @@ var violations = []struct {
 	{ruleOnce, "a repeat is refused", func(s *story) {
 		s.commit(pb.West, "k4", s.a4.Request.GetCommit().Ops[0], refused(pb.Code_CODE_PRECONDITION_FAILED))
 	}},
-	{ruleCondition, "a stranded ETag matches", func(s *story) { s.a4.Request.GetCommit().Ops[0].IfMatch = "etag-1.3" }},
+	{ruleCondition, "a stranded ETag matches", func(s *story) { s.a4.Request.GetCommit().Ops[0].IfMatch = new("etag-1.3") }},
 	{ruleCondition, "a present record counts as absent", func(s *story) { s.deleteB.Request.GetCommit().Ops[0].IfAbsent = true }},
 	{ruleLinear, "a later write comes first", func(s *story) { s.a1.Start, s.a1.End = s.b2.End+1, s.b2.End+2 }},
 	{ruleLinear, "a true precondition fails", failsTrueCondition},
@@ -599,7 +599,7 @@ func isFencedInCut(s *story) {
 }
 
 func failsTrueCondition(s *story) {
-	s.commit(pb.West, "", &pb.Op{Key: "a", IfMatch: "etag-2.3"}, refused(pb.Code_CODE_PRECONDITION_FAILED))
+	s.commit(pb.West, "", &pb.Op{Key: "a", IfMatch: new("etag-2.3")}, refused(pb.Code_CODE_PRECONDITION_FAILED))
 }
 
 func TestViolations(t *testing.T) {

@@ -154,7 +154,7 @@ func (c *checker) checkRepeatedDeletions() {
 		if order.GetIdempotencyKey() == "" || call.NotApplied() {
 			continue
 		}
-		key := [2]string{order.Tenant, order.IdempotencyKey}
+		key := [2]string{order.Tenant, order.GetIdempotencyKey()}
 		first := cmp.Or(firsts[key], call)
 		firsts[key] = first
 		unknowable := c.disksLostSince(first.Start) || c.during(FalseWord, call.Start, call.End) != nil
@@ -281,11 +281,11 @@ func (c *checker) firstCreated(l *life) time.Duration {
 		if creation.GetTenant() != l.name {
 			continue
 		}
-		if _, seen := sent[creation.IdempotencyKey]; !seen {
-			sent[creation.IdempotencyKey] = call.Start
+		if _, seen := sent[creation.GetIdempotencyKey()]; !seen {
+			sent[creation.GetIdempotencyKey()] = call.Start
 		}
 		if made := call.Response.GetCreateTenant(); made.GetCreated() && made.Tenant.Creation == l.creation {
-			return sent[creation.IdempotencyKey]
+			return sent[creation.GetIdempotencyKey()]
 		}
 	}
 	return 0

@@ -67,14 +67,14 @@ func describeRequest(r *pb.Request) string {
 	case *pb.Request_Commit:
 		c := body.Commit
 		return "commit " + c.Tenant + " " + describeOps(c.Ops) +
-			optional("key", c.IdempotencyKey) + optional("epoch", c.Epoch) + optional("both", c.Both) +
+			optional("key", c.GetIdempotencyKey()) + optional("epoch", c.Epoch) + optional("both", c.Both) +
 			optional("resolves", strings.Join(c.Resolves, " "))
 	case *pb.Request_Get:
-		return "get " + body.Get.Tenant + "/" + body.Get.Key + optional("after", body.Get.After)
+		return "get " + body.Get.Tenant + "/" + body.Get.Key + optional("after", body.Get.GetAfter())
 	case *pb.Request_List:
 		l := body.List
-		return "list " + l.Tenant + optional("prefix", l.Prefix) + optional("cursor", l.Cursor) + optional("after", l.After) +
-			optional("start", l.Start) + optional("end", l.End) + optional("reverse", l.Reverse)
+		return "list " + l.Tenant + optional("prefix", l.Prefix) + optional("cursor", l.Cursor) + optional("after", l.GetAfter()) +
+			optional("start", l.GetStart()) + optional("end", l.GetEnd()) + optional("reverse", l.Reverse)
 	}
 	return clip(r.String(), describedMessageBytes)
 }
@@ -110,7 +110,7 @@ func describeOps(ops []*pb.Op) string {
 		if !op.Replaces() {
 			part = op.Verb() + " " + op.Key + optional("value", string(op.Value)) + optional("add", op.Add)
 		}
-		conditions := optional("if", string(op.If)) + optional("if_match", op.IfMatch) + optional("if_absent", op.IfAbsent)
+		conditions := optional("if", string(op.If)) + optional("if_match", op.GetIfMatch()) + optional("if_absent", op.IfAbsent)
 		parts = append(parts, part+conditions)
 	}
 	return "[" + clip(strings.Join(parts, ", "), describedMessageBytes) + "]"

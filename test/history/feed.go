@@ -46,7 +46,7 @@ func (c *checker) checkFeed() {
 }
 
 func (c *consumer) follows(tenant string) bool {
-	return cmp.Or(c.q.Tenant, tenant) == tenant && pb.PartitionOf(tenant, c.q.Partitions) == c.q.Partition
+	return cmp.Or(c.q.GetTenant(), tenant) == tenant && pb.PartitionOf(tenant, c.q.Partitions) == c.q.Partition
 }
 
 func (c *consumer) take(call *Call) {

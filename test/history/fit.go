@@ -88,7 +88,7 @@ func (r *reader) firstDifference(call *Call, l *line) (key string, differs bool)
 }
 
 func inRange(list *pb.ListRequest, key string) bool {
-	return strings.HasPrefix(key, list.Prefix) && key >= list.Start && (list.End == "" || key < list.End)
+	return strings.HasPrefix(key, list.Prefix) && key >= list.GetStart() && (list.GetEnd() == "" || key < list.GetEnd())
 }
 
 func firstDifferenceOfMany(call *Call, l *line) (key string, differs bool) {

@@ -83,9 +83,9 @@ func (t *tenant) gatherIntents() (byContent map[string][]*intent, byCall map[*Ca
 			continue
 		}
 		content := contentOf(commit.Ops)
-		in := keyed[[2]string{commit.IdempotencyKey, content}]
-		if in == nil || commit.IdempotencyKey == "" {
-			in = &intent{key: commit.IdempotencyKey}
+		in := keyed[[2]string{commit.GetIdempotencyKey(), content}]
+		if in == nil || commit.GetIdempotencyKey() == "" {
+			in = &intent{key: commit.GetIdempotencyKey()}
 			keyed[[2]string{in.key, content}] = in
 			t.intents = append(t.intents, in)
 			byContent[content] = append(byContent[content], in)
@@ -157,7 +157,7 @@ func (t *tenant) onlySurvived(calls []*Call) bool {
 	if i < 0 {
 		return false
 	}
-	key := calls[i].Request.GetCommit().IdempotencyKey
+	key := calls[i].Request.GetCommit().GetIdempotencyKey()
 	// An attempt under an earlier epoch may have been cut off, and its key with it. The retry was then a new write.
 	epoch := made(calls[i]).epoch
 	inThatEpoch := func(call *Call) bool {
@@ -169,7 +169,7 @@ func (t *tenant) onlySurvived(calls []*Call) bool {
 		if call.OK() {
 			return made(call) != made(calls[i])
 		}
-		return !call.NotApplied() && (key == "" || call.Request.GetCommit().IdempotencyKey != key || !inThatEpoch(call))
+		return !call.NotApplied() && (key == "" || call.Request.GetCommit().GetIdempotencyKey() != key || !inThatEpoch(call))
 	})
 }
 

@@ -28,7 +28,7 @@ func (t *tenant) checkLedger() {
 		t.checkLacking(w)
 		// An item that was made up from its records may lack its key, but cannot have another.
 		keyLost := w.item.Incomplete && w.item.IdempotencyKey == "" && t.disksLostIn(writerOf(w.epoch), w.sent)
-		if ack := cmp.Or(w.firstAck(), t.renamedTo(w.item)); ack != nil && ack.Request.GetCommit().IdempotencyKey != w.item.IdempotencyKey && !keyLost {
+		if ack := cmp.Or(w.firstAck(), t.renamedTo(w.item)); ack != nil && ack.Request.GetCommit().GetIdempotencyKey() != w.item.IdempotencyKey && !keyLost {
 			t.violate(ruleLedger, "an item has the wrong idempotency key", ack, w.item)
 		}
 	}

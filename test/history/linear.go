@@ -85,7 +85,7 @@ func (t *tenant) mayHaveEnded(branch *line) time.Duration {
 // failsIn reports whether a commit's conditions may fail at some position in a range.
 func (t *tenant) failsIn(commit *pb.CommitRequest, l *line, from, to uint64) bool {
 	for _, op := range commit.Ops {
-		if op.IfMatch == "" && !op.IfAbsent && !op.WorkedOut() {
+		if op.GetIfMatch() == "" && !op.IfAbsent && !op.WorkedOut() {
 			continue
 		}
 		for seq, more := from, true; more && seq <= to; seq, more = l.nextChange(op.Key, seq) {

@@ -232,7 +232,7 @@ func (o *observer) tokens(h *History) {
 	}
 	for _, token := range slices.Sorted(maps.Keys(probes)) {
 		commit := probes[token].Request.GetCommit()
-		request := &pb.GetRequest{Tenant: commit.Tenant, Key: commit.Ops[0].Key, After: token}
+		request := &pb.GetRequest{Tenant: commit.Tenant, Key: commit.Ops[0].Key, After: pb.NilIfEmpty(token)}
 		o.do(&pb.Request{Body: &pb.Request_Get{Get: request}}, answers...)
 	}
 }

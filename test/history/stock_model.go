@@ -131,7 +131,7 @@ func leaves(path string, patch any) (paths []string) {
 func clashes(stranded, other []*pb.Op, key string) bool {
 	for _, a := range stranded {
 		fields, adds := fieldsSet(a), a.Add != nil
-		if !a.Check && a.IfMatch != "" && a.IfMatch != "*" {
+		if !a.Check && a.GetIfMatch() != "" && a.GetIfMatch() != "*" {
 			fields, adds = []string{"/"}, false
 		}
 		overlaps := func(set string) bool {

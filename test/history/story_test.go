@@ -46,7 +46,7 @@ func newStory() *story {
 	s.a3 = s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 	s.get(pb.East, "a", "token-1.3", found("3", "etag-1.3"))
 	s.now = s.cut.End
-	s.a4 = s.commit(pb.West, "k4", &pb.Op{Key: "a", Value: []byte("4"), IfMatch: "etag-1.1"}, acknowledged(2, 3))
+	s.a4 = s.commit(pb.West, "k4", &pb.Op{Key: "a", Value: []byte("4"), IfMatch: new("etag-1.1")}, acknowledged(2, 3))
 	s.deleteB = s.commit(pb.West, "", put("b", ""), acknowledged(2, 4))
 	s.get(pb.West, "a", "token-1.3", refused(pb.Code_CODE_STRANDED))
 	s.final = map[pb.Region]*ending{pb.East: newEnding(), pb.West: newEnding()}
@@ -473,12 +473,14 @@ func (s *story) timed(region pb.Region, request *pb.Request, response *pb.Respon
 }
 
 func (s *story) commit(region pb.Region, key string, op *pb.Op, response *pb.Response) *Call {
-	commit := &pb.CommitRequest{Tenant: "shop", IdempotencyKey: key, Ops: []*pb.Op{op}}
+	commit := &pb.CommitRequest{Tenant: "shop", IdempotencyKey: pb.NilIfEmpty(key), Ops: []*pb.Op{op}}
 	return s.call(region, &pb.Request{Body: &pb.Request_Commit{Commit: commit}}, response)
 }
 
 func (s *story) get(region pb.Region, key, after string, response *pb.Response) *Call {
-	return s.call(region, &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: "shop", Key: key, After: after}}}, response)
+	return s.call(region, &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
+		Tenant: "shop", Key: key, After: pb.NilIfEmpty(after),
+	}}}, response)
 }
 
 func (s *story) list(region pb.Region, seq uint64, records ...*pb.Record) *Call {
@@ -544,7 +546,7 @@ func (e *ending) answer(request *pb.Request) *pb.Response {
 	case *pb.Request_Digest:
 		response.Body = &pb.Response_Digest{Digest: &pb.DigestResponse{Digest: e.digest, Tenants: 1, Records: uint64(len(e.records))}}
 	case *pb.Request_Get:
-		if refusal := e.tokens[body.Get.After]; refusal != nil {
+		if refusal := e.tokens[body.Get.GetAfter()]; refusal != nil {
 			return refusal
 		} else if record := e.records[body.Get.Key]; record != nil {
 			return found(string(record.Value), record.Etag)

@@ -115,17 +115,17 @@ func (t *tenant) mayBeForcedRequest(w *write) bool {
 func (t *tenant) mayHold(op *pb.Op, v version) bool {
 	switch {
 	case len(v.value) == 0:
-		return op.IfMatch == ""
+		return op.GetIfMatch() == ""
 	case op.IfAbsent:
 		return false
-	case op.IfMatch == "" || op.IfMatch == "*":
+	case op.GetIfMatch() == "" || op.GetIfMatch() == "*":
 		return true
 	}
-	return v.write.etag == op.IfMatch || v.write.etag == "" && t.etags[op.IfMatch] == nil
+	return v.write.etag == op.GetIfMatch() || v.write.etag == "" && t.etags[op.GetIfMatch()] == nil
 }
 
 func (t *tenant) mayFail(op *pb.Op, v version) bool {
-	return !t.mayHold(op, v) || op.IfMatch != "" && op.IfMatch != "*" && v.write.etag == ""
+	return !t.mayHold(op, v) || op.GetIfMatch() != "" && op.GetIfMatch() != "*" && v.write.etag == ""
 }
 
 // learnETagsFromReads finds the ETags of writes that were never acknowledged.

@@ -271,9 +271,9 @@ func tinyOperations(a *assault) {
 func failingCommit() *pb.Request {
 	var ops []*pb.Op
 	for i := range largeRecords {
-		ops = append(ops, &pb.Op{Key: fmt.Sprint("large-", i), IfMatch: "*"})
+		ops = append(ops, &pb.Op{Key: fmt.Sprint("large-", i), IfMatch: new("*")})
 	}
-	ops[largeRecords-1].IfMatch = "another"
+	ops[largeRecords-1].IfMatch = new("another")
 	return commit(hog, ops...)
 }
 
@@ -340,7 +340,9 @@ func wideReads(a *assault) {
 
 func summaries(a *assault) {
 	for token, tenant := range map[string]string{a.tokens[hog]: hog, a.tokens["shop"]: ""} {
-		ask := &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{Tenant: tenant}}
+		ask := &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{
+			Tenant: pb.NilIfEmpty(tenant),
+		}}
 		a.flood(1, token, pause, batch(1024, &pb.Request{Body: ask}))
 	}
 }

@@ -43,10 +43,12 @@ func TestARejoinOfManyShardsWithLargeCommitsStaysWithinTheBudget(t *testing.T) {
 		if shard := pb.ShardOf(tenant, manyShards); deletes[shard] == nil {
 			_, err := east.CreateTenant(t.Context(), tenant, pb.East)
 			c.Must(err)
-			deletes[shard] = &pb.CommitRequest{Tenant: tenant, IdempotencyKey: "clear"}
+			deletes[shard] = &pb.CommitRequest{Tenant: tenant, IdempotencyKey: new("clear")}
 			for r := range records {
 				key := fmt.Sprint(r)
-				commit(&pb.CommitRequest{Tenant: tenant, IdempotencyKey: key, Ops: []*pb.Op{{Key: key, Value: largeDocument()}}, Both: r == records-1})
+				commit(&pb.CommitRequest{
+					Tenant: tenant, IdempotencyKey: pb.NilIfEmpty(key), Ops: []*pb.Op{{Key: key, Value: largeDocument()}}, Both: r == records-1,
+				})
 				deletes[shard].Ops = append(deletes[shard].Ops, &pb.Op{Key: key})
 			}
 		}

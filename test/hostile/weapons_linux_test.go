@@ -28,11 +28,15 @@ func commit(tenant string, ops ...*pb.Op) *pb.Request {
 }
 
 func list(tenant, after string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: tenant, After: after, WaitMs: 30_000}}}
+	return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{
+		Tenant: tenant, After: pb.NilIfEmpty(after), WaitMs: 30_000,
+	}}}
 }
 
 func get(tenant, after string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: tenant, Key: "large-0", After: after, WaitMs: 30_000}}}
+	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
+		Tenant: tenant, Key: "large-0", After: pb.NilIfEmpty(after), WaitMs: 30_000,
+	}}}
 }
 
 func batch(copies int, requests ...*pb.Request) codec.Frame {

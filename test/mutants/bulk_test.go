@@ -79,7 +79,7 @@ var bulkMutants = []mutant{
 	},
 	{
 		"count the writes of a tenant's namesake",
-		[]edit{{"shard/summary.go", "r.hasForeignItems(scope, q.Tenant)", "r.hasForeignItems(nil, q.Tenant)"}},
+		[]edit{{"shard/summary.go", "r.hasForeignItems(scope, q.GetTenant())", "r.hasForeignItems(nil, q.GetTenant())"}},
 		ownItems,
 	},
 	{
@@ -104,7 +104,7 @@ var bulkMutants = []mutant{
 	},
 	{
 		"list a range with its end",
-		[]edit{{"shard/ranges.go", "min(end, q.End)", `min(end, q.End+"\x00")`}},
+		[]edit{{"shard/ranges.go", "min(end, q.GetEnd())", `min(end, q.GetEnd()+"\x00")`}},
 		bulkSeeds,
 	},
 	{

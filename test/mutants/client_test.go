@@ -24,7 +24,7 @@ var clientMutants = []mutant{
 	},
 	{
 		"client: keep the last of two guards",
-		[]edit{{"../../client/options.go", `had != "" && had != given`, "false"}},
+		[]edit{{"../../client/options.go", `had != nil && *had != given`, "false"}},
 		catcher{"client", "TestNoOptionIsDroppedForAnother"},
 	},
 	{

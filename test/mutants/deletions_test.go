@@ -38,7 +38,7 @@ var deletionMutants = []mutant{
 	oneEdit("give a new tenant the identity of a deleted one",
 		"shard/deletions.go", "for c.state.HasDeletions && ", "for false && ", nameUsedAgain),
 	oneEdit("let a repeated order delete the next tenant of the name",
-		"region/failover/deletion.go", `r.IdempotencyKey == ""`, "true", nameUsedAgain),
+		"region/failover/deletion.go", `r.GetIdempotencyKey() == ""`, "true", nameUsedAgain),
 	oneEdit("know a deletion's request only in the region that took it",
 		"shard/deletion_requests.go", "case first != nil:", "case false:",
 		catcher{deletionStories, "TestRepeatsOfSeveralDeletionsEachFindTheirOwnTenant"}),

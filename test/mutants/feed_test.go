@@ -59,7 +59,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: read each page of a tenant as it is now",
-		[]edit{{"shard/feed_walk.go", "Moment: w.Moment, ", ""}},
+		[]edit{{"shard/feed_walk.go", "Moment: pb.NilIfEmpty(w.Moment), ", ""}},
 		feedOfABusyTenant,
 	},
 	{

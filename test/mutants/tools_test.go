@@ -142,7 +142,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: let an option replace an operation's guard",
-		[]edit{{"../../client/options.go", "guard(op.IfMatch, etag)", `guard("", etag)`}},
+		[]edit{{"../../client/options.go", "guard(op.IfMatch, etag)", `guard(nil, etag)`}},
 		catcher{"client", "TestAnOptionDoesNotReplaceAnOperationsOwnGuard"},
 	},
 	{

@@ -56,9 +56,9 @@ func (r *run) isRescued(write *history.Call) bool {
 		return op.Key == filed.Key && (commit.WorkedOut() || bytes.Equal(op.Value, filed.Value))
 	}
 	isIt := func(item *pb.StrandedWrite) bool {
-		named := item.Tenant == commit.Tenant && item.IdempotencyKey == commit.IdempotencyKey
+		named := item.Tenant == commit.Tenant && item.IdempotencyKey == commit.GetIdempotencyKey()
 		whole := item.OutcomeUnknown && !item.Incomplete
-		return named && whole && (commit.IdempotencyKey != "" || slices.EqualFunc(changes, item.Ops, same))
+		return named && whole && (commit.GetIdempotencyKey() != "" || slices.EqualFunc(changes, item.Ops, same))
 	}
 	return slices.ContainsFunc(r.history.Calls, func(call *history.Call) bool {
 		return call.Final && slices.ContainsFunc(call.Response.GetListStranded().GetItems(), isIt)

@@ -27,7 +27,9 @@ func (c *clients) newConsumers() []*consumer {
 		{q: &pb.ChangesRequest{Limit: 1000}, regions: regions[:], pauses: []time.Duration{eager}},
 		{q: &pb.ChangesRequest{Partitions: 2}, regions: regions[:1], pauses: []time.Duration{eager}},
 		{q: &pb.ChangesRequest{Partition: 1, Partitions: 2, Limit: 5}, regions: regions[1:], pauses: []time.Duration{eager}},
-		{q: &pb.ChangesRequest{Tenant: tenant, Limit: 1}, regions: regions[:], pauses: []time.Duration{0, eager}},
+		{q: &pb.ChangesRequest{
+			Tenant: pb.NilIfEmpty(tenant), Limit: 1,
+		}, regions: regions[:], pauses: []time.Duration{0, eager}},
 		{q: &pb.ChangesRequest{Limit: 30}, regions: regions[:], pauses: []time.Duration{0, 0, 0, eager, idle}},
 	}
 	for i, k := range consumers {

@@ -190,7 +190,7 @@ func (r *run) listedBefore(call *history.Call, at time.Duration) bool {
 func (r *run) firstSent(call *history.Call) time.Duration {
 	first, write := call.Start, call.Request.GetCommit()
 	for _, other := range r.history.Calls {
-		if w := other.Request.GetCommit(); write.GetIdempotencyKey() != "" && w.GetIdempotencyKey() == write.IdempotencyKey && w.Tenant == write.Tenant {
+		if w := other.Request.GetCommit(); write.GetIdempotencyKey() != "" && w.GetIdempotencyKey() == write.GetIdempotencyKey() && w.Tenant == write.Tenant {
 			first = min(first, other.Start)
 		}
 	}

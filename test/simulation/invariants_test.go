@@ -33,7 +33,9 @@ func TestOnlyALaterRoundExplainsAWriteThatIsStrandedInItsOwnTerm(t *testing.T) {
 		"a repeat of an old write":   {fourth, 5 * s, map[shardTerm]time.Duration{round: 40 * s}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			write := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "shop", IdempotencyKey: "k"}}}
+			write := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
+				Tenant: "shop", IdempotencyKey: new("k"),
+			}}}
 			answer := &history.Call{Start: 29 * s, End: 30 * s, Region: pb.West, Request: write,
 				Response: &pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{Token: "t"}}}}
 			ledger := &pb.ListStrandedResponse{Items: []*pb.StrandedWrite{{Token: "t", Term: 4}}}

@@ -18,7 +18,7 @@ func RevokeCredential(name string) *pb.Request {
 }
 
 func Conditionally(request *pb.Request, etag string) *pb.Request {
-	request.GetCommit().Ops[0].IfMatch = etag
+	request.GetCommit().Ops[0].IfMatch = pb.NilIfEmpty(etag)
 	return request
 }
 
@@ -40,7 +40,7 @@ func SetQuota(tenant string, maxBytes *uint64) *pb.Request {
 
 func KeyedQuota(key string, maxBytes uint64) *pb.Request {
 	request := SetQuota("acme", &maxBytes)
-	request.GetSetQuota().IdempotencyKey = key
+	request.GetSetQuota().IdempotencyKey = pb.NilIfEmpty(key)
 	return request
 }
 
@@ -56,12 +56,14 @@ func Vouch(what string) *pb.Request {
 
 func Put(tenant, key, value, idempotencyKey string) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
-		Tenant: tenant, Ops: []*pb.Op{{Key: key, Value: []byte(value)}}, IdempotencyKey: idempotencyKey,
+		Tenant: tenant, Ops: []*pb.Op{{Key: key, Value: []byte(value)}}, IdempotencyKey: pb.NilIfEmpty(idempotencyKey),
 	}}}
 }
 
 func Get(tenant, key, after string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: tenant, Key: key, After: after}}}
+	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
+		Tenant: tenant, Key: key, After: pb.NilIfEmpty(after),
+	}}}
 }
 
 func ConfirmDown(from pb.Region) *pb.Request {
@@ -107,16 +109,20 @@ func TenantCredential(holder, tenant string) *pb.Request {
 
 func CreationUnder(key, tenant string, home pb.Region) *pb.Request {
 	request := Creation(tenant, home)
-	request.GetCreateTenant().IdempotencyKey = key
+	request.GetCreateTenant().IdempotencyKey = pb.NilIfEmpty(key)
 	return request
 }
 
 func LedgerOfShop() *pb.Request {
-	return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: "shop", Kind: pb.KindAny}}}
+	return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{
+		Tenant: new("shop"), Kind: pb.KindAny,
+	}}}
 }
 
 func ReplayClean(tenant string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: &pb.ReplayStrandedRequest{Tenant: tenant}}}
+	return &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: &pb.ReplayStrandedRequest{
+		Tenant: pb.NilIfEmpty(tenant),
+	}}}
 }
 
 // CreationByName creates shop as the Go client does if it is given no key.

@@ -26,9 +26,10 @@ can strand it, so the feed waits through a cut. The cursor to go on from is prin
 	// Off, so that the command ends. Give it to watch writes as they are made. Gain not measured; no journal entry.
 	follow := flags.BoolP("follow", "f", false, "go on printing changes as they come")
 	flags.StringVar(&q.Cursor, "cursor", "", "go on from here")
-	flags.StringVar(&q.Tenant, "tenant", "", "only this tenant")
+	tenant := flags.String("tenant", "", "only this tenant")
 	partition := flags.String("partition", "0/1", "only part `I/N` of the tenants, with I from 0 to N-1")
 	return session.Remote(command, func(s *session.Session, _ []string) (err error) {
+		q.Tenant = pb.NilIfEmpty(*tenant)
 		q.Partition, q.Partitions, err = pb.ParsePartition(*partition)
 		if err != nil {
 			return err

@@ -27,7 +27,9 @@ func ListCommand() *cobra.Command {
 	reverse := command.Flags().Bool("reverse", false, "the greatest key first")
 	limit := command.Flags().Uint("limit", 0, "stop after this many; 0 for all")
 	return session.Remote(command, func(s *session.Session, args []string) error {
-		request := &pb.ListRequest{Tenant: args[0], After: *after, Start: *start, End: *end, Reverse: *reverse}
+		request := &pb.ListRequest{
+			Tenant: args[0], After: pb.NilIfEmpty(*after), Start: pb.NilIfEmpty(*start), End: pb.NilIfEmpty(*end), Reverse: *reverse,
+		}
 		if len(args) == 2 {
 			request.Prefix = args[1]
 		}
@@ -43,7 +45,7 @@ func ListCommand() *cobra.Command {
 			if page.GetNext() == "" || left == 0 {
 				return table.End("There are no such records.", err)
 			}
-			request.Cursor, request.After = page.Next, page.Token
+			request.Cursor, request.After = page.Next, pb.NilIfEmpty(page.Token)
 		}
 	})
 }

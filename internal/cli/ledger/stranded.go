@@ -111,7 +111,7 @@ func ledgerCaveat(s *session.Session, filter *reconcile.Filter) string {
 	status, err := s.Client.Status(s.Ctx, &pb.StatusRequest{})
 	complete := status.GetStrandedComplete()
 	if err != nil && len(filter.Tenants) == 1 { // a tenant's own token may not see the status
-		request := &pb.ListStrandedRequest{Tenant: filter.Tenants[0], Limit: 1}
+		request := &pb.ListStrandedRequest{Tenant: pb.NilIfEmpty(filter.Tenants[0]), Limit: 1}
 		page, _ := s.Client.Do(s.Ctx, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}})
 		complete = page.GetListStranded().GetComplete()
 	}

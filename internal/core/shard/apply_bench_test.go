@@ -24,7 +24,9 @@ func BenchmarkApply(b *testing.B) {
 	next := east.ShardState().Outbox.End + 1
 	for i := range puts {
 		op := &pb.Op{Key: fmt.Sprint("order-", i%records), Value: []byte(strings.Repeat("1", 300))}
-		request := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: fmt.Sprint("key-", i), Ops: []*pb.Op{op}}
+		request := &pb.CommitRequest{
+			Tenant: "acme", IdempotencyKey: pb.NilIfEmpty(fmt.Sprint("key-", i)), Ops: []*pb.Op{op},
+		}
 		commits = append(commits, replica.Entry{Data: east.Compress(request).encoded})
 		east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request}})
 	}

@@ -25,7 +25,7 @@ func addOp(key, path string, by int64) *pb.Op {
 }
 
 func (l *lone) ask(idempotencyKey string, ops ...*pb.Op) *pb.Response {
-	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: idempotencyKey, Ops: ops}
+	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: pb.NilIfEmpty(idempotencyKey), Ops: ops}
 	return l.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: commit}})
 }
 
@@ -100,7 +100,7 @@ func TestARefusalListsEveryOperationThatFailed(t *testing.T) {
 	etag := east.make(putOp("a", `{"n":1}`)).Etag
 	for _, ops := range [][]*pb.Op{
 		{addOp("a", "/n", -1), checkOp("none", ""), putOp("b", "1"), addOp("a", "/n", -1)},
-		{putOp("b", "1"), {Key: "none", IfMatch: "*"}, putOp("a", "1"), {Key: "a", IfAbsent: true}},
+		{putOp("b", "1"), {Key: "none", IfMatch: new("*")}, putOp("a", "1"), {Key: "a", IfAbsent: true}},
 	} {
 		var got string
 		for _, f := range east.ask("", ops...).GetError().GetFailed() {

@@ -51,7 +51,7 @@ func (s *attemptsStory) write() {
 }
 
 func (s *attemptsStory) send(in *intent) {
-	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: fmt.Sprint("key-", in.number)}
+	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: pb.NilIfEmpty(fmt.Sprint("key-", in.number))}
 	for _, change := range s.orders[in] {
 		commit.Ops = append(commit.Ops, change.op.CloneVT())
 	}

@@ -60,7 +60,9 @@ func (l *lone) writeAtRandom(writes, tenants, records int) {
 	random, applied := rand.New(rand.NewPCG(1, 1)), 0
 	for i := range writes {
 		op := &pb.Op{Key: fmt.Sprintf("order-%09d", random.IntN(records)), Value: fmt.Append(nil, `"`, random.Perm(60), `"`)}
-		commit := &pb.CommitRequest{Tenant: fmt.Sprint("tenant-", random.IntN(tenants)), IdempotencyKey: fmt.Sprint(random.Uint64()), Ops: []*pb.Op{op}}
+		commit := &pb.CommitRequest{
+			Tenant: fmt.Sprint("tenant-", random.IntN(tenants)), IdempotencyKey: pb.NilIfEmpty(fmt.Sprint(random.Uint64())), Ops: []*pb.Op{op},
+		}
 		l.ProposeCommit(l.Compress(commit), func(Result) { applied++ })
 		if i%32 == 31 || i == writes-1 {
 			l.world.RunUntil(time.Second, func() bool { return applied > i })

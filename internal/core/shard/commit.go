@@ -28,7 +28,7 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if c.state.HasDeletions && c.current(r.Tenant).Deleted {
 		return refused(noSuchTenant(r.Tenant))
 	}
-	first := c.findIdempotencyRecord(r.Tenant, r.IdempotencyKey)
+	first := c.findIdempotencyRecord(r.Tenant, r.GetIdempotencyKey())
 	if first != nil && c.hasExpired(r.Tenant, first) {
 		first = nil
 	}
@@ -86,7 +86,7 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	entry := &cm.entry
 	entry.Tenant, entry.Ops = r.Tenant, made.ops
 	entry.Asked, entry.Resolves = made.asked, r.Resolves
-	entry.IdempotencyKey, entry.Fingerprint = r.IdempotencyKey, fingerprint
+	entry.IdempotencyKey, entry.Fingerprint = r.GetIdempotencyKey(), fingerprint
 	entry.Replaced = c.replacedByCommit(entry, made.before)
 	offset := cm.write(c, entry, made.before, added)
 	*entry = shardpb.Entry{}
@@ -128,7 +128,7 @@ func (cm *committer) judgeOps(c *change, r *pb.CommitRequest, lost []*shardpb.Lo
 		if why := unmet(c.shardState, op, before[i]); why != nil {
 			failed.add(c.shardState, i, op.Key, before[i], why)
 		}
-		op.IfMatch, op.IfAbsent = "", false
+		op.IfMatch, op.IfAbsent = nil, false
 	}
 	return outcome{ops: r.Ops, before: before}, failed.refusal
 }

@@ -58,8 +58,8 @@ func condense(ops []*pb.Op) (condensed []*pb.Op, places map[string]int) {
 		kept.IfAbsent = kept.IfAbsent || op.IfAbsent
 		switch {
 		case !namesETag(kept):
-			kept.IfMatch = cmp.Or(op.IfMatch, kept.IfMatch)
-		case namesETag(op) && op.IfMatch != kept.IfMatch:
+			kept.IfMatch = pb.NilIfEmpty(cmp.Or(op.GetIfMatch(), kept.GetIfMatch()))
+		case namesETag(op) && op.GetIfMatch() != kept.GetIfMatch():
 			kept.IfAbsent = true // No record has two ETags, just as none has one and is absent.
 		}
 	}

@@ -16,7 +16,7 @@ var (
 )
 
 // needsRecord reports whether an operation cannot be judged if its record is lost.
-func needsRecord(op *pb.Op) bool { return op.IfMatch != "" || op.IfAbsent || op.WorkedOut() }
+func needsRecord(op *pb.Op) bool { return op.GetIfMatch() != "" || op.IfAbsent || op.WorkedOut() }
 
 // unmet judges what an operation asks of its record's existence and ETag.
 func unmet(logs *ownership.ShardState, op *pb.Op, stored []byte) error {
@@ -27,15 +27,15 @@ func unmetBy(op *pb.Op, exists bool, etag func() string) error {
 	switch {
 	case op.IfAbsent && exists:
 		return errExists
-	case !exists && (op.IfMatch != "" || op.Check && !op.IfAbsent):
+	case !exists && (op.GetIfMatch() != "" || op.Check && !op.IfAbsent):
 		return edit.ErrAbsent
-	case namesETag(op) && op.IfMatch != etag():
+	case namesETag(op) && op.GetIfMatch() != etag():
 		return errOtherETag
 	}
 	return nil
 }
 
-func namesETag(op *pb.Op) bool { return op.IfMatch != "" && op.IfMatch != "*" }
+func namesETag(op *pb.Op) bool { return op.GetIfMatch() != "" && op.GetIfMatch() != "*" }
 
 // etagOf returns nothing for an absent record.
 func etagOf(logs *ownership.ShardState, stored []byte) string {

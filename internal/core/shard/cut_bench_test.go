@@ -192,7 +192,9 @@ func (n *node) write(t *merchant, ops []*pb.Op) {
 	n.writes, t.seq = n.writes+1, t.seq+1
 	key := "0123456789abcdef-" + strconv.Itoa(n.writes)
 	if t.home == pb.East {
-		n.propose(t.shard, &shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: t.name, IdempotencyKey: key, Ops: ops}}, Fingerprint: 1})
+		n.propose(t.shard, &shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{
+			Tenant: t.name, IdempotencyKey: pb.NilIfEmpty(key), Ops: ops,
+		}}, Fingerprint: 1})
 		return
 	}
 	e := &shardpb.Entry{UnixMs: 1_800_000_000_000, Tenant: t.name, Epoch: 2, Seq: t.seq, Ops: ops, IdempotencyKey: key, Fingerprint: 1}

@@ -27,7 +27,9 @@ func TestAStrandedChangeOfHomeIsMadeAgain(t *testing.T) {
 }
 
 func (l *lone) setQuota(key string, maxBytes uint64) *pb.Response {
-	return l.do(&shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: &shardpb.SetQuota{Request: &pb.SetQuotaRequest{Tenant: "acme", MaxBytes: &maxBytes, IdempotencyKey: key}}}})
+	return l.do(&shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: &shardpb.SetQuota{Request: &pb.SetQuotaRequest{
+		Tenant: "acme", MaxBytes: &maxBytes, IdempotencyKey: pb.NilIfEmpty(key),
+	}}}})
 }
 
 // West keeps the key of a stranded change that it has replaced, and the entry that does so is stranded in its turn.

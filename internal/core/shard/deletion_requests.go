@@ -15,10 +15,10 @@ import (
 
 // DeletionOf names a request to delete a tenant. It is zero if the request has no idempotency key.
 func DeletionOf(r *pb.DeleteTenantRequest) uint64 {
-	if r.IdempotencyKey == "" {
+	if r.GetIdempotencyKey() == "" {
 		return 0
 	}
-	return nameRequest(r.Tenant, r.IdempotencyKey)
+	return nameRequest(r.Tenant, r.GetIdempotencyKey())
 }
 
 // tenantToDelete says which tenant a request is for, given the answer about the one that has the name. Of a tenant

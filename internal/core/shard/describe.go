@@ -91,7 +91,7 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 	for i, op := range w.Ops {
 		described.Ops = append(described.Ops, &pb.StrandedOp{
 			Key: op.Key, Before: before[i], Value: s.Decompress(w.Tenant, op.Value), Current: current[i],
-			IfMatch: op.IfMatch, IfAbsent: op.IfAbsent,
+			IfMatch: op.GetIfMatch(), IfAbsent: op.IfAbsent,
 		})
 		nameNullDocuments(described.Ops[i])
 	}

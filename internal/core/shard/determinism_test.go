@@ -29,7 +29,7 @@ func (l *lone) reload() {
 }
 
 func (l *lone) askNewco(idempotencyKey string, ops ...*pb.Op) *pb.Response {
-	return l.do(commitOf(&pb.CommitRequest{Tenant: "newco", IdempotencyKey: idempotencyKey, Ops: ops}))
+	return l.do(commitOf(&pb.CommitRequest{Tenant: "newco", IdempotencyKey: pb.NilIfEmpty(idempotencyKey), Ops: ops}))
 }
 
 func (l *lone) outboxEntry(offset uint64) *shardpb.Entry {

@@ -258,7 +258,7 @@ func resetItems(w *pb.FeedWalk, shown *pb.SnapshotResponse) (items []*pb.Change)
 func (f *feeding) snapshot(start string) *pb.SnapshotResponse {
 	w := f.place.Walk
 	shown := f.readSnapshot(&pb.SnapshotRequest{
-		Tenant: w.Tenant, Moment: w.Moment, Start: start, Hold: start == pastEveryKey,
+		Tenant: w.Tenant, Moment: pb.NilIfEmpty(w.Moment), Start: pb.NilIfEmpty(start), Hold: start == pastEveryKey,
 		Limit: uint32(recordsAnItem * max(f.itemsLeft(), 1)),
 	}, f.scope).GetSnapshot()
 	f.answer = Final // The moment's token is no caller's, and nothing waits for it.

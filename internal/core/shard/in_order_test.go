@@ -111,7 +111,9 @@ func TestAReplayAndItsRepeatGiveTheTokenOfTheNewWrite(t *testing.T) {
 	item := west.ledger()[0]
 	for range 2 {
 		made := west.do(resolveCommand(&pb.ResolveRequest{Id: item.Id})).GetResolved().GetMade()
-		read := &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: item.Tenant, Key: "a", After: made.GetToken()}}}
+		read := &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
+			Tenant: item.Tenant, Key: "a", After: pb.NilIfEmpty(made.GetToken()),
+		}}}
 		if here, _ := west.Read(read); string(here.GetGet().GetValue()) != "1" {
 			t.Fatalf("the owner answers %v", here)
 		}
@@ -160,7 +162,9 @@ func TestAReplayInOrderDoesNotUndoARetriedDelete(t *testing.T) {
 				return salvage.Entries[0]
 			}
 			w := last()
-			east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: w.Tenant, Ops: []*pb.Op{{Key: "a"}}, IdempotencyKey: "k"}}})
+			east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{
+				Tenant: w.Tenant, Ops: []*pb.Op{{Key: "a"}}, IdempotencyKey: new("k"),
+			}}})
 			retry := last()
 			lost := func(offset uint64, e *shardpb.Entry) *shardpb.Item {
 				e.Tenant, e.Epoch = w.Tenant, 1

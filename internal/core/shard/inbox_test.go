@@ -72,7 +72,9 @@ func (l *lone) do(c *shardpb.Command) (response *pb.Response) {
 }
 
 func (l *lone) write(key string) (seq uint64) {
-	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: key, Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}
+	commit := &pb.CommitRequest{
+		Tenant: "acme", IdempotencyKey: pb.NilIfEmpty(key), Ops: []*pb.Op{{Key: "a", Value: []byte("1")}},
+	}
 	return l.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: commit}}).GetCommit().GetSeq()
 }
 

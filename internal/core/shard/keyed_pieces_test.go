@@ -71,7 +71,7 @@ func TestOnlyTheRetryOfTheirWriteSupersedesPiecesThatHaveNoWhole(t *testing.T) {
 				'b': func() { east.bumpEpochs(1) },
 				'f': func() { east.fileRescued(pieces...) },
 				'r': func() { east.do(commitOf(request)) },
-				'o': func() { east.write(request.IdempotencyKey) },
+				'o': func() { east.write(request.GetIdempotencyKey()) },
 			}
 			for _, step := range story.steps {
 				do[step]()

@@ -67,7 +67,7 @@ func (creationKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdic
 	switch {
 	case conflict != nil:
 		return conflict
-	case r.Request.IfCurrent != "":
+	case r.Request.GetIfCurrent() != "":
 		return pb.Errorf(pb.Code_CODE_INVALID, "a creation has no records, and takes no if_current")
 	case v.conflict == conflictTenant && r.Request.InOrder:
 		return errCreatedAgain(item.Write.Tenant,

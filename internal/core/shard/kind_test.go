@@ -104,7 +104,7 @@ type kindStory struct {
 var kindStories = []kindStory{
 	{name: "puts and deletes", kind: shardpb.Kind_KIND_WRITE, prepare: withOpenItems, append: func(east *lone) {
 		ops := []*pb.Op{{Key: "kept"}, {Key: "absent"}, {Key: "new", Value: []byte("1")}}
-		east.do(commitOf(&pb.CommitRequest{Tenant: "acme", IdempotencyKey: "new", Ops: ops}))
+		east.do(commitOf(&pb.CommitRequest{Tenant: "acme", IdempotencyKey: new("new"), Ops: ops}))
 		east.put("new", "2")
 	}},
 	{name: "a retry", kind: shardpb.Kind_KIND_WRITE, prepare: withOpenItems, append: func(east *lone) {

@@ -50,7 +50,7 @@ func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 
 func (r *reading) listStranded(q *pb.ListStrandedRequest, scope *pb.TenantScope) *pb.Response {
 	r.preferLeader()
-	start, end := r.LedgerOf(q.Tenant)
+	start, end := r.LedgerOf(q.GetTenant())
 	if q.Cursor != "" {
 		name, _, ok := ledger.ParseID(q.Cursor)
 		if !ok || bytes.Compare(r.Item(name), start) < 0 {
@@ -63,7 +63,7 @@ func (r *reading) listStranded(q *pb.ListStrandedRequest, scope *pb.TenantScope)
 	}
 	var response *pb.Response
 	r.atOneMoment(func() { // a verdict rests on several keys
-		if scope != nil && r.lacksCreation(q.Tenant) {
+		if scope != nil && r.lacksCreation(q.GetTenant()) {
 			response = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "damage has destroyed what says whose stranded writes these are; "+
 				"try again once the alarm has ended, or have an admin list them").Response()
 		} else {
@@ -106,10 +106,10 @@ func (r *reading) describeListed(name []byte, item *shardpb.Item, lacksItems boo
 }
 
 func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope, start, end []byte) *pb.ListStrandedResponse {
-	lacksItems := r.lacksItems(q.Tenant)
+	lacksItems := r.lacksItems(q.GetTenant())
 	complete := r.view.leading && r.view.LedgerComplete() && !lacksItems
 	list, room, work := &pb.ListStrandedResponse{Complete: complete}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
-	foreign := r.foreignItems(scope, q.Tenant, r)
+	foreign := r.foreignItems(scope, q.GetTenant(), r)
 	doomed := r.doomedItems()
 	r.Scan(start, end, func(key, value []byte) bool {
 		if room.full() || !work.take(len(value)) {

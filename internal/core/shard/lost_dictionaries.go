@@ -72,7 +72,7 @@ func (r *reading) describeReadableOps(described *pb.StrandedWrite, item *shardpb
 	}
 	for _, op := range item.Write.Ops {
 		shown := &pb.StrandedOp{
-			Key: op.Key, Value: r.Decompress(item.Write.Tenant, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent,
+			Key: op.Key, Value: r.Decompress(item.Write.Tenant, op.Value), IfMatch: op.GetIfMatch(), IfAbsent: op.IfAbsent,
 		}
 		unreadable := r.passOverLostDictionary()
 		if unreadable || isUnknownOutcome(op) {

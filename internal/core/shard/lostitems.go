@@ -175,7 +175,7 @@ func (l *ledgerWriter) mayHaveOutlived(c *change, r *pb.CommitRequest, first *ke
 	if !c.state.ItemsSetAside {
 		return false
 	}
-	names := l.findNamesakes(c, keyspace.HashKey(r.Tenant, r.IdempotencyKey))
+	names := l.findNamesakes(c, keyspace.HashKey(r.Tenant, r.GetIdempotencyKey()))
 	return slices.ContainsFunc(names, func(name []byte) bool {
 		return c.Hides(c.Item(name)) && (len(names) > 1 || first.Epoch <= ledger.EpochOf(name))
 	})

@@ -108,7 +108,9 @@ func TestAnothersTenantHasNoPartInAWriteWhoseCreationAReseedWentWithout(t *testi
 	reseededWithout(schema.Ledger, east, west)
 	east.createNewco(&shardpb.Create{Creation: 3})
 	theirs := &pb.TenantScope{FirstHome: pb.East, Creation: 3}
-	shown, _ := east.Read(&pb.Request{Scope: theirs, Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: "newco"}}})
+	shown, _ := east.Read(&pb.Request{Scope: theirs, Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{
+		Tenant: new("newco"),
+	}}})
 	if shown.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
 		t.Errorf("the new tenant was shown %v", shown)
 	}

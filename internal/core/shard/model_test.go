@@ -116,7 +116,7 @@ func (s *ledgerStory) write() {
 }
 
 func (s *ledgerStory) send(in *intent) (wrote bool) {
-	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: in.key}
+	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: pb.NilIfEmpty(in.key)}
 	for _, record := range slices.Sorted(maps.Keys(in.documents)) {
 		commit.Ops = append(commit.Ops, &pb.Op{Key: record, Value: []byte(in.documents[record])})
 	}

@@ -315,10 +315,10 @@ func (s *source) isOtherUse(r *keyspace.IdempotencyRecord, item *shardpb.Item, n
 // outlived reports whether a commit repeats an item that is not in force, and was written after the write which has its key here. The other
 // region had let the key expire, so the commit is the retry of the item, and must not get the answer of the older write or of its replay.
 func (l *ledgerWriter) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, first *keyspace.IdempotencyRecord) bool {
-	if !l.filed.mayHold(0, keyspace.HashKey(r.Tenant, r.IdempotencyKey)) {
+	if !l.filed.mayHold(0, keyspace.HashKey(r.Tenant, r.GetIdempotencyKey())) {
 		return false
 	}
-	namesakes := c.ownAmong(c.namesakesOf(r.Tenant, r.IdempotencyKey))
+	namesakes := c.ownAmong(c.namesakesOf(r.Tenant, r.GetIdempotencyKey()))
 	return slices.ContainsFunc(namesakes, func(item *shardpb.Item) bool {
 		if item.Write.Fingerprint != fingerprint || item.State != ledger.Open && item.State != ledger.Discarded {
 			return false

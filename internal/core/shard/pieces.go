@@ -278,10 +278,10 @@ func (l *ledgerWriter) piecesMadeBy(c *change, e *shardpb.Entry) (names [][]byte
 // then. To leave that record out would lose it silently if the commit were no retry, but a new use of the key. Once the
 // whole is closed, the refusal ends as any replay's key expires.
 func (l *ledgerWriter) repeatsForcedPiece(c *change, r *pb.CommitRequest, fingerprint uint64) bool {
-	if r.IdempotencyKey == "" || c.state.StrandedStates == 0 {
+	if r.GetIdempotencyKey() == "" || c.state.StrandedStates == 0 {
 		return false
 	}
-	h := keyspace.HashKey(r.Tenant, r.IdempotencyKey)
+	h := keyspace.HashKey(r.Tenant, r.GetIdempotencyKey())
 	if l.hasForcedPiece(c, h, fingerprint) {
 		return true
 	}

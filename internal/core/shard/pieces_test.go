@@ -98,7 +98,9 @@ func TestARecordWithNoIncarnationIsNotFiledIfTheLogHasItsWriteThere(t *testing.T
 
 // aWriteAndItsPieces returns the items that two disks bring of one write to a and b: one for each record, and the whole.
 func aWriteAndItsPieces(t *testing.T) (request *pb.CommitRequest, pieces []*shardpb.Item, whole *shardpb.Item) {
-	request = &pb.CommitRequest{Tenant: "acme", IdempotencyKey: "key", Ops: []*pb.Op{{Key: "a", Value: []byte("1")}, {Key: "b", Value: []byte("1")}}}
+	request = &pb.CommitRequest{
+		Tenant: "acme", IdempotencyKey: new("key"), Ops: []*pb.Op{{Key: "a", Value: []byte("1")}, {Key: "b", Value: []byte("1")}},
+	}
 	lost, _ := peerShards(t)
 	lost.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request.CloneVT()}})
 	salvage, _ := lost.ReadSalvage(pb.East, lost.ShardState().Outbox.End, nil, nil)

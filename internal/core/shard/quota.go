@@ -120,7 +120,7 @@ func (cm *committer) setQuota(c *change, command *shardpb.SetQuota) Result {
 	e := &shardpb.Entry{
 		Kind: shardpb.Kind_KIND_QUOTA, Tenant: name, MaxBytes: command.Request.MaxBytes, WasMaxBytes: t.Quota.MaxBytes(),
 	}
-	if key := command.Request.IdempotencyKey; key != "" {
+	if key := command.Request.GetIdempotencyKey(); key != "" {
 		e.QuotaRequest = xxh3.HashStringSeed(key, uint64(keyspace.QuotaOf(e.MaxBytes))) | 1
 	}
 	// A repeat must not be made again: it would undo a quota that was set after its first attempt.

@@ -23,7 +23,7 @@ func (r *reading) afterOneWrite(name string, t *tenant, shown *keyspace.Row, rea
 }
 
 func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
-	t, shown, e := r.admit(q.Tenant, q.After)
+	t, shown, e := r.admit(q.Tenant, q.GetAfter())
 	if e != nil {
 		return e.Response()
 	}
@@ -36,9 +36,9 @@ func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
 
 // spanOf returns the keys that are left of a list, from the first up to the end. Its cursor is the next that it shows.
 func spanOf(q *pb.ListRequest) (first, end string) {
-	first, end = max(q.Prefix, q.Start), q.Prefix+"\xff"
-	if q.End != "" {
-		end = min(end, q.End)
+	first, end = max(q.Prefix, q.GetStart()), q.Prefix+"\xff"
+	if q.GetEnd() != "" {
+		end = min(end, q.GetEnd())
 	}
 	switch {
 	case q.Cursor == "":
@@ -71,7 +71,7 @@ func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
 }
 
 func (r *reading) getMany(q *pb.GetManyRequest) *pb.Response {
-	t, shown, e := r.admit(q.Tenant, q.After)
+	t, shown, e := r.admit(q.Tenant, q.GetAfter())
 	if e != nil {
 		return e.Response()
 	}

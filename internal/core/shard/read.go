@@ -242,7 +242,7 @@ func (r *reading) position(origin pb.Region, offset uint64) ownership.Position {
 }
 
 func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
-	t, shown, e := r.admit(q.Tenant, q.After)
+	t, shown, e := r.admit(q.Tenant, q.GetAfter())
 	if e != nil {
 		return e.Response()
 	}
@@ -303,7 +303,7 @@ func (r *reading) storedRow(tenant string) *keyspace.Row {
 func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {
 	present := r.presentTenant(q)
 	missing := present.GetError().GetCode() == pb.Code_CODE_TENANT_NOT_FOUND
-	if q.Latest && q.After == "" && missing {
+	if q.Latest && q.GetAfter() == "" && missing {
 		r.describeMissing(q.Tenant, present.GetError())
 	}
 	if q.DeletedBy == 0 {
@@ -313,7 +313,7 @@ func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {
 }
 
 func (r *reading) presentTenant(q *pb.GetTenantRequest) *pb.Response {
-	_, reached, e := r.admit(q.Tenant, q.After)
+	_, reached, e := r.admit(q.Tenant, q.GetAfter())
 	if e != nil {
 		return e.Response()
 	}

@@ -21,8 +21,8 @@ const (
 
 // readSnapshot gives a page of a tenant's records, as they were after one write.
 func (r *reading) readSnapshot(q *pb.SnapshotRequest, scope *pb.TenantScope) *pb.Response {
-	token := pb.ParseMoment(q.Moment).Token
-	_, reached, e := r.admit(q.Tenant, cmp.Or(token, q.After))
+	token := pb.ParseMoment(q.GetMoment()).Token
+	_, reached, e := r.admit(q.Tenant, cmp.Or(token, q.GetAfter()))
 	switch {
 	case e != nil:
 		return e.Response()
@@ -97,10 +97,10 @@ func (r *reading) beginSnapshot(q *pb.SnapshotRequest, scoped bool) *pb.Response
 }
 
 func (r *reading) pageOfSnapshot(q *pb.SnapshotRequest, store *storage.Snapshot, shown *keyspace.Row) *pb.SnapshotResponse {
-	answer := &pb.SnapshotResponse{Moment: q.Moment, Token: r.token(q.Tenant, shown), Epoch: shown.Epoch, Seq: shown.Seq}
+	answer := &pb.SnapshotResponse{Moment: q.GetMoment(), Token: r.token(q.Tenant, shown), Epoch: shown.Epoch, Seq: shown.Seq}
 	room := page{int(cmp.Or(q.Limit, limits.SnapshotPageItems)), limits.PageBytes}
 	skip := len(r.Record(q.Tenant, ""))
-	start, end := r.Record(q.Tenant, q.Start), r.Record(q.Tenant, cmp.Or(q.End, "\xff"))
+	start, end := r.Record(q.Tenant, q.GetStart()), r.Record(q.Tenant, cmp.Or(q.GetEnd(), "\xff"))
 	var spare []pb.Op
 	r.Check(storage.ScanPastDamage(store, start, end, func(key, stored []byte, damage *engine.Damage) bool {
 		if damage != nil {
@@ -120,7 +120,7 @@ func (r *reading) pageOfSnapshot(q *pb.SnapshotRequest, store *storage.Snapshot,
 		answer.Ops = append(answer.Ops, op)
 		return r.Err == nil
 	}))
-	if answer.Next != "" && q.End == "" {
+	if answer.Next != "" && q.GetEnd() == "" {
 		rest := engine.Range{Start: r.Record(q.Tenant, answer.Next), End: end}
 		for _, bound := range store.Bounds(rest, indexPagesAPart, partsAhead) {
 			answer.Ahead = append(answer.Ahead, string(bound[skip:]))

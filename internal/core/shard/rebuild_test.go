@@ -97,7 +97,9 @@ func TestAZeroedRecordIsMadeAgainFromItsWrite(t *testing.T) {
 			default:
 				b.Set(l.keys.IdempotencyRecord(9, keyspace.HashKey("shop", "older")), keyspace.IdempotencyRecord{}.AppendTo(nil))
 				b.Set(l.keys.IdempotencyRecord(11, keyspace.HashKey("shop", "key")), keyspace.IdempotencyRecord{Origin: pb.East, Offset: 1, Epoch: 3, Seq: 7}.AppendTo(nil))
-				command.Body = &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "shop", IdempotencyKey: "key", Ops: write.Ops}}
+				command.Body = &shardpb.Command_Commit{Commit: &pb.CommitRequest{
+					Tenant: "shop", IdempotencyKey: new("key"), Ops: write.Ops,
+				}}
 			}
 			b.Commit()
 			damage := &engine.Damage{Key: l.keys.Record("shop", "a"), Checksum: engine.ChecksumOf(value), Remains: make([]byte, len(value))}

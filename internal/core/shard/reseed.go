@@ -169,15 +169,15 @@ func (r *reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost of
 		sent := &shardpb.Entry{}
 		r.Check(ledger.TakeCommand(sent, commit))
 		for _, op := range sent.Ops {
-			op.IfMatch, op.IfAbsent = "", false
+			op.IfMatch, op.IfAbsent = nil, false
 		}
 		made := func(epoch, seq uint64, incomplete bool) *shardpb.Entry {
 			return &shardpb.Entry{
-				Tenant: commit.Tenant, Ops: sent.Ops, IdempotencyKey: commit.IdempotencyKey, Fingerprint: command.Fingerprint, UnixMs: command.UnixMs,
+				Tenant: commit.Tenant, Ops: sent.Ops, IdempotencyKey: commit.GetIdempotencyKey(), Fingerprint: command.Fingerprint, UnixMs: command.UnixMs,
 				Epoch: epoch, Seq: seq, Incomplete: incomplete, Asked: sent.Asked,
 			}
 		}
-		if answer := r.findIdempotencyRecord(commit.Tenant, commit.IdempotencyKey); answer != nil {
+		if answer := r.findIdempotencyRecord(commit.Tenant, commit.GetIdempotencyKey()); answer != nil {
 			if answer.Fingerprint == command.Fingerprint && answer.Origin == r.shard.region && lost.first <= answer.Offset && answer.Offset <= lost.last {
 				certain[answer.Offset] = made(answer.Epoch, answer.Seq, false)
 			}
@@ -189,7 +189,7 @@ func (r *reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost of
 			}
 			if other := likely[offset]; other == nil {
 				likely[offset] = made(left.Epoch, left.Seq, true)
-			} else if other.Fingerprint != command.Fingerprint || other.IdempotencyKey != commit.IdempotencyKey {
+			} else if other.Fingerprint != command.Fingerprint || other.IdempotencyKey != commit.GetIdempotencyKey() {
 				likely[offset] = left
 			}
 		}

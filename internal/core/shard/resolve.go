@@ -164,13 +164,13 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that write's documents were lost before the other region sent the shard; try again once the alarm has ended, or discard it")
 	}
 	for _, op := range w.Ops {
-		op.IfMatch, op.IfAbsent = "", false // a rescued item has them still
+		op.IfMatch, op.IfAbsent = nil, false // a rescued item has them still
 	}
 	before, e := rs.committer.overwritten(c, w.Tenant, w.Ops, nil)
 	if e != nil {
 		return e
 	}
-	if shown := r.Request.IfCurrent; shown != "" && !c.holdsAsShown(w.Tenant, before, shown) {
+	if shown := r.Request.GetIfCurrent(); shown != "" && !c.holdsAsShown(w.Tenant, before, shown) {
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "a record has changed since the item was read; read it again, and decide on what it holds now")
 	}
 	all := slices.Clone(w.Ops)

@@ -25,8 +25,8 @@ func (r *reading) hasDisplaced() bool { return r.shard.ahead.Load().strandedStat
 
 // judgeResolves refuses a commit that resolves what it may not, or that retries a displaced write.
 func (l *ledgerWriter) judgeResolves(c *change, r *pb.CommitRequest, fingerprint uint64) *pb.Error {
-	if c.hasDisplaced() && r.IdempotencyKey != "" {
-		namesakes := c.itemsNamed(l.findNamesakes(c, keyspace.HashKey(r.Tenant, r.IdempotencyKey)))
+	if c.hasDisplaced() && r.GetIdempotencyKey() != "" {
+		namesakes := c.itemsNamed(l.findNamesakes(c, keyspace.HashKey(r.Tenant, r.GetIdempotencyKey())))
 		retried := func(item *shardpb.Item) bool { return isDisplaced(item, fingerprint) && !item.Emptied }
 		if slices.ContainsFunc(c.ownAmong(namesakes), retried) {
 			return pb.Errorf(pb.Code_CODE_CONFLICT, "this repeats a stranded write, and a commit has taken its place; "+

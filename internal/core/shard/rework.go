@@ -74,7 +74,7 @@ func (j judging) reworking(now present) *working {
 		source: j.source, Commit: j.wholeAsked(w), tenant: w.Tenant, logs: logs,
 		read: func(r *edit.Record) []byte { return j.Get(j.Record(w.Tenant, r.Key)) },
 		unmet: func(op *pb.Op, stored []byte) error {
-			if !op.Check || namesETag(op) && j.holdsRemakeOf(op.IfMatch, op.Key, stored) {
+			if !op.Check || namesETag(op) && j.holdsRemakeOf(op.GetIfMatch(), op.Key, stored) {
 				return nil
 			}
 			return unmet(logs, op, stored)

@@ -74,17 +74,17 @@ func TestWhatAStrandedChangeConflictsWith(t *testing.T) {
 		{checkOp("a", `{"/s":"open"}`), since{put}, noConflict},
 		{checkOp("a", `{"/s":"open"}`), since{merge(`{"s":"shut"}`)}, conflictGuard},
 		{checkOp("a", ""), since{remove}, conflictGuard},
-		{&pb.Op{Key: "a", Check: true, IfMatch: "its"}, nil, noConflict},
-		{&pb.Op{Key: "a", Check: true, IfMatch: "its"}, since{add("/m")}, conflictGuard},
+		{&pb.Op{Key: "a", Check: true, IfMatch: new("its")}, nil, noConflict},
+		{&pb.Op{Key: "a", Check: true, IfMatch: new("its")}, since{add("/m")}, conflictGuard},
 		{&pb.Op{Key: "b", Check: true, IfAbsent: true}, since{putOp("b", "1")}, conflictGuard},
 		{&pb.Op{Key: "a", Add: add("/n").Add, If: []byte(`{"/m":10}`)}, since{add("/m")}, conflictGuard},
-		{&pb.Op{Key: "a", Add: add("/n").Add, IfMatch: "its"}, since{add("/m")}, conflictWritten},
+		{&pb.Op{Key: "a", Add: add("/n").Add, IfMatch: new("its")}, since{add("/m")}, conflictWritten},
 		{put, since{add("/m")}, conflictWritten},
 	} {
 		t.Run(fmt.Sprint(c.stranded, c.since), func(t *testing.T) {
 			east, west, etag := stocked(t)
-			if c.stranded.IfMatch != "" {
-				c.stranded.IfMatch = etag
+			if c.stranded.GetIfMatch() != "" {
+				c.stranded.IfMatch = pb.NilIfEmpty(etag)
 			}
 			east.make(c.stranded)
 			west.takeOver()
@@ -105,7 +105,7 @@ func TestWhatAStrandedChangeConflictsWith(t *testing.T) {
 
 func TestTheETagOfACheckIsNotThatOfAnAddBesideIt(t *testing.T) {
 	east, west, etag := stocked(t)
-	east.make(&pb.Op{Key: "a", Check: true, IfMatch: etag}, addOp("a", "/n", -4))
+	east.make(&pb.Op{Key: "a", Check: true, IfMatch: pb.NilIfEmpty(etag)}, addOp("a", "/n", -4))
 	west.takeOver()
 	west.make(addOp("a", "/n", 1))
 	east.rejoin(west)
@@ -128,7 +128,9 @@ func TestStrandedOrdersComeBackWithTheStockRight(t *testing.T) {
 		placed := east.ask("first", order("first", 1)...).GetCommit()
 		east.make(order("large", 6)...)
 		east.make(order("last", 2)...)
-		east.make(mergeOp("first", `{"s":"packed"}`), &pb.Op{Key: "first", Check: true, IfMatch: placed.Etag})
+		east.make(mergeOp("first", `{"s":"packed"}`), &pb.Op{
+			Key: "first", Check: true, IfMatch: pb.NilIfEmpty(placed.Etag),
+		})
 		east.make(mergeOp("first", `{"s":"sent"}`))
 		east.make(putOp("last", ""))
 		west.takeOver()

@@ -20,7 +20,7 @@ import (
 
 // CreationOf names a request to create a tenant, which must have an idempotency key. It is never zero.
 func CreationOf(r *pb.CreateTenantRequest) uint64 {
-	creation := nameRequest(r.Tenant, r.IdempotencyKey)
+	creation := nameRequest(r.Tenant, r.GetIdempotencyKey())
 	if r.ByName {
 		return creation << 1 // See Identity.ByName.
 	}

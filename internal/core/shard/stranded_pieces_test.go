@@ -87,7 +87,7 @@ func TestAStrandedRetryDoesNotWriteAForcedPieceAgain(t *testing.T) {
 func TestAWriteThatWasRescuedAndThenStrandedDoesNotWriteAForcedPieceAgain(t *testing.T) {
 	east, west := peerShards(t)
 	request, _, _ := aWriteAndItsPieces(t)
-	request.IdempotencyKey = ""
+	request.IdempotencyKey = nil
 	east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request}})
 	at := east.ShardState().Position(pb.East, east.ShardState().Outbox.End)
 	salvage, _ := east.ReadSalvage(pb.East, at.Offset, nil, nil)

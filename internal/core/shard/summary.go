@@ -23,19 +23,19 @@ const trialOrder = 2
 
 func (r *reading) summarizeStranded(q *pb.SummarizeStrandedRequest, scope *pb.TenantScope) *pb.Response {
 	_, end := r.Table(schema.Watches)
-	if q.Tenant != "" {
-		end = r.Named(schema.Watches, q.Tenant+"\x00")
+	if q.GetTenant() != "" {
+		end = r.Named(schema.Watches, q.GetTenant()+"\x00")
 	}
-	list := &pb.SummarizeStrandedResponse{Complete: r.view.leading && r.view.LedgerComplete() && !r.lacksItems(q.Tenant)}
+	list := &pb.SummarizeStrandedResponse{Complete: r.view.leading && r.view.LedgerComplete() && !r.lacksItems(q.GetTenant())}
 	response := &pb.Response{Body: &pb.Response_SummarizeStranded{SummarizeStranded: list}}
 	r.atOneMoment(func() {
-		if r.hasForeignItems(scope, q.Tenant) {
+		if r.hasForeignItems(scope, q.GetTenant()) {
 			response = pb.Errorf(pb.Code_CODE_FORBIDDEN, "some of these stranded writes may be of another tenant named %q; "+
-				"list your own, or have an admin ask", q.Tenant).Response()
+				"list your own, or have an admin ask", q.GetTenant()).Response()
 			return
 		}
 		room := page{limits.Page(q.Limit), writesTriedPerPage}
-		for _, tenant := range r.tenantsWithOpenItems(r.Named(schema.Watches, max(q.Tenant, q.Cursor)), end, room.items+1) {
+		for _, tenant := range r.tenantsWithOpenItems(r.Named(schema.Watches, max(q.GetTenant(), q.Cursor)), end, room.items+1) {
 			if room.full() {
 				list.Next = tenant
 				return

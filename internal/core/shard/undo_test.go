@@ -100,7 +100,9 @@ func TestARunIsUndoneInPart(t *testing.T) {
 	west.takeOver()
 	east.rejoin(west)
 	for _, l := range []*lone{east, west} {
-		response, _ := l.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: "acme", Limit: writes}}})
+		response, _ := l.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{
+			Tenant: new("acme"), Limit: writes,
+		}}})
 		items := response.GetListStranded().GetItems()
 		if len(items) != writes-kept {
 			t.Fatalf("%v has %d stranded writes: %v", l.region, len(items), response.GetError())

@@ -9,7 +9,7 @@ import (
 )
 
 func (l *lone) decideUnder(key string, maxBytes uint64) {
-	request := &pb.SetQuotaRequest{Tenant: "acme", MaxBytes: &maxBytes, IdempotencyKey: key}
+	request := &pb.SetQuotaRequest{Tenant: "acme", MaxBytes: &maxBytes, IdempotencyKey: pb.NilIfEmpty(key)}
 	if e := l.do(&shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: &shardpb.SetQuota{Request: request}}}).GetError(); e != nil {
 		l.t.Fatal(e)
 	}
@@ -99,7 +99,7 @@ func TestAStrandedTenantReturnsWithTheKeysOfAllItsReplacedQuotas(t *testing.T) {
 		t.Run(fmt.Sprint("cut short ", cutShort), func(t *testing.T) {
 			east, west := peerShards(t)
 			first := &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: &shardpb.SetQuota{
-				Request: &pb.SetQuotaRequest{Tenant: "newco", MaxBytes: new(uint64(100)), IdempotencyKey: "A"},
+				Request: &pb.SetQuotaRequest{Tenant: "newco", MaxBytes: new(uint64(100)), IdempotencyKey: new("A")},
 			}}}
 			east.createNewco(&shardpb.Create{Creation: 1})
 			east.do(first)

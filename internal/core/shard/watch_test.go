@@ -161,7 +161,9 @@ func TestARivalIsInDoubtOnlyIfTheWinnerWroteUnwatched(t *testing.T) {
 // East undid its delete before it took over and put the record, so the put does not build on the delete.
 func TestASalvageKeepsTwoBranchesApart(t *testing.T) {
 	east, west := peerShards(t)
-	remove := &shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "acme", IdempotencyKey: "once", Ops: []*pb.Op{{Key: "a"}}}}}
+	remove := &shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{
+		Tenant: "acme", IdempotencyKey: new("once"), Ops: []*pb.Op{{Key: "a"}},
+	}}}
 	east.do(remove)
 	west.takeOver()
 	east.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: west.ShardState().CloneVT()}}})
@@ -279,9 +281,11 @@ func TestWatchesThatEndTogetherSpareAnOpenOneBetweenThem(t *testing.T) {
 // The rescued write has no seq, so nothing says that it came before the stranded one.
 func TestTheRetryOfARescuedWriteDoesNotPassForThatOfAnEarlierOne(t *testing.T) {
 	east, west := peerShards(t)
-	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: "later", Ops: []*pb.Op{{Key: "a", Value: []byte("2")}}}
+	commit := &pb.CommitRequest{
+		Tenant: "acme", IdempotencyKey: new("later"), Ops: []*pb.Op{{Key: "a", Value: []byte("2")}},
+	}
 	rescued := &shardpb.Item{Origin: pb.East, Offset: 1, Write: &shardpb.Entry{
-		Tenant: commit.Tenant, IdempotencyKey: commit.IdempotencyKey, Ops: commit.CloneVT().Ops, Fingerprint: keyspace.Fingerprint(commit.Ops),
+		Tenant: commit.Tenant, IdempotencyKey: commit.GetIdempotencyKey(), Ops: commit.CloneVT().Ops, Fingerprint: keyspace.Fingerprint(commit.Ops),
 	}}
 	east.put("a", "1")
 	west.takeOver()

@@ -3,8 +3,6 @@ package api
 import (
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -18,7 +16,6 @@ import (
 
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestNothingEmptyIsTakenForAbsentOverHTTP(t *testing.T) {
@@ -87,27 +84,7 @@ func TestAnEmptyGuardFromAStockProtobufLibraryIsRefused(t *testing.T) {
 	}
 }
 
-func TestTheProtoFilesMakeJustTheGuardsOptional(t *testing.T) {
-	for file := range publishedSchema().RangeFiles {
-		if file.Package() != "homeport.v1" {
-			continue
-		}
-		source := string(must(os.ReadFile("../../../" + file.Path())))
-		for _, message := range protodesc.ToFileDescriptorProto(file).MessageType {
-			_, text, _ := strings.Cut(source, "\nmessage "+message.GetName()+" {")
-			text, _, _ = strings.Cut(text, "\n}")
-			for _, field := range message.Field {
-				marked := regexp.MustCompile(`\n  optional \w+ ` + field.GetName() + ` =`).MatchString(text)
-				if marked != field.GetProto3Optional() {
-					t.Errorf("reflection differs on whether %s.%s is optional", *message.Name, *field.Name)
-				}
-			}
-		}
-	}
-}
-
 func TestAnEmptyGuardInAGoStructIsRefused(t *testing.T) {
-	knownissue.Expect(t, 930, "was admitted")
 	s, _ := start(t, &script{})
 	request := &pb.Request{}
 	if err := prototext.Unmarshal([]byte(`commit {tenant: "acme" ops {key: "k" if_match: ""}}`), request); err != nil {

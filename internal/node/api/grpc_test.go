@@ -218,7 +218,9 @@ func decode(encoded []byte) (*pb.Request, *pb.Error) {
 // FuzzBatch checks that whatever is admitted is still the same request when it is passed on.
 func FuzzBatch(f *testing.F) {
 	requests := []*pb.Request{
-		{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "k", Value: []byte(awkward), IfMatch: "e"}}}}},
+		{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{
+			Key: "k", Value: []byte(awkward), IfMatch: new("e"),
+		}}}}},
 		{Body: &pb.Request_Move{Move: &pb.MoveRequest{To: pb.West, Tenants: []string{"acme"}}}},
 	}
 	for _, kind := range requestKinds() {

@@ -20,7 +20,9 @@ func TestTheP99LeavesOutWhatWaitedForTheOtherRegion(t *testing.T) {
 		return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "k"}}, Both: both}}}
 	}
 	get := func(after string) *pb.Request {
-		return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: "acme", Key: "k", After: after}}}
+		return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
+			Tenant: "acme", Key: "k", After: pb.NilIfEmpty(after),
+		}}}
 	}
 	for name, c := range map[string]struct {
 		request  *pb.Request

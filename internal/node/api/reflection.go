@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/reflection"
@@ -34,10 +33,8 @@ func (s *Server) tolerate(ctx context.Context) (context.Context, error) {
 // guardedRegistrar registers gRPC's reflection service so that it sees only guardedStreams.
 type guardedRegistrar struct{ *grpc.Server }
 
-var publishedSchema = sync.OnceValue(validate.PublishedSchema)
-
 func registerReflection(server *grpc.Server) {
-	options := reflection.ServerOptions{Services: server, DescriptorResolver: publishedSchema()}
+	options := reflection.ServerOptions{Services: server}
 	grpc_reflection_v1.RegisterServerReflectionServer(guardedRegistrar{server}, reflection.NewServerV1(options))
 	grpc_reflection_v1alpha.RegisterServerReflectionServer(guardedRegistrar{server}, reflection.NewServer(options))
 }

@@ -77,7 +77,7 @@ func (saved *line) restoreKeyAt(landmark string) string {
 // later backup, whose landmark is another change in the saved history.
 func (saved *line) isRestoredAs(t *pb.Tenant) bool {
 	createdAt := func(landmark string) bool {
-		request := &pb.CreateTenantRequest{Tenant: t.Name, IdempotencyKey: saved.restoreKeyAt(landmark)}
+		request := &pb.CreateTenantRequest{Tenant: t.Name, IdempotencyKey: pb.NilIfEmpty(saved.restoreKeyAt(landmark))}
 		return t.Creation == shard.CreationOf(request)
 	}
 	return createdAt(saved.Landmark) || slices.ContainsFunc(saved.History, createdAt)

@@ -23,7 +23,7 @@ func savedAfter(t *testing.T, epochs, fromUnixMs int64) *line {
 }
 
 func restoredFrom(saved *line) *pb.Tenant {
-	request := &pb.CreateTenantRequest{Tenant: saved.Tenant, IdempotencyKey: saved.restoreKey()}
+	request := &pb.CreateTenantRequest{Tenant: saved.Tenant, IdempotencyKey: pb.NilIfEmpty(saved.restoreKey())}
 	return &pb.Tenant{Name: saved.Tenant, Creation: shard.CreationOf(request)}
 }
 

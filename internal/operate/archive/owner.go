@@ -27,7 +27,9 @@ const (
 )
 
 func latestTenant(name, after string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name, After: after, Latest: true}}}
+	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{
+		Tenant: name, After: pb.NilIfEmpty(after), Latest: true,
+	}}}
 }
 
 // glance returns a tenant as some region has it. It waits for none of the client's writes, which atOwner is there to

@@ -109,7 +109,7 @@ func (t *restoration) findOrCreate(ctx context.Context) (*pb.Tenant, error) {
 		return now, err
 	}
 	found, created, err := t.ensure(ctx, &t.own, &pb.CreateTenantRequest{
-		IdempotencyKey: t.own.restoreKey(), Restores: true,
+		IdempotencyKey: pb.NilIfEmpty(t.own.restoreKey()), Restores: true,
 		UnlessDeleted: !t.plan.Named, UnlessRegionAway: !t.plan.Named,
 	})
 	switch {
@@ -161,9 +161,9 @@ func without(records, others map[string][]byte) map[string][]byte {
 // It returns what is then there, which is no more than the slice and a page.
 func (t *restoration) freeRoom(ctx context.Context, s *slice) (kept map[string][]byte, _ error) {
 	kept = map[string][]byte{}
-	request := &pb.ListRequest{Tenant: t.own.Tenant, Start: s.start, End: s.end, Limit: limits.PageItems}
+	request := &pb.ListRequest{Tenant: t.own.Tenant, Start: pb.NilIfEmpty(s.start), End: pb.NilIfEmpty(s.end), Limit: limits.PageItems}
 	for more := true; more; more = request.Cursor != "" {
-		request.After = t.token
+		request.After = pb.NilIfEmpty(t.token)
 		page, err := t.list(ctx, request)
 		if err != nil {
 			return nil, err

@@ -72,7 +72,9 @@ func Find(ctx context.Context, c *client.Client, id string) (*pb.StrandedWrite, 
 	if !ok {
 		return nil, unknown(id)
 	}
-	list := &pb.ListStrandedRequest{Tenant: tenant, Kind: pb.KindAny, Cursor: id, Limit: 1} // an id serves as its tenant's cursor
+	list := &pb.ListStrandedRequest{
+		Tenant: pb.NilIfEmpty(tenant), Kind: pb.KindAny, Cursor: id, Limit: 1,
+	} // an id serves as its tenant's cursor
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}})
 	if err != nil {
 		return nil, err

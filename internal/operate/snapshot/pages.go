@@ -116,7 +116,9 @@ func (p *pager[T]) readPart(ctx context.Context, start, end string, part chan<- 
 }
 
 func (s *Snapshot) page(ctx context.Context, start, end string) (*pb.SnapshotResponse, error) {
-	page, err := s.reader.page(ctx, &pb.SnapshotRequest{Tenant: s.Tenant, Moment: s.first.Moment, Start: start, End: end})
+	page, err := s.reader.page(ctx, &pb.SnapshotRequest{
+		Tenant: s.Tenant, Moment: pb.NilIfEmpty(s.first.Moment), Start: pb.NilIfEmpty(start), End: pb.NilIfEmpty(end),
+	})
 	if errors.Is(err, client.ErrTrimmed) || errors.Is(err, client.ErrStranded) || errors.Is(err, client.ErrLost) {
 		return nil, fmt.Errorf("%w: %w", ErrBroken, err)
 	}

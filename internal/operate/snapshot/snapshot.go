@@ -72,7 +72,9 @@ func NewDigestReader(c *client.Client, region pb.Region, timeout time.Duration) 
 
 // Shows returns nil if the write that has this token can be read in the region's own records.
 func (r *Reader) Shows(ctx context.Context, tenant, token string) error {
-	request := &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: tenant, After: token, Limit: 1}}}
+	request := &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{
+		Tenant: tenant, After: pb.NilIfEmpty(token), Limit: 1,
+	}}}
 	for began := time.Now(); ; time.Sleep(passedOnPause) {
 		response, err := r.client.Do(ctx, request)
 		if err != nil || response.AnsweredBy != r.region.Other() {
@@ -92,7 +94,7 @@ func (r *Reader) page(ctx context.Context, request *pb.SnapshotRequest) (*pb.Sna
 
 // Take begins a snapshot at or after a token, which may be empty.
 func (r *Reader) Take(ctx context.Context, tenant, after string) (*Snapshot, error) {
-	first, err := r.page(ctx, &pb.SnapshotRequest{Tenant: tenant, After: after})
+	first, err := r.page(ctx, &pb.SnapshotRequest{Tenant: tenant, After: pb.NilIfEmpty(after)})
 	if err != nil {
 		return nil, err
 	}

@@ -10,15 +10,17 @@ import (
 func (m *Market) wideRead(at ticket) *pb.Request {
 	anyKey := func() string { return keyName(m.rand.IntN(keysPerTenant)) }
 	if m.chance(0.5) {
-		read := &pb.GetManyRequest{Tenant: at.tenant, After: at.token}
+		read := &pb.GetManyRequest{Tenant: at.tenant, After: pb.NilIfEmpty(at.token)}
 		for range 1 + m.rand.IntN(keysPerTenant) {
 			read.Keys = append(read.Keys, anyKey())
 		}
 		return &pb.Request{Body: &pb.Request_GetMany{GetMany: read}}
 	}
-	list := &pb.ListRequest{Tenant: at.tenant, After: at.token, Reverse: m.chance(0.6), Limit: uint32(m.rand.IntN(6))}
-	list.Start = pick(m.rand, []string{"", anyKey()})
-	list.End = pick(m.rand, []string{"", anyKey()})
+	list := &pb.ListRequest{
+		Tenant: at.tenant, After: pb.NilIfEmpty(at.token), Reverse: m.chance(0.6), Limit: uint32(m.rand.IntN(6)),
+	}
+	list.Start = pb.NilIfEmpty(pick(m.rand, []string{"", anyKey()}))
+	list.End = pb.NilIfEmpty(pick(m.rand, []string{"", anyKey()}))
 	return &pb.Request{Body: &pb.Request_List{List: list}}
 }
 
@@ -26,14 +28,14 @@ func (m *Market) wideRead(at ticket) *pb.Request {
 func (m *Market) reconcileInBulk(item *pb.StrandedWrite) {
 	switch n := m.rand.IntN(100); {
 	case n < 10:
-		replay := &pb.ReplayStrandedRequest{Tenant: pick(m.rand, []string{"", item.Tenant})}
+		replay := &pb.ReplayStrandedRequest{Tenant: pb.NilIfEmpty(pick(m.rand, []string{"", item.Tenant}))}
 		m.queue(m.anyRegion(), &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: replay}})
 	case n < 60:
 		m.serial++
 		m.queue(m.anyRegion(), commitRequest(&pb.CommitRequest{
 			Tenant:         item.Tenant,
 			Ops:            []*pb.Op{{Key: fmt.Sprint("merged-", m.serial), Value: m.document()}},
-			IdempotencyKey: fmt.Sprintf("%s-k%d", m.prefix, m.serial),
+			IdempotencyKey: pb.NilIfEmpty(fmt.Sprintf("%s-k%d", m.prefix, m.serial)),
 			Resolves:       []string{item.Id},
 		}))
 	}

@@ -51,12 +51,12 @@ func (m *Market) nextOfALeaver() *pb.Request {
 	case n < 20 || len(l.lives) == 0:
 		key := m.rand.IntN(4)
 		request := creation(l.name, pb.East+pb.Region(key%2))
-		request.GetCreateTenant().IdempotencyKey = fmt.Sprint("sign-up-", key)
+		request.GetCreateTenant().IdempotencyKey = pb.NilIfEmpty(fmt.Sprint("sign-up-", key))
 		return request
 	case n < 25:
 		return m.deletionOf(l)
 	case n < 31:
-		list := &pb.ListStrandedRequest{Tenant: l.name, Kind: pb.KindAny, Limit: 50}
+		list := &pb.ListStrandedRequest{Tenant: pb.NilIfEmpty(l.name), Kind: pb.KindAny, Limit: 50}
 		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}
 	case n < 50:
 		return m.readOf(l)
@@ -70,9 +70,9 @@ func (m *Market) deletionOf(l *leaver) *pb.Request {
 	switch {
 	case !m.KeyedDeletions:
 	case l.deletionKeys > 0 && m.chance(0.5):
-		order.IdempotencyKey = fmt.Sprint("leaving-", m.rand.IntN(l.deletionKeys))
+		order.IdempotencyKey = pb.NilIfEmpty(fmt.Sprint("leaving-", m.rand.IntN(l.deletionKeys)))
 	default:
-		order.IdempotencyKey = fmt.Sprint("leaving-", l.deletionKeys)
+		order.IdempotencyKey = pb.NilIfEmpty(fmt.Sprint("leaving-", l.deletionKeys))
 		l.deletionKeys++
 	}
 	return &pb.Request{Body: &pb.Request_DeleteTenant{DeleteTenant: order}}
@@ -91,7 +91,7 @@ func (m *Market) readOf(l *leaver) *pb.Request {
 	request := &pb.Request{Body: &pb.Request_List{List: list}}
 	switch of := pick(m.rand, l.lives[max(0, len(l.lives)-2):]); m.rand.IntN(3) {
 	case 0:
-		list.After = of.token
+		list.After = pb.NilIfEmpty(of.token)
 	case 1:
 		request.Scope = of.scope.CloneVT()
 	}
@@ -114,7 +114,7 @@ func (m *Market) commitOf(name string, to *life) *pb.CommitRequest {
 	if m.Alike && m.chance(0.1) { // enough to bring a dictionary of its own
 		count = keysPerTenant
 	}
-	commit := &pb.CommitRequest{Tenant: name, IdempotencyKey: fmt.Sprint("write-", n)}
+	commit := &pb.CommitRequest{Tenant: name, IdempotencyKey: pb.NilIfEmpty(fmt.Sprint("write-", n))}
 	for i := range count {
 		m.serial++
 		document := fmt.Appendf(nil, `{"of":%q,"order":%s}`, history.Tag(to.scope), m.document())

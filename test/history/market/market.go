@@ -148,7 +148,7 @@ func (m *Market) learnCommit(call *history.Call, commit *pb.CommitRequest, t *te
 			t.learnStock(call.Response.GetError())
 		}
 		// Some are left unknown for ever, as when a client dies.
-		if !call.NotApplied() && commit.IdempotencyKey != "" && m.chance(0.7) {
+		if !call.NotApplied() && commit.GetIdempotencyKey() != "" && m.chance(0.7) {
 			m.queue(m.anyRegion(), commitRequest(commit))
 		}
 		return
@@ -158,7 +158,7 @@ func (m *Market) learnCommit(call *history.Call, commit *pb.CommitRequest, t *te
 		t.etags[op.Key] = ack.Etag
 	}
 	sample(m.rand, &m.tokens, ticket{t.name, ack.Token})
-	if commit.IdempotencyKey != "" {
+	if commit.GetIdempotencyKey() != "" {
 		sample(m.rand, &m.past, commit)
 	}
 	if m.chance(0.15) { // at once, while the write is still on its way to the other copies

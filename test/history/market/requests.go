@@ -35,9 +35,11 @@ func (m *Market) Next(region pb.Region) *pb.Request {
 	case n < 975 && len(m.tenants) < mostTenants:
 		return m.open(region)
 	case n < 985 && m.Reconcile:
-		list := &pb.ListStrandedRequest{Tenant: m.tenants[m.skewed(len(m.tenants))].name, Kind: pb.KindAny, Limit: 50}
+		list := &pb.ListStrandedRequest{
+			Tenant: pb.NilIfEmpty(m.tenants[m.skewed(len(m.tenants))].name), Kind: pb.KindAny, Limit: 50,
+		}
 		if m.Bulk && m.chance(0.7) {
-			list.Tenant, list.State = "", pb.StrandedState_STRANDED_STATE_OPEN
+			list.Tenant, list.State = nil, pb.StrandedState_STRANDED_STATE_OPEN
 		}
 		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}
 	}
@@ -67,7 +69,7 @@ func (m *Market) write(region pb.Region) *pb.Request {
 		commit.Ops = m.order(t)
 	}
 	if m.chance(0.85) {
-		commit.IdempotencyKey = fmt.Sprintf("%s-k%d", m.prefix, m.serial)
+		commit.IdempotencyKey = pb.NilIfEmpty(fmt.Sprintf("%s-k%d", m.prefix, m.serial))
 	}
 	switch n := m.rand.IntN(100); {
 	case n < 15:
@@ -75,7 +77,7 @@ func (m *Market) write(region pb.Region) *pb.Request {
 	case n < 20: // often stale, or the other region's
 		commit.Epoch = 1 + m.rand.Uint64N(epochs[t.name]+1)
 	}
-	if commit.IdempotencyKey != "" && m.chance(0.05) { // a retry that races its original
+	if commit.GetIdempotencyKey() != "" && m.chance(0.05) { // a retry that races its original
 		m.queue(m.anyRegion(), commitRequest(commit))
 	}
 	return commitRequest(commit)
@@ -88,7 +90,7 @@ func (m *Market) op(t *tenant, key string) *pb.Op {
 	}
 	switch n := m.rand.IntN(100); {
 	case n < 15:
-		op.IfMatch = t.etags[key]
+		op.IfMatch = pb.NilIfEmpty(t.etags[key])
 	case n < 18:
 		op.IfAbsent = len(op.Value) > 0
 	}
@@ -156,7 +158,7 @@ func (m *Market) read() *pb.Request {
 	if m.chance(0.6) {
 		return get(at.tenant, keyName(m.skewed(keysPerTenant)), at.token)
 	}
-	list := &pb.ListRequest{Tenant: at.tenant, After: at.token}
+	list := &pb.ListRequest{Tenant: at.tenant, After: pb.NilIfEmpty(at.token)}
 	if m.chance(0.2) {
 		list.Prefix, list.Limit = "order-1", uint32(m.rand.IntN(3))
 	}
@@ -190,5 +192,7 @@ func commitRequest(commit *pb.CommitRequest) *pb.Request {
 }
 
 func get(tenant, key, after string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: tenant, Key: key, After: after}}}
+	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
+		Tenant: tenant, Key: key, After: pb.NilIfEmpty(after),
+	}}}
 }

@@ -47,7 +47,7 @@ func (m *Market) stockOp(t *tenant, key string) *pb.Op {
 		op.If = fmt.Appendf(nil, `{"/state":%q}`, state)
 	}
 	if m.chance(0.03) || op.Check && m.chance(0.4) {
-		op.IfMatch = t.etags[key]
+		op.IfMatch = pb.NilIfEmpty(t.etags[key])
 	}
 	return op
 }

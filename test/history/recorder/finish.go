@@ -47,7 +47,7 @@ func (r *Recorder) writeToEveryTenant(ctx context.Context) error {
 	for tenant := range tenants {
 		for _, region := range regions {
 			commit := &pb.CommitRequest{
-				Tenant: tenant, IdempotencyKey: "last-" + region.Name(), Both: true,
+				Tenant: tenant, IdempotencyKey: pb.NilIfEmpty("last-" + region.Name()), Both: true,
 				Ops: []*pb.Op{{Key: "last", Value: fmt.Appendf(nil, `{"through":%q}`, region.Name())}},
 			}
 			group.Go(func() error {

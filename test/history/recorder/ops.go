@@ -25,8 +25,8 @@ func opObject(op *pb.Op) object {
 	if len(op.If) > 0 {
 		o["if"] = json.RawMessage(op.If)
 	}
-	if op.IfMatch != "" {
-		o["if_match"] = `"` + op.IfMatch + `"`
+	if op.GetIfMatch() != "" {
+		o["if_match"] = `"` + op.GetIfMatch() + `"`
 	}
 	if op.IfAbsent {
 		o["if_none_match"] = "*"
@@ -48,7 +48,7 @@ func fillOp(op *pb.Op, data []byte) error {
 	proto.Merge(op, &pb.Op{
 		Key: cmp.Or(o.Put, o.Delete, o.Add, o.Merge, o.Check), Value: o.Value, Merge: o.Merge != "",
 		Check: o.Check != "",
-		If:    o.If, IfMatch: unquote(o.IfMatch), IfAbsent: o.IfNoneMatch != "",
+		If:    o.If, IfMatch: pb.NilIfEmpty(unquote(o.IfMatch)), IfAbsent: o.IfNoneMatch != "",
 	})
 	if o.Add != "" {
 		op.Add = &pb.Add{Path: o.Path, By: o.By, Min: o.Min, Max: o.Max}

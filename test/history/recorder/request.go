@@ -71,10 +71,10 @@ func routeOf(request *pb.Request) *route {
 	case *pb.Request_Commit:
 		return commitRoute(body.Commit)
 	case *pb.Request_Get:
-		return get("/tenants/"+body.Get.Tenant+"/records/"+body.Get.Key, "get").set("homeport-after", body.Get.After)
+		return get("/tenants/"+body.Get.Tenant+"/records/"+body.Get.Key, "get").set("homeport-after", body.Get.GetAfter())
 	case *pb.Request_List:
 		l := body.List
-		return get("/tenants/"+l.Tenant+"/records", "list").with("prefix", l.Prefix).page(l.Cursor, l.Limit).set("homeport-after", l.After)
+		return get("/tenants/"+l.Tenant+"/records", "list").with("prefix", l.Prefix).page(l.Cursor, l.Limit).set("homeport-after", l.GetAfter())
 	case *pb.Request_CreateTenant:
 		c := body.CreateTenant
 		return newRoute(http.MethodPut, "/tenants/"+c.Tenant, "create_tenant").send(object{"home": c.Home.Name()})
@@ -92,7 +92,7 @@ func routeOf(request *pb.Request) *route {
 		return r
 	case *pb.Request_ListStranded:
 		l := body.ListStranded
-		return get("/stranded", "list_stranded").with("tenant", l.Tenant).with("kind", l.Kind).page(l.Cursor, l.Limit)
+		return get("/stranded", "list_stranded").with("tenant", l.GetTenant()).with("kind", l.Kind).page(l.Cursor, l.Limit)
 	case *pb.Request_Resolve:
 		if body.Resolve.Discard {
 			return post("/stranded/"+url.PathEscape(body.Resolve.Id)+"/discard", "resolved", object{})
@@ -146,8 +146,8 @@ func commitRoute(c *pb.CommitRequest) (r *route) {
 		if len(op.Value) == 0 {
 			r.method = http.MethodDelete
 		}
-		if op.IfMatch != "" {
-			r.set("if-match", `"`+op.IfMatch+`"`)
+		if op.GetIfMatch() != "" {
+			r.set("if-match", `"`+op.GetIfMatch()+`"`)
 		}
 		if op.IfAbsent {
 			r.set("if-none-match", "*")
@@ -162,7 +162,7 @@ func commitRoute(c *pb.CommitRequest) (r *route) {
 	if c.Both {
 		r.set("homeport-durability", "both")
 	}
-	return r.set("idempotency-key", c.IdempotencyKey).set("homeport-epoch", number(c.Epoch))
+	return r.set("idempotency-key", c.GetIdempotencyKey()).set("homeport-epoch", number(c.Epoch))
 }
 
 func (r *route) request(ctx context.Context, base, token string) (*http.Request, error) {

@@ -59,7 +59,7 @@ func TestCommitsThatFreeNothingDoNotUseUpTheRoomForDeletes(t *testing.T) {
 	c.Must(East, Put("bolt", "a", "1", ""))
 	c.Cut()
 	leaveRoom(c, East, floorBytes+16<<20)
-	c.Expect(pb.Code_CODE_DISK_FULL, East, commitToAcme(&pb.Op{Key: "counter", Check: true, IfMatch: "*"}))
+	c.Expect(pb.Code_CODE_DISK_FULL, East, commitToAcme(&pb.Op{Key: "counter", Check: true, IfMatch: new("*")}))
 
 	var missing []*pb.Op
 	for i := range 500 {

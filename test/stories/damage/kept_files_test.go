@@ -16,7 +16,7 @@ func wantLedgerComplete(c *Cluster, want bool) {
 	for _, region := range []pb.Region{East, West} {
 		Equal(c, "that the status calls the ledger complete", c.Status(region).StrandedComplete, want)
 		for _, tenant := range []string{"", "acme"} {
-			list := &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: tenant}}
+			list := &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: pb.NilIfEmpty(tenant)}}
 			Equal(c, "that a page is complete", c.Must(region, &pb.Request{Body: list}).GetListStranded().Complete, want)
 		}
 	}

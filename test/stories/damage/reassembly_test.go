@@ -324,7 +324,9 @@ func TestNoPageOfTheLedgerIsCalledCompleteWhileAReplicaHasWritesToFile(t *testin
 			c := GivenUpByAnOperator(t)
 			c.Heal()
 			page := func() *pb.ListStrandedResponse {
-				request := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: tenant}}}
+				request := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{
+					Tenant: pb.NilIfEmpty(tenant),
+				}}}
 				return c.DoAt(c.Next(East), request).GetListStranded()
 			}
 			first := page()

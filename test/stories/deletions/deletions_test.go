@@ -42,7 +42,7 @@ func secretPut(tenant, key string) *pb.Request {
 }
 
 func deletion(tenant, key string) *pb.Request {
-	request := &pb.DeleteTenantRequest{Tenant: tenant, IdempotencyKey: key}
+	request := &pb.DeleteTenantRequest{Tenant: tenant, IdempotencyKey: pb.NilIfEmpty(key)}
 	return &pb.Request{Body: &pb.Request_DeleteTenant{DeleteTenant: request}}
 }
 

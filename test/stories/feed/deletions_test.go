@@ -25,7 +25,7 @@ func TestADeletedTenantsWritesAreLeftOutAndItsNameBeginsAgain(t *testing.T) {
 	c := NewCluster(t, WithOneLog)
 	c.Create("acme", West)
 	earlierToken := c.TokenOf(East, "alice", "acme")
-	k, alone := followAll(c), follow(c, &pb.ChangesRequest{Tenant: "acme"})
+	k, alone := followAll(c), follow(c, &pb.ChangesRequest{Tenant: new("acme")})
 	alone.drain(East)
 	c.Must(West, Put("acme", "secret", "1", ""))
 	c.Ended(West, beginDeletion(c, West, "acme"), "done")

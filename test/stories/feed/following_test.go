@@ -15,7 +15,7 @@ func shortLogs(config *core.Config) { config.LogRetention = 2 * time.Second }
 
 func TestWritesComeInOrderThroughMovesInEitherRegion(t *testing.T) {
 	c := NewCluster(t, WithOneLog)
-	k, alone := followAll(c), follow(c, &pb.ChangesRequest{Tenant: "acme"})
+	k, alone := followAll(c), follow(c, &pb.ChangesRequest{Tenant: new("acme")})
 	alone.gets(West, "")
 	c.Create("acme", West) // by East's log
 	c.Create("bolt", East)

@@ -15,7 +15,9 @@ import (
 func summary(c *Cluster, region pb.Region, tenant string) string {
 	c.Helper()
 	var lines []string
-	for q, more := (&pb.SummarizeStrandedRequest{Tenant: tenant, Limit: 1}), true; more; more = q.Cursor != "" {
+	for q, more := (&pb.SummarizeStrandedRequest{
+		Tenant: pb.NilIfEmpty(tenant), Limit: 1,
+	}), true; more; more = q.Cursor != "" {
 		page := c.Must(region, &pb.Request{Body: &pb.Request_SummarizeStranded{SummarizeStranded: q}}).GetSummarizeStranded()
 		for _, s := range page.Items {
 			lines = append(lines, fmt.Sprintf("%s %d=%d+%d", s.Tenant, s.Open, s.Clean, s.Conflicting))

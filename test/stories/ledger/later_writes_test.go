@@ -45,7 +45,7 @@ func TestADeleteWhoseEntryIsDestroyedIsNotTakenForAnEarlierOneOfItsRecord(t *tes
 	c.Must(East, Put("acme", "a", "2", ""))
 	c.Checkpoint()
 	last := Put("acme", "a", "", "")
-	last.GetCommit().IdempotencyKey = "the-last-delete"
+	last.GetCommit().IdempotencyKey = new("the-last-delete")
 	c.Must(East, last)
 	c.PushOutOfTheRaftLog()
 	disks := c.Disks(East)

@@ -49,7 +49,9 @@ func TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile(t *testi
 	t.Parallel()
 	page := func(tenant string) func(*Cluster) (bool, uint64) {
 		return func(c *Cluster) (bool, uint64) {
-			request := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: tenant}}}
+			request := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{
+				Tenant: pb.NilIfEmpty(tenant),
+			}}}
 			page := c.DoAt(c.Next(West), request).GetListStranded()
 			return page.GetComplete(), uint64(len(page.GetItems()))
 		}

@@ -143,7 +143,9 @@ func TestALostCreationIsReplayedWithItsLatestHome(t *testing.T) {
 		c.Ended(East, c.Begin(East, Move(West, "shop")), "done")
 	})
 	c.HandOver(0, disks[0])
-	list := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: pb.KindAny, Tenant: "shop"}}}
+	list := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{
+		Kind: pb.KindAny, Tenant: new("shop"),
+	}}}
 	c.Must(East, Resolve(c.Must(East, list).GetListStranded().Items[0].Id, false))
 	c.Converge()
 	c.WantHome("shop", West)

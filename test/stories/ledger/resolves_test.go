@@ -119,7 +119,7 @@ func TestATenantsTokenNeitherResolvesNorCountsTheWritesOfItsNamesake(t *testing.
 	}
 	refusal := c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, asNewTenant(resolving(write)))
 	Equal(c, "the refusal tells of the namesake", strings.Contains(refusal.String(), "another tenant"), false)
-	ask := &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{Tenant: name}}
+	ask := &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{Tenant: pb.NilIfEmpty(name)}}
 	c.Expect(pb.Code_CODE_FORBIDDEN, West, asNewTenant(&pb.Request{Body: ask}))
 	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, resolving(creation))
 	c.Must(West, Force(creation.Id))

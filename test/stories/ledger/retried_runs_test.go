@@ -11,7 +11,7 @@ import (
 
 // spelled makes a commit of letters. A small one puts that record, and a capital merges into it.
 func spelled(n int, letters string) *pb.Request {
-	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: fmt.Sprint("key-", n)}
+	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: pb.NilIfEmpty(fmt.Sprint("key-", n))}
 	for letter := range strings.SplitSeq(letters, "") {
 		key := strings.ToLower(letter)
 		commit.Ops = append(commit.Ops, &pb.Op{Key: key, Value: fmt.Appendf(nil, `{"n":%d}`, n), Merge: key != letter})

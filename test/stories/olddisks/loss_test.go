@@ -168,7 +168,9 @@ func TestATokenIsCalledLostWhicheverNodeOfItsRegionIsDown(t *testing.T) {
 			c.Run(5 * time.Second)
 			for range c.Nodes[West] {
 				// Unlike a get, this read is never passed on to East.
-				c.Expect(pb.Code_CODE_LOST, West, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: "acme", After: lost}}})
+				c.Expect(pb.Code_CODE_LOST, West, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{
+					Tenant: "acme", After: pb.NilIfEmpty(lost),
+				}}})
 			}
 		})
 	}

@@ -18,7 +18,9 @@ func ledgerComplete(c *Cluster, region pb.Region, want bool) {
 	Equal(c, "that the takeover is complete", c.Takeovers(region)[0].Complete, want)
 	Equal(c, "that the status's count is complete", c.Status(region).StrandedComplete, want)
 	for _, tenant := range []string{"", "acme"} {
-		page := c.Must(region, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: tenant}}})
+		page := c.Must(region, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{
+			Tenant: pb.NilIfEmpty(tenant),
+		}}})
 		Equal(c, "that the ledger is complete", page.GetListStranded().Complete, want)
 	}
 }

@@ -28,7 +28,7 @@ func persist(c *Cluster, through []*Node, keyed bool) Slowest {
 		for _, n := range through {
 			request := Put("east", "a", "1", "")
 			if keyed {
-				request.GetCommit().IdempotencyKey = fmt.Sprint(n.Name, c.Now())
+				request.GetCommit().IdempotencyKey = pb.NilIfEmpty(fmt.Sprint(n.Name, c.Now()))
 			}
 			try(n, request, c.Now())
 		}

@@ -40,12 +40,12 @@ func TestACommitThatWritesOneRecordManyTimesReplacesItOnce(t *testing.T) {
 	c.Create("acme", East)
 	etag := c.Must(East, Put("acme", "cart", Noise(0, 15_000), "")).GetCommit().GetEtag()
 	commit := func(conditions ...string) *pb.Request {
-		r := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: "many"}
+		r := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: new("many")}
 		for i := range 1000 {
 			r.Ops = append(r.Ops, &pb.Op{Key: "cart", Value: fmt.Append(nil, i)})
 		}
 		for i, condition := range conditions {
-			r.Ops[i].IfMatch = condition
+			r.Ops[i].IfMatch = pb.NilIfEmpty(condition)
 		}
 		return &pb.Request{Body: &pb.Request_Commit{Commit: r}}
 	}
@@ -112,7 +112,7 @@ func TestAChangeOfQuotaIsNotAnsweredAsDoneUntilItIsAudited(t *testing.T) {
 	c := NewCluster(t, TwoSites)
 	c.Create("acme", East)
 	change := SetQuota("acme", new(uint64(10)))
-	change.GetSetQuota().IdempotencyKey = "key"
+	change.GetSetQuota().IdempotencyKey = new("key")
 	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicLeaseRaft })
 	Equal(c, "whether the outcome is unknown", c.Expect(pb.Code_CODE_UNAVAILABLE, East, change).GetError().GetOutcomeUnknown(), true)
 	c.Heal()

@@ -10,7 +10,9 @@ import (
 )
 
 func keyedCommit(key string, ops ...*pb.Op) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", IdempotencyKey: key, Ops: ops}}}
+	return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
+		Tenant: "acme", IdempotencyKey: pb.NilIfEmpty(key), Ops: ops,
+	}}}
 }
 
 func TestACondensedCommitNamesTheOperationsThatFailed(t *testing.T) {
@@ -19,9 +21,11 @@ func TestACondensedCommitNamesTheOperationsThatFailed(t *testing.T) {
 	etag := c.Must(East, Put("acme", "large", `"`+strings.Repeat("x", 900_000)+`"`, "")).GetCommit().Etag
 	other := c.Must(East, Put("acme", "small", "1", "")).GetCommit().Etag
 	for want, guard := range map[string]func([]*pb.Op){
-		"[30]":    func(ops []*pb.Op) { ops[30].IfAbsent = true },
-		"[7 9]":   func(ops []*pb.Op) { ops[7].IfAbsent, ops[9].IfMatch = true, other },
-		"[12 30]": func(ops []*pb.Op) { ops[3].IfMatch, ops[12].IfMatch, ops[30].IfMatch = etag, other, etag },
+		"[30]":  func(ops []*pb.Op) { ops[30].IfAbsent = true },
+		"[7 9]": func(ops []*pb.Op) { ops[7].IfAbsent, ops[9].IfMatch = true, pb.NilIfEmpty(other) },
+		"[12 30]": func(ops []*pb.Op) {
+			ops[3].IfMatch, ops[12].IfMatch, ops[30].IfMatch = pb.NilIfEmpty(etag), pb.NilIfEmpty(other), pb.NilIfEmpty(etag)
+		},
 	} {
 		var ops []*pb.Op
 		for range 31 {
@@ -46,7 +50,7 @@ func TestACommitOfChecksIsNoRepeatOfOneThatCheckedSomethingElse(t *testing.T) {
 		return keyedCommit("once", &pb.Op{Key: "order", Check: true, If: []byte(`{"/status":"open"}`)})
 	}
 	first := c.Must(East, isOpen()).GetCommit()
-	for _, op := range []*pb.Op{{If: []byte(`{"/status":"paid"}`)}, {IfAbsent: true}, {IfMatch: stale}} {
+	for _, op := range []*pb.Op{{If: []byte(`{"/status":"paid"}`)}, {IfAbsent: true}, {IfMatch: pb.NilIfEmpty(stale)}} {
 		op.Key, op.Check = "order", true
 		c.Expect(pb.Code_CODE_IDEMPOTENCY_MISMATCH, East, keyedCommit("once", op))
 	}

@@ -141,7 +141,7 @@ func naming(text string) []*pb.Request {
 		{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: "acme", Cursor: text}}},
 		{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{Cursor: text}}},
 		{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Cursor: text}}},
-		{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: "acme", Cursor: text}}},
+		{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: new("acme"), Cursor: text}}},
 		{Body: &pb.Request_ListAudit{ListAudit: &pb.ListAuditRequest{Cursor: text}}},
 		{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: text}}},
 		Resolve(text, true),

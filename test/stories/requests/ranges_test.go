@@ -11,7 +11,9 @@ import (
 )
 
 func getMany(after string, keys ...string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_GetMany{GetMany: &pb.GetManyRequest{Tenant: "acme", Keys: keys, After: after}}}
+	return &pb.Request{Body: &pb.Request_GetMany{GetMany: &pb.GetManyRequest{
+		Tenant: "acme", Keys: keys, After: pb.NilIfEmpty(after),
+	}}}
 }
 
 func keysListed(c *Cluster, list *pb.ListRequest) (keys []string) {
@@ -48,7 +50,7 @@ func TestEveryRangeIsListedInBothDirections(t *testing.T) {
 				want := slices.DeleteFunc(slices.Clone(all), func(key string) bool {
 					return !strings.HasPrefix(key, prefix) || key < start || end != "" && key >= end
 				})
-				list := &pb.ListRequest{Tenant: "acme", Prefix: prefix, Start: start, End: end, Limit: 2}
+				list := &pb.ListRequest{Tenant: "acme", Prefix: prefix, Start: pb.NilIfEmpty(start), End: pb.NilIfEmpty(end), Limit: 2}
 				Equal(c, list.String(), fmt.Sprint(keysListed(c, list)), fmt.Sprint(want))
 				list.Reverse = true
 				slices.Reverse(want)

@@ -12,7 +12,9 @@ import (
 func TestANameThatIsCreatedAgainMixesNoTwoClients(t *testing.T) {
 	const name = "shop"
 	listing := func() *pb.Request {
-		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: name, Kind: pb.KindAny}}}
+		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{
+			Tenant: new(name), Kind: pb.KindAny,
+		}}}
 	}
 	story := func(t *testing.T, again *pb.Request) (c *Cluster, alice, bob func(*pb.Request) *pb.Request) {
 		c = NewCluster(t, WithOneLog)

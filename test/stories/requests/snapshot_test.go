@@ -18,7 +18,7 @@ func snapshot(q *pb.SnapshotRequest) *pb.Request {
 }
 
 func restOf(first *pb.SnapshotResponse) *pb.Request {
-	return snapshot(&pb.SnapshotRequest{Moment: first.Moment, Start: first.Next})
+	return snapshot(&pb.SnapshotRequest{Moment: pb.NilIfEmpty(first.Moment), Start: pb.NilIfEmpty(first.Next)})
 }
 
 func recordsOf(response *pb.Response) (records string) {
@@ -38,7 +38,7 @@ func begunSnapshot(c *Cluster) *pb.SnapshotResponse {
 	c.Must(East, Put("acme", "gone", "", ""))
 	c.Must(East, Put("acme", "c", "2", ""))
 	last := c.Must(East, Put("acme", "d", "2", "")).GetCommit()
-	first := c.Must(East, snapshot(&pb.SnapshotRequest{After: last.Token, Limit: 1}))
+	first := c.Must(East, snapshot(&pb.SnapshotRequest{After: pb.NilIfEmpty(last.Token), Limit: 1}))
 	Equal(c, "the first page", recordsOf(first), "a=1 ")
 	Equal(c, "its write", first.GetSnapshot().Seq, last.Seq)
 	return first.GetSnapshot()
@@ -81,7 +81,7 @@ func TestASnapshotOfWritesThatWereThenStrandedIsRefused(t *testing.T) {
 	c.Must(East, InBoth("acme", "a"))
 	c.Cut()
 	stranded := c.Must(East, Put("acme", "b", "1", "")).GetCommit()
-	first := c.Must(East, snapshot(&pb.SnapshotRequest{After: stranded.Token, Limit: 1})).GetSnapshot()
+	first := c.Must(East, snapshot(&pb.SnapshotRequest{After: pb.NilIfEmpty(stranded.Token), Limit: 1})).GetSnapshot()
 	c.Freeze(East)
 	c.AwaitOwner("acme", West)
 	c.Thaw(East)
@@ -122,7 +122,9 @@ func TestATenantsOwnSnapshotsGiveWayOnlyToEachOther(t *testing.T) {
 		c.Run(time.Second)
 		Equal(c, "the neighbour's page", recordsOf(writeAndRead(c, neighbours, &pb.SnapshotRequest{Tenant: "birch", Hold: true}, 2)), "a=2 ")
 	}
-	Equal(c, "the held page", recordsOf(writeAndRead(c, own, &pb.SnapshotRequest{Tenant: "acme", Moment: held.Moment}, 2)), "a=1 ")
+	Equal(c, "the held page", recordsOf(writeAndRead(c, own, &pb.SnapshotRequest{
+		Tenant: "acme", Moment: pb.NilIfEmpty(held.Moment),
+	}, 2)), "a=1 ")
 }
 
 // Bug 1261.
@@ -134,7 +136,9 @@ func TestATenantAtItsLimitGivesUpOnlyItsIdlestSnapshot(t *testing.T) {
 	for range 6 {
 		c.Run(4 * time.Second)
 		Equal(c, "a new page", recordsOf(writeAndRead(c, own, &pb.SnapshotRequest{Tenant: "acme", Hold: true}, 2)), "a=2 ")
-		Equal(c, "the held page", recordsOf(writeAndRead(c, own, &pb.SnapshotRequest{Tenant: "acme", Moment: held.Moment}, 3)), "a=1 ")
+		Equal(c, "the held page", recordsOf(writeAndRead(c, own, &pb.SnapshotRequest{
+			Tenant: "acme", Moment: pb.NilIfEmpty(held.Moment),
+		}, 3)), "a=1 ")
 	}
 }
 

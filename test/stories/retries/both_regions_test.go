@@ -12,7 +12,7 @@ import (
 
 func forBoth(tenant, key string) *pb.Request {
 	request := InBoth(tenant, key)
-	request.GetCommit().IdempotencyKey = key
+	request.GetCommit().IdempotencyKey = pb.NilIfEmpty(key)
 	return request
 }
 

@@ -60,7 +60,9 @@ func TestALedgerIsNotCompleteWhileAShardHasYetToRejoin(t *testing.T) {
 	c, tenant, mend := reinstateWithoutAShard(t)
 	complete := func() string {
 		page := func(tenant string) bool {
-			return c.Must(East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: tenant}}}).GetListStranded().Complete
+			return c.Must(East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{
+				Tenant: pb.NilIfEmpty(tenant),
+			}}}).GetListStranded().Complete
 		}
 		return fmt.Sprint(page(""), page(tenant), c.Status(East).StrandedComplete, c.Takeovers(East)[0].Complete)
 	}
@@ -119,7 +121,7 @@ func TestARegionThatIsTakingOverInItsTurnMarksItsReads(t *testing.T) {
 func TestOnlyTheLosersAnswersAreUndoneAndTheOperatorIsTold(t *testing.T) {
 	guarded := func(first *pb.CommitResponse) *pb.Request {
 		write := Put("acme", "stranded", "2", "")
-		write.GetCommit().Ops[0].IfMatch = first.Etag
+		write.GetCommit().Ops[0].IfMatch = pb.NilIfEmpty(first.Etag)
 		return write
 	}
 	var second *pb.CommitResponse

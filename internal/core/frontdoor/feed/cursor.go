@@ -37,8 +37,8 @@ var cursorSpelling = base64.RawURLEncoding.Strict()
 
 // shardsOf returns the shards that have tenants of a request's partition.
 func shardsOf(q *pb.ChangesRequest, shards int) (first, count int) {
-	if q.Tenant != "" {
-		return int(pb.ShardOf(q.Tenant, shards)), 1
+	if q.GetTenant() != "" {
+		return int(pb.ShardOf(q.GetTenant(), shards)), 1
 	}
 	partitions := uint64(max(q.Partitions, 1))
 	firstHash := func(partition uint64) uint64 { return (partition<<32 + partitions - 1) / partitions }
@@ -148,7 +148,7 @@ func appendPlace(b []byte, p *pb.FeedPlace) []byte {
 }
 
 func cursorChecksum(q *pb.ChangesRequest, b []byte) uint32 {
-	of := fmt.Sprintf("%s/%d/%d", q.Tenant, q.Partition, max(q.Partitions, 1))
+	of := fmt.Sprintf("%s/%d/%d", q.GetTenant(), q.Partition, max(q.Partitions, 1))
 	return uint32(xxh3.HashSeed(b, xxh3.HashString(of)))
 }
 

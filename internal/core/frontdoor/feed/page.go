@@ -162,7 +162,7 @@ func (p *feedPage) askNext() {
 	p.asking++
 	q := &pb.ShardChangesRequest{
 		Shard: uint32(p.cursor.first + turn.place), Place: p.cursor.places[turn.place],
-		Tenant: p.q.Tenant, Partition: p.q.Partition, Partitions: p.q.Partitions,
+		Tenant: p.q.GetTenant(), Partition: p.q.Partition, Partitions: p.q.Partitions,
 		Items: uint32(share.items), Bytes: uint32(share.bytes),
 		First: p.alone && len(p.items) == 0, MayWalk: p.mayWalk(p.cursor.places[turn.place]),
 		Impatient: p.wait() < feedGap && len(p.items) == 0,
@@ -215,7 +215,7 @@ func (p *feedPage) keepMoments() {
 	for _, turn := range p.queue {
 		if w := p.cursor.places[turn.place].Walk; w.GetMoment() != "" {
 			place := &pb.FeedPlace{Walk: &pb.FeedWalk{Tenant: w.Tenant, Moment: w.Moment}}
-			q := &pb.ShardChangesRequest{Shard: uint32(p.cursor.first + turn.place), Tenant: p.q.Tenant, Place: place, Items: 1}
+			q := &pb.ShardChangesRequest{Shard: uint32(p.cursor.first + turn.place), Tenant: p.q.GetTenant(), Place: place, Items: 1}
 			p.ask(p.actor, &pb.Request{Scope: p.scope, Body: &pb.Request_ShardChanges{ShardChanges: q}}, func(*pb.Response) {})
 		}
 	}

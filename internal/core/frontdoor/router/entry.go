@@ -69,10 +69,10 @@ var readers = sync.Pool{New: func() any { return new(shard.Reader) }}
 // keyedCreation gives a creation that has no idempotency key one that no other has. It is then the same creation
 // wherever this node sends it, and never the retry of somebody else's.
 func (r *Router) keyedCreation(request *pb.Request) *pb.Request {
-	if request.GetCreateTenant().IdempotencyKey == "" {
+	if request.GetCreateTenant().GetIdempotencyKey() == "" {
 		request = request.CloneVT()
 		r.creations++
-		request.GetCreateTenant().IdempotencyKey = fmt.Sprintf("%x.%x", r.m.Self().BootID, r.creations)
+		request.GetCreateTenant().IdempotencyKey = pb.NilIfEmpty(fmt.Sprintf("%x.%x", r.m.Self().BootID, r.creations))
 	}
 	return request
 }

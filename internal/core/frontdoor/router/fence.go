@@ -50,7 +50,7 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 		w.hesitate(j, w.fence.ErrFenced(), standing.Deposed != w.region)
 	case (noRoom != nil || needsLink && !w.mirror.Linked(s.ID)) && !j.lookedForRepeat && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
 		// A repeat writes nothing, and its refusal must not say that the write was never applied.
-		w.reads.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func(repeats bool) {
+		w.reads.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.GetIdempotencyKey()) }, func(repeats bool) {
 			j.lookedForRepeat, j.repeats = true, repeats
 			w.jobs.advance(j)
 		})

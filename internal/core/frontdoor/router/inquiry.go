@@ -109,5 +109,7 @@ func probeOf(request *pb.Request) *pb.Request {
 	if q := request.GetReadLog(); q != nil {
 		return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: q.Origin, Shard: q.Shard, Mark: q.Mark, Limit: 1}}}
 	}
-	return &pb.Request{Scope: request.Scope, Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: request.Tenant(), After: request.Token()}}}
+	return &pb.Request{Scope: request.Scope, Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{
+		Tenant: request.Tenant(), After: pb.NilIfEmpty(request.Token()),
+	}}}
 }

@@ -106,7 +106,7 @@ func (j *job) changes() bool {
 // repeatable reports whether a second attempt is harmless if the first took effect.
 func (j *job) repeatable() bool {
 	if commit := j.GetRequest().GetCommit(); commit != nil {
-		return commit.IdempotencyKey != ""
+		return commit.GetIdempotencyKey() != ""
 	}
 	return !j.isOrder() || !j.GetRequest().Writes()
 }

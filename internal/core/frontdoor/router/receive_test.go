@@ -17,7 +17,7 @@ func TestALargeWriteThatFindsNoMemoryGoesBackToWaitAtItsSender(t *testing.T) {
 		m := sim.NewWorld(1).Start("east-0", machine.Peer{Site: machine.East}, 0)
 		d := &dispatcher{m: m, passedMemory: quota.NewMemory(leastPassedBytes)}
 		d.passedMemory.Charge(quota.Holding{Account: quota.AccountOf("flood", "flood"), Bytes: leastPassedBytes})
-		commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: strings.Repeat("k", size)}
+		commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: pb.NilIfEmpty(strings.Repeat("k", size))}
 		j := clientJob(0, "shop", &pb.Request{Body: &pb.Request_Commit{Commit: commit}}, nil)
 		var answer *routerpb.Answer
 		j.source, j.reply = remoteRegion, func(a *routerpb.Answer) { answer = a }

@@ -118,7 +118,7 @@ func (w *writer) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
 		w.jobs.refuse(j, foreign)
 	case (stale || !linked) && !looked && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
 		w.lookForRepeat(j, s, epoch)
-	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
+	case stale && commit.GetIdempotencyKey() == "": // only the owner is sure to know a key
 		w.jobs.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
 	case j.hops > 0 && w.mirror.Silence(s.ID, j.entered()) >= limits.RemoteRetryWait || !linked && !w.lease.Standing().LinkUp:
 		w.jobs.refuse(j, w.errOwnerUnreachable(request))
@@ -184,7 +184,7 @@ func (w *writer) awaitTenant(j *job, s *shard.Shard, tenant string, response *pb
 // lookForRepeat has a worker look for a write's idempotency key. A repeat gets its first answer from this region's replica.
 func (w *writer) lookForRepeat(j *job, s *shard.Shard, epoch uint64) {
 	commit := j.GetRequest().GetCommit()
-	w.reads.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func(repeat bool) {
+	w.reads.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.GetIdempotencyKey()) }, func(repeat bool) {
 		switch _, now, cached := s.Owner(commit.Tenant); {
 		case !cached || now != epoch || !s.Status().Leading:
 			w.jobs.advance(j)

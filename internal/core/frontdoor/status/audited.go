@@ -12,7 +12,7 @@ import (
 func (r *Region) SetQuota(actor string, request *pb.Request, reply func(*pb.Response)) {
 	if request.GetSetQuota().GetIdempotencyKey() == "" { // This node may send it more than once.
 		request = request.CloneVT()
-		request.GetSetQuota().IdempotencyKey = strconv.FormatUint(r.m.Random(), 36)
+		request.GetSetQuota().IdempotencyKey = pb.NilIfEmpty(strconv.FormatUint(r.m.Random(), 36))
 	}
 	r.Router.AskGroup(r.shardOf(request.Tenant()), actor, request, func(response *pb.Response) {
 		if e := response.GetError(); e != nil && !e.OutcomeUnknown {

@@ -33,7 +33,7 @@ func (r *Region) readLedger(actor string, request *pb.Request, mayBeComplete boo
 		wrap: func(items []*pb.StrandedWrite, next string) *pb.Response {
 			return &pb.Response{Body: &pb.Response_ListStranded{ListStranded: &pb.ListStrandedResponse{Items: items, Next: next, Complete: complete}}}
 		},
-	}).startFor(q.Tenant, q.Cursor, q.Limit)
+	}).startFor(q.GetTenant(), q.Cursor, q.Limit)
 }
 
 // SummarizeStranded answers with a page of summaries. It first asks whether some replica has rescued writes to file,
@@ -70,5 +70,5 @@ func (r *Region) readSummaries(actor string, request *pb.Request, complete bool,
 			return &pb.Response{Body: &pb.Response_SummarizeStranded{SummarizeStranded: page}}
 		},
 	}
-	p.startFor(q.Tenant, q.Cursor, q.Limit)
+	p.startFor(q.GetTenant(), q.Cursor, q.Limit)
 }

@@ -71,7 +71,7 @@ func (l *leadership) deleteTenant(actor string, r *pb.DeleteTenantRequest, reply
 			}
 			j = l.beginDeletion(actor, tenant, shard.DeletionOf(r))
 		}
-		if refusal := j.noteKey(r.IdempotencyKey); refusal != nil {
+		if refusal := j.noteKey(r.GetIdempotencyKey()); refusal != nil {
 			reply(refusal.Response())
 			return
 		}
@@ -98,7 +98,7 @@ func (l *leadership) acceptDeletion(j *job, r *pb.DeleteTenantRequest, reply fun
 		switch {
 		case accepted.GetError() != nil:
 			reply(accepted)
-		case r.IdempotencyKey != "" && l.storedDeletion(r) == nil: // That save had begun before the request came.
+		case r.GetIdempotencyKey() != "" && l.storedDeletion(r) == nil: // That save had begun before the request came.
 			l.acceptDeletion(j, r, reply)
 		default:
 			l.confirmDeletion(l.load(recordName(j.serial)), r, reply)
@@ -162,12 +162,12 @@ func (l *leadership) ask(actor string, request *pb.Request, answered func(*pb.Re
 
 // storedDeletion returns the record of the operation that a request's key has begun or joined, or nil.
 func (l *leadership) storedDeletion(r *pb.DeleteTenantRequest) *failoverpb.Record {
-	if r.IdempotencyKey == "" {
+	if r.GetIdempotencyKey() == "" {
 		return nil
 	}
 	for _, name := range l.directory.Documents(recordPrefix) {
 		record := l.load(name)
-		if slices.Contains(record.IdempotencyKeys, r.IdempotencyKey) && record.Deletion.GetTenant() == r.Tenant {
+		if slices.Contains(record.IdempotencyKeys, r.GetIdempotencyKey()) && record.Deletion.GetTenant() == r.Tenant {
 			return record
 		}
 	}
@@ -261,7 +261,9 @@ func (j *job) hasUntoldKeys() bool {
 
 func (l *leadership) tellKey(j *job) {
 	d, keys, step := &j.deleting, j.record.IdempotencyKeys, j.record.Deletion.CloneVT()
-	step.Request = shard.DeletionOf(&pb.DeleteTenantRequest{Tenant: step.Tenant, IdempotencyKey: keys[d.keysTold]})
+	step.Request = shard.DeletionOf(&pb.DeleteTenantRequest{
+		Tenant: step.Tenant, IdempotencyKey: pb.NilIfEmpty(keys[d.keysTold]),
+	})
 	d.asking = true
 	l.condemn(j.record.Actor, step, func(err *pb.Error) {
 		d.asking = false

@@ -13,7 +13,7 @@ import (
 // left in a record is then not known, and an empty merge stands for it.
 func TakeCommand(e *shardpb.Entry, r *pb.CommitRequest) error {
 	e.Tenant = r.Tenant
-	e.IdempotencyKey, e.Resolves = r.IdempotencyKey, r.Resolves
+	e.IdempotencyKey, e.Resolves = r.GetIdempotencyKey(), r.Resolves
 	if !r.WorkedOut() {
 		e.Ops = r.Ops
 		return nil

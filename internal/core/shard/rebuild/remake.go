@@ -58,7 +58,7 @@ func (r *rebuilding) remakeFromCommit(commit *pb.CommitRequest) {
 			if !found || generation == math.MaxUint32 {
 				break
 			}
-			if answer := keyspace.ParseIdempotencyRecord(src.Get(src.IdempotencyRecord(generation, keyspace.HashKey(commit.Tenant, commit.IdempotencyKey)))); answer != nil {
+			if answer := keyspace.ParseIdempotencyRecord(src.Get(src.IdempotencyRecord(generation, keyspace.HashKey(commit.Tenant, commit.GetIdempotencyKey())))); answer != nil {
 				r.remake(answer.Origin, answer.Offset, &shardpb.Entry{
 					Tenant: commit.Tenant, Ops: commit.Ops, Epoch: answer.Epoch, Seq: answer.Seq,
 				})

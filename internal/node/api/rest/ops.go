@@ -98,7 +98,7 @@ func (in *input) operations(list ops) []*pb.Op {
 func (in *input) operation(i int, o *op) *pb.Op {
 	translated := &pb.Op{
 		Value: o.Value, Merge: o.Merge != nil, Check: o.Check != nil,
-		If: o.If, IfMatch: unquoteETag(string(o.IfMatch)), IfAbsent: o.IfNoneMatch != "",
+		If: o.If, IfMatch: pb.NilIfEmpty(unquoteETag(string(o.IfMatch))), IfAbsent: o.IfNoneMatch != "",
 	}
 	verbs := 0
 	for _, key := range []*string{o.Put, o.Delete, o.Add, o.Merge, o.Check} {
@@ -154,10 +154,10 @@ func appendOp(b []byte, o *pb.Op) []byte {
 	if len(o.If) > 0 {
 		b = append(appendName(b, "if"), o.If...)
 	}
-	if o.IfMatch == "*" {
-		b = appendString(appendName(b, "if_match"), o.IfMatch)
-	} else if o.IfMatch != "" {
-		b = appendString(appendName(b, "if_match"), quoteETag(o.IfMatch))
+	if o.GetIfMatch() == "*" {
+		b = appendString(appendName(b, "if_match"), o.GetIfMatch())
+	} else if o.GetIfMatch() != "" {
+		b = appendString(appendName(b, "if_match"), quoteETag(o.GetIfMatch()))
 	}
 	if o.IfAbsent {
 		b = appendString(appendName(b, "if_none_match"), "*")

@@ -17,7 +17,7 @@ const awkward = "{ \"b\": \"<&>\\u00e9\u2028\",\n\"a\": 1.50e+2 }"
 // populate sets every field of a message.
 func populate(message protoreflect.Message) {
 	if o, is := message.Interface().(*pb.Op); is { // Its fields exclude each other.
-		o.Key, o.IfMatch, o.IfAbsent = "key", "etag", true
+		o.Key, o.IfMatch, o.IfAbsent = "key", new("etag"), true
 		o.Add, o.If = &pb.Add{Path: "/n", Min: new(int64(-1)), Max: new(int64(1))}, []byte(`{"/a": 1}`)
 		return
 	}

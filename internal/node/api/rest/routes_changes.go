@@ -38,7 +38,7 @@ func changesRoute() *route {
 
 func readChanges(in *input) *pb.Request {
 	q := &pb.ChangesRequest{
-		Cursor: in.text(feedCursorParameter), Tenant: in.text(feedTenantParameter),
+		Cursor: in.text(feedCursorParameter), Tenant: pb.NilIfEmpty(in.text(feedTenantParameter)),
 		WaitMs: in.waitMs(), Limit: in.limit(),
 	}
 	if partition := in.text(partitionParameter); partition != "" {

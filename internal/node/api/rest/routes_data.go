@@ -113,7 +113,7 @@ func createTenant(in *input) *pb.Request {
 	in.decode(smallBody, &body)
 	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{
 		Tenant: in.text(tenantParameter), Home: in.region("home", body.Home),
-		IdempotencyKey: in.text(creationKeyParameter)}}}
+		IdempotencyKey: pb.NilIfEmpty(in.text(creationKeyParameter))}}}
 }
 
 func answerCreation(w http.ResponseWriter, _ *input, response *pb.Response) {
@@ -135,7 +135,9 @@ func setQuota(in *input) *pb.Request {
 	// Only an explicit null lifts a quota. If the member is missing, this value stays and is refused.
 	body := newQuota{MaxBytes: new(int64(-1))}
 	in.decode(smallBody, &body)
-	request := &pb.SetQuotaRequest{Tenant: in.text(tenantParameter), IdempotencyKey: in.text(quotaKeyParameter)}
+	request := &pb.SetQuotaRequest{
+		Tenant: in.text(tenantParameter), IdempotencyKey: pb.NilIfEmpty(in.text(quotaKeyParameter)),
+	}
 	if body.MaxBytes != nil {
 		request.MaxBytes = new(uint64(*body.MaxBytes))
 	}
@@ -144,7 +146,7 @@ func setQuota(in *input) *pb.Request {
 
 func getTenant(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{
-		Tenant: in.text(tenantParameter), After: in.text(afterParameter), WaitMs: in.waitMs()}}}
+		Tenant: in.text(tenantParameter), After: pb.NilIfEmpty(in.text(afterParameter)), WaitMs: in.waitMs()}}}
 }
 
 func listTenants(in *input) *pb.Request {
@@ -177,7 +179,8 @@ func writeRecord(in *input, document []byte) *pb.Request {
 	etag := in.text(ifMatchParameter)
 	in.refuse(validate.That(!strings.Contains(etag, ","), "If-Match on a write takes one ETag"))
 	return commitOf(in, &pb.Op{
-		Key: in.text(keyParameter), Value: document, IfMatch: unquoteETag(etag), IfAbsent: in.is(ifAbsentParameter, "*"),
+		Key: in.text(keyParameter), Value: document,
+		IfMatch: pb.NilIfEmpty(unquoteETag(etag)), IfAbsent: in.is(ifAbsentParameter, "*"),
 	})
 }
 
@@ -210,7 +213,7 @@ func postCommit(in *input) *pb.Request {
 func commitOf(in *input, ops ...*pb.Op) *pb.Request {
 	in.ops = len(ops)
 	request := &pb.CommitRequest{Tenant: in.text(tenantParameter), Ops: ops,
-		IdempotencyKey: in.text(idempotencyParameter), Both: in.is(durabilityParameter, "both")}
+		IdempotencyKey: pb.NilIfEmpty(in.text(idempotencyParameter)), Both: in.is(durabilityParameter, "both")}
 	if epoch := in.number(epochParameter, 63); epoch != nil {
 		// Zero would mean any epoch. Here it is one that no tenant has, like the largest.
 		request.Epoch = cmp.Or(*epoch, math.MaxUint64)
@@ -238,7 +241,7 @@ func getRecord(in *input) *pb.Request {
 	in.etags(ifSameParameter)
 	in.etags(ifChangedParameter)
 	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
-		Tenant: in.text(tenantParameter), Key: in.text(keyParameter), After: in.text(afterParameter),
+		Tenant: in.text(tenantParameter), Key: in.text(keyParameter), After: pb.NilIfEmpty(in.text(afterParameter)),
 		WaitMs: in.waitMs()}}}
 }
 
@@ -267,8 +270,9 @@ func listRecords(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{
 		Tenant: in.text(tenantParameter), Prefix: in.text(prefixParameter), Cursor: in.text(cursorParameter),
 		Limit: in.limit(),
-		Start: in.text(startParameter), End: in.text(endParameter), Reverse: in.boolean(reverseParameter),
-		After: in.text(afterParameter), WaitMs: in.waitMs()}}}
+		Start: pb.NilIfEmpty(in.text(startParameter)),
+		End:   pb.NilIfEmpty(in.text(endParameter)), Reverse: in.boolean(reverseParameter),
+		After: pb.NilIfEmpty(in.text(afterParameter)), WaitMs: in.waitMs()}}}
 }
 
 func answerRecords(w http.ResponseWriter, _ *input, response *pb.Response) {

@@ -28,6 +28,6 @@ func deleteTenantRoute(path string) *route {
 
 func deleteTenant(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_DeleteTenant{DeleteTenant: &pb.DeleteTenantRequest{
-		Tenant: in.text(tenantParameter), IdempotencyKey: in.text(deletionKeyParameter),
+		Tenant: in.text(tenantParameter), IdempotencyKey: pb.NilIfEmpty(in.text(deletionKeyParameter)),
 	}}}
 }

@@ -179,7 +179,7 @@ func getOperation(in *input) *pb.Request {
 
 func listStranded(in *input) *pb.Request {
 	request := &pb.ListStrandedRequest{
-		Tenant: in.text(tenantFilterParameter), Kind: in.text(kindParameter), Cursor: in.text(cursorParameter),
+		Tenant: pb.NilIfEmpty(in.text(tenantFilterParameter)), Kind: in.text(kindParameter), Cursor: in.text(cursorParameter),
 		Limit: in.limit(),
 	}
 	if name := in.text(stateParameter); name != "" {
@@ -212,7 +212,9 @@ func postReplay(in *input) *pb.Request {
 	in.decode(smallBody, &body)
 	return &pb.Request{
 		Body: &pb.Request_Resolve{
-			Resolve: &pb.ResolveRequest{Id: in.text(idParameter), Force: bool(body.Force), IfCurrent: string(body.IfCurrent)},
+			Resolve: &pb.ResolveRequest{
+				Id: in.text(idParameter), Force: bool(body.Force), IfCurrent: pb.NilIfEmpty(string(body.IfCurrent)),
+			},
 		},
 	}
 }

@@ -60,7 +60,8 @@ func postReads(in *input) *pb.Request {
 	var body reads
 	in.decode(readsBody, &body)
 	return &pb.Request{Body: &pb.Request_GetMany{GetMany: &pb.GetManyRequest{
-		Tenant: in.text(tenantParameter), Keys: body.Keys, After: in.text(afterParameter), WaitMs: in.waitMs(),
+		Tenant: in.text(tenantParameter), Keys: body.Keys,
+		After: pb.NilIfEmpty(in.text(afterParameter)), WaitMs: in.waitMs(),
 	}}}
 }
 

@@ -33,7 +33,7 @@ var replaysKeyParameter = inHeader("Idempotency-Key", "Not needed: no write is r
 
 func summarizeStranded(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{
-		Tenant: in.text(tenantFilterParameter), Cursor: in.text(cursorParameter), Limit: in.limit(),
+		Tenant: pb.NilIfEmpty(in.text(tenantFilterParameter)), Cursor: in.text(cursorParameter), Limit: in.limit(),
 	}}}
 }
 
@@ -56,7 +56,7 @@ func (t *onlyTenant) UnmarshalJSON(value []byte) error {
 func postReplays(in *input) *pb.Request {
 	var body replays
 	in.decode(smallBody, &body)
-	request := &pb.ReplayStrandedRequest{Tenant: string(body.Tenant)}
+	request := &pb.ReplayStrandedRequest{Tenant: pb.NilIfEmpty(string(body.Tenant))}
 	return &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: request}}
 }
 

@@ -9,7 +9,7 @@ import (
 
 func validChanges(r *pb.ChangesRequest) *pb.Error {
 	return cmp.Or(
-		validName("tenant", cmp.Or(r.Tenant, "any")),
+		validName("tenant", cmp.Or(r.GetTenant(), "any")),
 		That(r.Partition < max(r.Partitions, 1), "partition counts from zero, and must be less than partitions"),
 		That(len(r.Cursor) <= limits.FeedCursorBytes, "the cursor is longer than any that the feed gives"),
 		validPage("", r.Limit),

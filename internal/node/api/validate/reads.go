@@ -11,10 +11,10 @@ func validList(r *pb.ListRequest) *pb.Error {
 	return cmp.Or(
 		validName("tenant", r.Tenant),
 		validPrefix(r.Prefix),
-		That(nameLike(r.Start), "start must be a key or the start of one, of A-Za-z0-9._:-"),
-		That(nameLike(r.End), "end must be a key or the start of one, of A-Za-z0-9._:-"),
+		That(nameLike(r.GetStart()), "start must be a key or the start of one, of A-Za-z0-9._:-"),
+		That(nameLike(r.GetEnd()), "end must be a key or the start of one, of A-Za-z0-9._:-"),
 		validPage(r.Cursor, r.Limit),
-		validWait(r.After, &r.WaitMs),
+		validWait(r.GetAfter(), &r.WaitMs),
 	)
 }
 
@@ -30,20 +30,20 @@ func validGetMany(r *pb.GetManyRequest) *pb.Error {
 	return cmp.Or(
 		validName("tenant", r.Tenant),
 		That(len(r.Keys) > 0, `"keys" must name at least one record`),
-		validWait(r.After, &r.WaitMs),
+		validWait(r.GetAfter(), &r.WaitMs),
 	)
 }
 
 func validSnapshot(r *pb.SnapshotRequest) *pb.Error {
 	return cmp.Or(
 		validName("tenant", r.Tenant),
-		That(nameLike(r.Start), "start must be a key or the start of one, of A-Za-z0-9._:-"),
-		That(nameLike(r.End), "end must be a key or the start of one, of A-Za-z0-9._:-"),
+		That(nameLike(r.GetStart()), "start must be a key or the start of one, of A-Za-z0-9._:-"),
+		That(nameLike(r.GetEnd()), "end must be a key or the start of one, of A-Za-z0-9._:-"),
 		That(r.Limit <= limits.SnapshotPageItems, "limit is more than a page can hold; leave it out"),
-		validText("a token", r.After, limits.OpaqueBytes),
-		validText("a moment", r.Moment, limits.OpaqueBytes),
-		That(r.Moment == "" || pb.ParseMoment(r.Moment).Token != "", "the moment is damaged; send it as it was given"),
-		That(r.Moment == "" || r.After == "" && !r.Hold, "only the first page of a snapshot takes after or hold"),
+		validText("a token", r.GetAfter(), limits.OpaqueBytes),
+		validText("a moment", r.GetMoment(), limits.OpaqueBytes),
+		That(r.GetMoment() == "" || pb.ParseMoment(r.GetMoment()).Token != "", "the moment is damaged; send it as it was given"),
+		That(r.GetMoment() == "" || r.GetAfter() == "" && !r.Hold, "only the first page of a snapshot takes after or hold"),
 	)
 }
 

@@ -2,7 +2,6 @@ package validate
 
 import (
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -26,20 +25,6 @@ var listBounds = map[protoreflect.FullName]*listBound{
 	"homeport.v1.ClearLossesRequest.ids": {limits.PageItems, TooManyLosses},
 	"homeport.v1.VouchRequest.histories": {mostHistories, tooManyHistories},
 	"homeport.v1.FeedPlace.skipped":      {0, onlyForNodes},
-}
-
-// conditions are the fields that guard a request, and do not if they are empty. One that is sent empty was meant to have a value.
-var conditions = []protoreflect.FullName{
-	"homeport.v1.Op.if",
-	"homeport.v1.DeleteTenantRequest.idempotency_key",
-	"homeport.v1.Op.if_match", "homeport.v1.CommitRequest.idempotency_key", "homeport.v1.ResolveRequest.if_current",
-	"homeport.v1.CreateTenantRequest.idempotency_key", "homeport.v1.GetRequest.after", "homeport.v1.ListRequest.after", "homeport.v1.GetTenantRequest.after",
-	"homeport.v1.SnapshotRequest.after", "homeport.v1.SnapshotRequest.moment",
-	"homeport.v1.GetManyRequest.after", "homeport.v1.ReplayStrandedRequest.tenant",
-	"homeport.v1.SetQuotaRequest.idempotency_key", "homeport.v1.ChangesRequest.tenant",
-	"homeport.v1.ListStrandedRequest.tenant", "homeport.v1.SummarizeStrandedRequest.tenant",
-	"homeport.v1.ListRequest.start", "homeport.v1.ListRequest.end",
-	"homeport.v1.SnapshotRequest.start", "homeport.v1.SnapshotRequest.end",
 }
 
 var (
@@ -76,11 +61,18 @@ func (s *shape) field(number protowire.Number) fieldShape {
 	return fieldShape{}
 }
 
+// isCondition reports whether a field is a guard, a bound or a filter, which the schema marks as optional text. One
+// that is sent empty was meant to have a value.
+func isCondition(field protoreflect.FieldDescriptor) bool {
+	isText := field.Kind() == protoreflect.StringKind || field.Kind() == protoreflect.BytesKind
+	return isText && field.HasOptionalKeyword()
+}
+
 func shapeOf(message protoreflect.MessageDescriptor) *shape {
 	s := &shape{}
 	for i := range message.Fields().Len() {
 		descriptor := message.Fields().Get(i)
-		f := fieldShape{name: string(descriptor.Name()), condition: slices.Contains(conditions, descriptor.FullName()), list: listBounds[descriptor.FullName()]}
+		f := fieldShape{name: string(descriptor.Name()), condition: isCondition(descriptor), list: listBounds[descriptor.FullName()]}
 		if descriptor.Cardinality() == protoreflect.Repeated && (f.list == nil || descriptor.IsPacked()) {
 			panic(fmt.Sprintf("validate: the list %s has no bound, or is packed and cannot be counted", descriptor.FullName()))
 		}

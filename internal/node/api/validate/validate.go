@@ -30,7 +30,7 @@ func Request(request *pb.Request) *pb.Error {
 	switch body := request.Body.(type) {
 	case *pb.Request_Get:
 		r := body.Get
-		return cmp.Or(validName("tenant", r.Tenant), validName("key", r.Key), validWait(r.After, &r.WaitMs))
+		return cmp.Or(validName("tenant", r.Tenant), validName("key", r.Key), validWait(r.GetAfter(), &r.WaitMs))
 	case *pb.Request_Commit:
 		return validCommit(body.Commit)
 	case *pb.Request_List:
@@ -41,16 +41,16 @@ func Request(request *pb.Request) *pb.Error {
 		return validSnapshot(body.Snapshot)
 	case *pb.Request_CreateTenant:
 		return cmp.Or(validName("tenant", body.CreateTenant.Tenant), Region("home", body.CreateTenant.Home),
-			validText("the idempotency key", body.CreateTenant.IdempotencyKey, limits.IdempotencyKeyBytes),
+			validText("the idempotency key", body.CreateTenant.GetIdempotencyKey(), limits.IdempotencyKeyBytes),
 			validAfterEpoch(body.CreateTenant))
 	case *pb.Request_GetTenant:
 		r := body.GetTenant
-		return cmp.Or(validName("tenant", r.Tenant), validWait(r.After, &r.WaitMs),
+		return cmp.Or(validName("tenant", r.Tenant), validWait(r.GetAfter(), &r.WaitMs),
 			That(r.DeletedBy == 0, "only nodes set deleted_by"))
 	case *pb.Request_Resolve:
 		r := body.Resolve
-		return cmp.Or(validID(r.Id), That(len(r.IfCurrent) <= longestDigest, "if_current must be an item's current_digest"),
-			That(r.IfCurrent == "" || !r.Discard, "a discard overwrites nothing, and takes no if_current"))
+		return cmp.Or(validID(r.Id), That(len(r.GetIfCurrent()) <= longestDigest, "if_current must be an item's current_digest"),
+			That(r.GetIfCurrent() == "" || !r.Discard, "a discard overwrites nothing, and takes no if_current"))
 	case *pb.Request_ReadLog:
 		r := body.ReadLog
 		return cmp.Or(Region("origin", r.Origin), validPage(r.Mark, r.Limit), validWait("", &r.WaitMs))
@@ -62,12 +62,12 @@ func Request(request *pb.Request) *pb.Error {
 		return validPage(body.ListLosses.Cursor, body.ListLosses.Limit)
 	case *pb.Request_ListStranded:
 		r := body.ListStranded
-		return cmp.Or(validName("tenant", cmp.Or(r.Tenant, "any")), validPage(r.Cursor, r.Limit),
+		return cmp.Or(validName("tenant", cmp.Or(r.GetTenant(), "any")), validPage(r.Cursor, r.Limit),
 			That(pb.StrandedState_name[int32(r.State)] != "", "state must be open, replayed, discarded or superseded"),
 			That(r.Kind == "" || r.Kind == pb.KindWrite || r.Kind == pb.KindCreation || r.Kind == pb.KindAny, "kind must be write, creation or any"))
 	case *pb.Request_SummarizeStranded:
 		r := body.SummarizeStranded
-		return cmp.Or(validName("tenant", cmp.Or(r.Tenant, "any")), validPage(r.Cursor, r.Limit))
+		return cmp.Or(validName("tenant", cmp.Or(r.GetTenant(), "any")), validPage(r.Cursor, r.Limit))
 	case *pb.Request_Changes:
 		return validChanges(body.Changes)
 	case *pb.Request_ShardChanges:
@@ -99,7 +99,7 @@ func validOrder(request *pb.Request) *pb.Error {
 	case *pb.Request_Failback:
 		return Region("to", body.Failback.To)
 	case *pb.Request_ReplayStranded:
-		return validName("tenant", cmp.Or(body.ReplayStranded.Tenant, "any"))
+		return validName("tenant", cmp.Or(body.ReplayStranded.GetTenant(), "any"))
 	case *pb.Request_Vouch:
 		return validWord(body.Vouch)
 	case *pb.Request_ClearLosses:
@@ -138,7 +138,7 @@ func validCommit(r *pb.CommitRequest) *pb.Error {
 	if len(r.Ops) > limits.CommitOps {
 		return TooManyOps()
 	}
-	refusal := cmp.Or(validName("tenant", r.Tenant), validText("the idempotency key", r.IdempotencyKey, limits.IdempotencyKeyBytes),
+	refusal := cmp.Or(validName("tenant", r.Tenant), validText("the idempotency key", r.GetIdempotencyKey(), limits.IdempotencyKeyBytes),
 		That(len(r.Ops) > 0, "a commit needs at least one operation"), validResolves(r.Resolves))
 	bytes := 0
 	for _, op := range r.Ops {
@@ -149,8 +149,8 @@ func validCommit(r *pb.CommitRequest) *pb.Error {
 		if bytes > limits.CommitBytes {
 			return TooLarge("a commit's documents may take %d bytes in all; split it", limits.CommitBytes)
 		}
-		refusal = cmp.Or(validName("key", op.Key), validText("an ETag", op.IfMatch, limits.OpaqueBytes),
-			validDocument(op), StrongETag(op.IfMatch))
+		refusal = cmp.Or(validName("key", op.Key), validText("an ETag", op.GetIfMatch(), limits.OpaqueBytes),
+			validDocument(op), StrongETag(op.GetIfMatch()))
 	}
 	if refusal == nil && r.WorkedOut() {
 		_, refusal = edit.Parse(r.Ops)
