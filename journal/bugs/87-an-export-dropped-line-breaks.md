@@ -6,7 +6,7 @@
 
 **The fix.** Such a document, or one with space around it, is also given as a string, as a backup does: `before_text`, `value_text` or `current_text`. Every command that prints an item as JSON does so.
 
-**The test.** `TestAnExportedItemHasItsDocumentsExactly`, in `cmd/homeport`.
+**The test.** `TestAnExportedItemHasItsDocumentsExactly`, in `internal/cli/session`.
 
 **What it cost.** Those documents are in the export twice.
 
