@@ -8,6 +8,6 @@
 
 **Cost.** After the disks are grown, the alarm stays until the re-seed ends.
 
-**Tests.** `TestAReseedThatDoesNotFitKeepsAnAlarmUpBetweenItsAttempts`, and two cases in `internal/cli/admin/status_test.go`.
+**Tests.** `TestAReseedThatDoesNotFitKeepsAnAlarmUpBetweenItsAttempts`, and two cases in `internal/verdict/verdicttest`.
 
 **Found by** an independent test of full disks, made by a model.

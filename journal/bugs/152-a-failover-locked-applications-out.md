@@ -10,7 +10,7 @@ A takeover alone still does not count. The prompt and the runbook say what the w
 
 The failover's detail now says that it waits for shards that restarted, and the status's headline no longer advises a vouch for the region above an alarm that forbids it.
 
-**Tests.** `TestATakeoverOnVouchedDisksLetsApplicationsIn` and `TestOnlyAWordSinceItsRestartLetsASurvivorJudgeSecrets` in `test/stories`, and `TestStatusNamesTheRunbookOfTheCause`.
+**Tests.** `TestATakeoverOnVouchedDisksLetsApplicationsIn` and `TestOnlyAWordSinceItsRestartLetsASurvivorJudgeSecrets` in `test/stories`, and `TestTheVerdictNamesTheRunbookOfTheCause`.
 
 **Cost.** After that word, a secret whose revocation only the dead region has works again, until it is revoked again or that region returns.
 

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/cli/session"
 	"tidewell.dev/homeport/internal/system/clock"
+	"tidewell.dev/homeport/internal/verdict"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -36,12 +36,12 @@ send. The command fails only if no region answers.`,
 	shards := command.Flags().Bool("shards", false, "show every shard too")
 	return session.Remote(command, func(s *session.Session, _ []string) error {
 		ask := func(c *client.Client, ctx context.Context) (*pb.StatusResponse, error) {
-			return c.Status(ctx, &pb.StatusRequest{Shards: true})
+			return c.Status(ctx, &pb.StatusRequest{Shards: *shards})
 		}
 		deadline, progress := time.Now().Add(*wait), s.Progress()
 		regions := statuses(session.AskEach(s, ask))
-		for !regions.well() && time.Now().Before(deadline) && clock.Sleep(s.Ctx, 250*time.Millisecond) {
-			progress("%s", regions.headline())
+		for !regions.verdict().Well && time.Now().Before(deadline) && clock.Sleep(s.Ctx, 250*time.Millisecond) {
+			progress("%s", regions.verdict().Headline)
 			regions = session.AskEach(s, ask)
 		}
 		if !slices.ContainsFunc(regions, func(r regionStatus) bool { return r.Err == nil }) {
@@ -50,7 +50,7 @@ send. The command fails only if no region answers.`,
 		if err := regions.print(s, *shards); err != nil {
 			return err
 		}
-		if *wait > 0 && !regions.well() {
+		if *wait > 0 && !regions.verdict().Well {
 			return errors.New("stopped waiting; the regions are not yet well")
 		}
 		return nil
@@ -69,19 +69,34 @@ type silence struct {
 	Error  string `json:"error"`
 }
 
+func (regions statuses) verdict() verdict.Verdict {
+	reports := make([]verdict.Report, len(regions))
+	for i, r := range regions {
+		reports[i] = verdict.Report{Region: r.Region, Status: r.Value}
+		if r.Err != nil {
+			reports[i] = verdict.Report{Region: r.Region, Failure: r.Err.Error()}
+		}
+	}
+	return verdict.Of(reports...)
+}
+
 func (regions statuses) print(s *session.Session, shards bool) error {
-	s.Say("%s\n", regions.headline())
+	v := regions.verdict()
+	s.Say("%s\n", v.Headline)
 	if err := regions.printRegions(s, shards); err != nil {
 		return err
 	}
 	if versions := regions.versions(); versions != "" {
 		s.Say("\n%s", versions)
 	}
-	if concerns := regions.concerns(); len(concerns) > 0 {
-		s.Say("\nNeeds attention:\n  %s", strings.Join(concerns, "\n  "))
+	if len(v.Concerns) > 0 {
+		s.Say("\nNeeds attention:")
 	}
-	if next := regions.next(); next != "" {
-		s.Say("\n%s", next)
+	for _, concern := range v.Concerns {
+		s.Say("  %s: %s", concern.Region, concern.Text)
+	}
+	if len(v.Advice) > 0 {
+		s.Say("\n%s", strings.Join(v.Advice, "\n"))
 	}
 	if shards && !s.JSON {
 		return regions.printShards(s)
@@ -110,34 +125,6 @@ func (regions statuses) printRegions(s *session.Session, shards bool) error {
 			session.Bounded(r.ItemsOpen(), r.StrandedComplete))
 	}
 	return table.End("", nil)
-}
-
-// concerns lists what is wrong in each region. An alarm that both raise is listed once.
-func (regions statuses) concerns() (lines []string) {
-	for _, a := range regions {
-		if a.Err != nil {
-			lines = append(lines, fmt.Sprintf("%s: %v", a.Region.Name(), a.Err))
-			continue
-		}
-		if silent := a.Value.NodesSilent; len(silent) > 0 {
-			lines = append(lines, fmt.Sprintf("%s: no answer from %s", a.Region.Name(), strings.Join(silent, ", ")))
-		}
-		if unused := a.Value.NodesUnused; len(unused) > 0 {
-			lines = append(lines, fmt.Sprintf("%s: these nodes hold nothing: %s", a.Region.Name(),
-				strings.Join(unused, ", ")))
-		}
-		if a.Value.WitnessKeepsNoFile {
-			lines = append(lines, a.Region.Name()+": the witness forgets retired histories when it restarts; give it --data")
-		}
-		for _, alarm := range a.Value.Alarms {
-			if i := slices.Index(lines, "east: "+alarm); i >= 0 && a.Region == pb.West {
-				lines[i] = "both: " + alarm
-			} else {
-				lines = append(lines, a.Region.Name()+": "+alarm)
-			}
-		}
-	}
-	return lines
 }
 
 func (regions statuses) printShards(s *session.Session) error {
