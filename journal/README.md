@@ -697,6 +697,7 @@ what that cost, which test shows it and who found it.
 - [1250. A planned stop left unread writes `unknown`](bugs/1250-a-planned-stop-left-unread-writes-unknown.md)
 - [1270. A commit resolved a namesake's write through a stranded commit](bugs/1270-a-commit-resolved-a-namesakes-write-through-another.md)
 - [1271. An upgrade frees a resolved write](bugs/1271-an-upgrade-frees-a-resolved-write.md)
+- [1306. A restore skipped a tenant on a guess](bugs/1306-a-restore-skipped-a-tenant-on-a-guess.md)
 
 ## Old words and new
 

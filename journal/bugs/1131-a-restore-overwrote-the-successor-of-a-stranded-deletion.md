@@ -16,6 +16,6 @@ Three more of the kind went with it:
 
 **Cost.** A backup and a plan each make one more read for a tenant. `--tenant` must name a tenant whose creation was stranded and then retried or replayed, and one that an application has created and written in a new cluster.
 
-**Test.** `TestARestoreSparesTheSuccessorOfAStrandedDeletion`, `TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade`, `TestATenantWhoseCreationAndDeletionWereStrandedIsListedAsDeleted`.
+**Test.** `TestARestoreSparesTheSuccessorOfAStrandedDeletion`, `TestARestoreRefusesAnotherClustersTenantThatTheSameRequestsMade`, `TestATenantWhoseCreationAndDeletionWereStrandedIsListedAsDeleted`.
 
 **Found by** an independent test of the tools and the ledger, made by a model.

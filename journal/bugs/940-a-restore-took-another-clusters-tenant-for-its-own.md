@@ -8,6 +8,6 @@
 
 **Cost.** If that write was lost with its disks, such a tenant is skipped and listed. `--tenant` restores it.
 
-**Test.** `TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade`.
+**Test.** `TestARestoreRefusesAnotherClustersTenantThatTheSameRequestsMade`.
 
 **Found by** two independent tests of the tools, each made by a model.

@@ -8,6 +8,6 @@
 
 **Cost.** Such a tenant whose last saved write really was stranded is skipped and listed. `--tenant` restores it.
 
-**Test.** `TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade`.
+**Test.** `TestARestoreRefusesAnotherClustersTenantThatTheSameRequestsMade`.
 
 **Found by** an independent test of the fixes of backups, made by a model.

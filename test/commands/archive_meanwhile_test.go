@@ -165,10 +165,10 @@ func expectTargets(t *testing.T, tools archive.Cluster, backup *archive.Backup, 
 }
 
 // Both clusters give their second shop the same creation and epoch.
-func TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade(t *testing.T) {
+func TestARestoreRefusesAnotherClustersTenantThatTheSameRequestsMade(t *testing.T) {
 	t.Parallel()
 	var backup, ofFirstTenant *archive.Backup
-	for name, skipped := range []int{0, 1, 1} {
+	for name, refused := range []int{0, 1, 1} {
 		t.Run(fmt.Sprint("cluster ", name), func(t *testing.T) {
 			c := harness.Start(t, local.Options{Shards: 1})
 			tools := toolsFor(c)
@@ -211,10 +211,35 @@ func TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade(t *testing.T)
 			}
 			plan, err := tools.PlanAll(t.Context(), backup)
 			c.Must(err)
-			if len(plan.Skipped) != skipped || len(plan.Refused) > 0 {
+			if len(plan.Refused) != refused || len(plan.Targets) != 1-refused || len(plan.Skipped) > 0 {
 				t.Errorf("a restore of the first cluster's backup would skip %q, and refuse %v", plan.Skipped, plan.Refused)
 			}
 		})
+	}
+}
+
+func TestARestoreFailsForATenantWhoseNameAnotherClusterHasDeleted(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{Shards: 1})
+	homeport(t, c, "tenant", "create", "shop", "--home", "east")
+	homeport(t, c, "tenant", "delete", "shop", "--yes")
+
+	other := harness.Start(t, local.Options{Shards: 1})
+	homeport(t, other, "tenant", "create", "shop", "--home", "east")
+	homeport(t, other, "put", "shop", "k", "1")
+	backup, err := archive.Check(bytes.NewReader(homeport(t, other, "backup", "-")))
+	c.Must(err)
+
+	tools := toolsFor(c)
+	plan, err := tools.PlanAll(t.Context(), backup)
+	c.Must(err)
+	if len(plan.Skipped) > 0 || !errors.Is(errors.Join(plan.Refused...), archive.ErrMayBeDeleted) {
+		t.Errorf("the plan would skip %q, and refuse %v", plan.Skipped, plan.Refused)
+	}
+	plannedInACut := &archive.Plan{Targets: map[string]string{"shop": "shop"}}
+	totals, err := tools.Restore(t.Context(), backup, plannedInACut)
+	if len(totals.Skipped) > 0 || !errors.Is(err, archive.ErrMayBeDeleted) {
+		t.Errorf("the restore returned %+v and %v", totals, err)
 	}
 }
 

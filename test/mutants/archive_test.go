@@ -20,7 +20,12 @@ var archiveMutants = []mutant{
 	{
 		"archive: know a tenant by its creation alone",
 		[]edit{{"../operate/archive/identity.go", "saved.sharesLandmark(t):", "true:"}},
-		catcher{"test/commands", "TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade"},
+		catcher{"test/commands", "TestARestoreRefusesAnotherClustersTenantThatTheSameRequestsMade"},
+	},
+	{
+		"archive: take any deletion of a name for the saved tenant's",
+		[]edit{{"../operate/archive/plan.go", "\t}\n\treturn ErrMayBeDeleted\n}", "\t}\n\treturn errDeleted\n}"}},
+		catcher{"test/commands", "TestARestoreFailsForATenantWhoseNameAnotherClusterHasDeleted"},
 	},
 	{
 		"archive: create a tenant that was deleted unseen",
@@ -50,7 +55,7 @@ var archiveMutants = []mutant{
 	{
 		"archive: fill a tenant that was written after the plan",
 		[]edit{{"../operate/archive/restoration.go", "now.Seq > 0", "false"}},
-		catcher{"test/commands", "TestARestoreSkipsAnotherClustersTenantThatTheSameRequestsMade"},
+		catcher{"test/commands", "TestARestoreRefusesAnotherClustersTenantThatTheSameRequestsMade"},
 	},
 	{
 		"archive: take a takeover between two listings for a move",

@@ -35,6 +35,8 @@ A tenant is restored in several commits, so stop its writers first. It is safe t
 few records back, restore the tenant under another name with --as, and copy them.
 
 A tenant that was deleted after the backup is skipped and listed, unless --tenant names it.
+If the cluster has deleted a tenant of its name, and cannot tell whether that was the saved one,
+the command fails until --tenant names it.
 Another tenant that has a saved tenant's name is overwritten only if --tenant names it.
 A tenant that cannot be restored is named, and the command fails, but only after restoring the others.
 For "-", the backup is read from standard input into a temporary file; that needs --yes.`,

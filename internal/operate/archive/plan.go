@@ -34,6 +34,10 @@ type Plan struct {
 
 var errDeleted = errors.New("it was deleted after the backup")
 
+// ErrMayBeDeleted means that a restore has left a tenant out, since it cannot tell whether somebody wanted it gone.
+var ErrMayBeDeleted = errors.New(
+	"this cluster has deleted a tenant of this name, which may or may not be the backup's; --tenant restores it")
+
 // errUnused is the verdict on a tenant that was made ready for the backup's.
 var errUnused = errors.New("it has never been written")
 
@@ -155,18 +159,30 @@ func (c Cluster) hasUndoneNothing(ctx context.Context) bool {
 func (c Cluster) judgeReused(ctx context.Context, b *Backup, deleted, present *pb.Tenant) error {
 	saved := b.own[deleted.Name]
 	if saved.Epoch <= deleted.Epoch && (present == nil || !saved.sharesCreation(present)) {
-		return errDeleted
+		return c.whyLeftOut(ctx, saved)
 	}
 	t, err := c.atOwner(ctx, deleted.Name, "")
-	if errors.Is(err, client.ErrTenantNotFound) {
-		return errDeleted
+	if err == nil {
+		err = c.prove(ctx, b, t)
 	}
-	if err != nil {
-		return err
-	}
-	err = c.prove(ctx, b, t)
-	if errors.Is(err, errLacksSaved) {
-		return errDeleted
+	if errors.Is(err, client.ErrTenantNotFound) || errors.Is(err, errLacksSaved) {
+		return c.whyLeftOut(ctx, saved)
 	}
 	return err
+}
+
+// whyLeftOut is for a saved tenant that the cluster does not have, under a name that has had a deletion. It returns
+// errDeleted only on proof that this very tenant was deleted: a region knows its last saved write, and no longer has
+// its tenant. Any other deletion of the name says nothing of the saved tenant, so the restore must then fail.
+func (c Cluster) whyLeftOut(ctx context.Context, saved *line) error {
+	if saved.Token == "" {
+		return ErrMayBeDeleted
+	}
+	for _, region := range c.Regions {
+		_, err := c.askRegion(ctx, region, saved.Tenant, saved.Token)
+		if errors.Is(err, client.ErrTenantNotFound) {
+			return errDeleted
+		}
+	}
+	return ErrMayBeDeleted
 }

@@ -46,7 +46,8 @@ func (t *restoration) take(ctx context.Context, s *slice) {
 		return
 	}
 	t.failures = append(t.failures, fmt.Errorf("tenant %s: %w", t.own.Tenant, err))
-	if errors.Is(err, ErrAnother) || errors.Is(err, ErrGone) || errors.Is(err, client.ErrConflict) {
+	if errors.Is(err, ErrAnother) || errors.Is(err, ErrMayBeDeleted) ||
+		errors.Is(err, ErrGone) || errors.Is(err, client.ErrConflict) {
 		t.spared++
 	}
 }
@@ -114,7 +115,7 @@ func (t *restoration) findOrCreate(ctx context.Context) (*pb.Tenant, error) {
 	})
 	switch {
 	case errors.Is(err, client.ErrPreconditionFailed):
-		return nil, errDeleted
+		return nil, t.whyLeftOut(ctx, &t.own)
 	case err != nil || created || t.own.isRestoredAs(found):
 		return found, err
 	case t.plan.Named:
