@@ -1,6 +1,6 @@
 # 1121. A diverged leader's token is honoured without its write
 
-**Open** where two writes may have one token, and otherwise fixed.
+**It stands** where two writes may have one token, as an exception in `docs/promises.md`. Otherwise it is fixed.
 
 **How it showed.** Under 0.2.0 and in a cut, [bug 701](701-a-replica-diverged-in-a-bulk-replay.md) made a replica differ. It then led, and acknowledged eight commits that the others refused.
 After the upgrade it was rebuilt, and those were filed. A read with one's token said `not_found`, where C4 demands `lost`.

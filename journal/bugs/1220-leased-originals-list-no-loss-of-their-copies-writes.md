@@ -1,6 +1,6 @@
 # 1220. Originals that keep their lease list no loss of their copies' writes
 
-**Open.**
+**It stands,** as an exception in `docs/promises.md`.
 
 **How it showed.** Copies of East's disks wrote on a false `former_machines_off`, while the originals kept their lease. The copies and West's disks were then lost. West's logs were listed, with the lost write's tenant and time, and the alarm was raised. But East's log was not listed, which breaks G1. If the copies never met the real cluster, nothing is listed.
 

@@ -14,7 +14,7 @@ And a side on old disks that served on a false vouch passed for current, so the 
 
 **Cost.** Former machines that were left running, and meet the other region just after it has restarted, need `recover --keep` too. So do disks from before a recovery, if the other region has lost power as well.
 
-**Still open.** If the rehearsal's own machines stay up, and meet a region that has just lost power, they confirm it. That is a region's return on old disks while the other remembers, which must need nobody. `homeport rehearse` renames the copies, and so rules it out.
+**What stands,** as an exception in `docs/promises.md`. If the rehearsal's own machines stay up, and meet a region that has just lost power, they confirm it. That is a region's return on old disks while the other remembers, which must need nobody. `homeport rehearse` renames the copies, and so rules it out.
 Calling it a fork was tried, with no side prevailing unasked. West then waited, but so did the true return in `TestFormerDisksGiveWayUnaskedToAShardThatServesSinceALaterRecovery`, which breaks A20. The two runs have the same steps, so no rule can part them.
 
 So it is with copies of one region that went on by `vouch region`, and took nothing over. That word was false of them, and they look like a region that wrote its own tenants in a cut.

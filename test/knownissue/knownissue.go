@@ -40,3 +40,10 @@ func Expect(t *testing.T, bug int, complaint string) {
 	}
 	t.Skipf("ran, and failed as expected: bug %d is a known issue", bug)
 }
+
+// Stands is Expect for a run that no rule can tell from a correct one. docs/promises.md lists it as an exception, and the
+// test shows that the exception is still needed.
+func Stands(t *testing.T, bug int, complaint string) {
+	t.Helper()
+	Expect(t, bug, complaint)
+}

@@ -9,10 +9,7 @@ import (
 	"testing"
 )
 
-var (
-	markedBug = regexp.MustCompile(`knownissue\.Expect\(t, (\d+),`)
-	listedBug = regexp.MustCompile(`\]\(journal/bugs/0?(\d+)-`)
-)
+var listedBug = regexp.MustCompile(`\]\((?:\.\./)?journal/bugs/0?(\d+)-`)
 
 func capturedIn(text string, pattern *regexp.Regexp) (captured []string) {
 	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
@@ -21,12 +18,14 @@ func capturedIn(text string, pattern *regexp.Regexp) (captured []string) {
 	return captured
 }
 
-func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
+// expectListed demands that a text links to just the bugs whose tests call one function of package knownissue.
+func expectListed(t *testing.T, function, text string) {
+	mark := regexp.MustCompile(`knownissue\.` + function + `\(t, (\d+),`)
 	var marked []string
 	for _, top := range []string{"client", "cmd", "internal", "test"} {
 		err := fs.WalkDir(os.DirFS(root), top, func(name string, _ fs.DirEntry, err error) error {
 			if strings.HasSuffix(name, "_test.go") {
-				marked = append(marked, capturedIn(read(t, name), markedBug)...)
+				marked = append(marked, capturedIn(read(t, name), mark)...)
 			}
 			return err
 		})
@@ -34,12 +33,19 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	marked = slices.Compact(slices.Sorted(slices.Values(marked)))
+	listed := slices.Compact(slices.Sorted(slices.Values(capturedIn(text, listedBug))))
+	if !slices.Equal(marked, listed) {
+		t.Errorf("the tests of bugs %v call knownissue.%s, but the listed bugs are %v", marked, function, listed)
+	}
+}
+
+func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	listed := capturedIn(section, listedBug)
-	slices.Sort(marked)
-	slices.Sort(listed)
-	if marked, listed = slices.Compact(marked), slices.Compact(listed); !slices.Equal(marked, listed) {
-		t.Errorf("the tests of bugs %v are expected to fail, but the README's known issues are %v", marked, listed)
-	}
+	expectListed(t, "Expect", section)
+}
+
+func TestThePromisesExceptEachRunThatStands(t *testing.T) {
+	expectListed(t, "Stands", read(t, "docs/promises.md"))
 }

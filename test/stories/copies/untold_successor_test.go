@@ -159,7 +159,7 @@ var withAndWithoutAWitness = map[string]func(*core.Config){"a witness": ManualFa
 func TestOriginalsThatKeptTheirLeaseListWhatCopiesWrote(t *testing.T) {
 	for name, sites := range withAndWithoutAWitness {
 		t.Run(name, func(t *testing.T) {
-			knownissue.Expect(t, 1220, "no window has offset")
+			knownissue.Stands(t, 1220, "no window has offset")
 			c := NewClusterWithATenantEach(t, sites)
 			loseCopiesOfLeasedOriginals(c).demandListed(c)
 		})
@@ -181,7 +181,7 @@ func TestTheOtherRegionsLossHasTheTenantAndTimeOfWhatCopiesWrote(t *testing.T) {
 
 // The copies reach nobody, so no machine of the cluster sees any fault.
 func TestWhatCopiesWroteOnANetworkOfTheirOwnIsListed(t *testing.T) {
-	knownissue.Expect(t, 1220, "no window has offset")
+	knownissue.Stands(t, 1220, "no window has offset")
 	c := NewClusterWithATenantEach(t)
 	c.Converge()
 	copies := c.Elsewhere(map[pb.Region][]*memfs.FS{East: c.Disks(East), West: c.Disks(West)})

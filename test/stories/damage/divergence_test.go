@@ -189,7 +189,7 @@ func outvoteALeader(t *testing.T, text, as string) (c *Cluster, token string) {
 }
 
 func TestTheTokenOfAWriteThatOnlyADivergedLeaderMadeIsRefused(t *testing.T) {
-	knownissue.Expect(t, 1121, "the answer to its token is CODE_NOT_FOUND")
+	knownissue.Stands(t, 1121, "the answer to its token is CODE_NOT_FOUND")
 	c, token := outvoteALeader(t, "right", "wrong")
 	answer := c.Do(East, Get("acme", "right", token)).GetError().GetCode()
 	Equal(c, "the answer to its token", answer, pb.Code_CODE_LOST)

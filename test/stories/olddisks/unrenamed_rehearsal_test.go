@@ -180,7 +180,7 @@ func TestAChoiceIsRefusedWhereNothingHasForked(t *testing.T) {
 
 // Step for step, this is also a real recovery, after which West is put back on its former disks. That needs nobody.
 func TestARehearsalThatStaysUpDoesNotPrevailOverARegionThatLostPower(t *testing.T) {
-	knownissue.Expect(t, 743, rehearsalInForce+" is true")
+	knownissue.Stands(t, 743, rehearsalInForce+" is true")
 	c := NewClusterWithATenantEach(t)
 	c.Converge()
 	east, west := c.Disks(East), c.Disks(West)
@@ -198,7 +198,7 @@ func TestARehearsalThatStaysUpDoesNotPrevailOverARegionThatLostPower(t *testing.
 
 // Step for step, this is also a region that loses power twice in a cut. Both regions' writes must then stay.
 func TestTheWritesOfARehearsalThatWentOnByAVouchDoNotComeIntoForce(t *testing.T) {
-	knownissue.Expect(t, 743, rehearsalInForce+" is true")
+	knownissue.Stands(t, 743, rehearsalInForce+" is true")
 	c := NewClusterWithATenantEach(t, TwoSites)
 	c.Converge()
 	c.Cut()
