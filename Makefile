@@ -41,7 +41,7 @@ compare:
 	benchmarks/compare/run -rounds $(ROUNDS)
 
 ## To change it.
-.PHONY: generate quick test generated lint core core-alone core-threaded unit simulated processes
+.PHONY: generate quick test generated lint core core-alone core-threaded unit simulated processes prebuilt
 
 # Regenerates the Go code of every .proto file.
 generate: OUTPUT := .
@@ -90,11 +90,19 @@ simulated:
 	GOGC=400 go test -timeout 30m ./test/stories/... ./test/simulation
 
 # Tests on clusters of real processes, as the client's examples are too. They queue for cores among themselves: see test/harness.
-processes:
-	go test -race -timeout 120m ./client $$(go list ./test/... | grep -v -e /stories -e /simulation -e /test/audit -e /test/history)
+PROCESSES = ./client $$(go list ./test/... | grep -v -e /stories -e /simulation -e /test/audit -e /test/history)
+processes: prebuilt
+	go test -race -timeout 120m $(PROCESSES)
+
+# Compiles what those tests need, so that no compiler takes time from their clusters. The last is the README's build.
+prebuilt:
+	go test -race -exec true $(PROCESSES) >/dev/null
+	go build -race -tags=selfcheck -o /dev/null ./cmd/homeport
+	go build -tags=selfcheck -o /dev/null ./cmd/homeport
+	go build -trimpath -o /dev/null ./cmd/homeport
 
 ## To attack it harder. See docs/testing.md.
-.PHONY: simulate simulate-load torture audit audit-witness audit-two-sites audit-rivals mutants fuzz model schemathesis alerts chart
+.PHONY: simulate simulate-load torture audit audit-programs mutants fuzz model schemathesis alerts chart
 
 # Whole clusters on simulated machines, on every core. SEED replays one run with its logs, and
 # TENANT adds that tenant's timeline.
@@ -123,19 +131,13 @@ torture:
 	go test -count=1 -timeout 0 ./test/bench -run TestRecoveryUnderLoad -v -recovery.writes $(WRITES)
 
 # A second opinion, from a client and a checker that share nothing with the rest. See docs/testing.md.
-# Its stories mostly wait, so three clusters share them.
-audit: BASE_PORT ?= 8100
 audit:
+	go test -count=1 -timeout 60m -parallel 3 -v ./test/audit/runs
+
+# What test/audit/run needs, to try one story by hand.
+audit-programs:
 	go build -tags=selfcheck -o bin/audited/homeport ./cmd/homeport
 	go build -o bin/audit ./test/audit
-	$(MAKE) --keep-going --jobs --output-sync audit-witness audit-two-sites audit-rivals BASE_PORT=$(BASE_PORT)
-
-audit-witness:
-	test/audit/run witness $(BASE_PORT)
-audit-two-sites:
-	test/audit/run two-sites $$(($(BASE_PORT) + 1000)) plain_stories
-audit-rivals:
-	test/audit/run two-sites $$(($(BASE_PORT) + 2000)) rival_stories
 
 # Plants one bug at a time, and demands that a test catches each.
 mutants:

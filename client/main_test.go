@@ -32,6 +32,7 @@ type wholeRun struct {
 func (*wholeRun) Context() context.Context          { return context.Background() }
 func (*wholeRun) Name() string                      { return "examples" }
 func (*wholeRun) Helper()                           {}
+func (*wholeRun) Logf(string, ...any)               {}
 func (*wholeRun) Failed() bool                      { return false }
 func (*wholeRun) Fatal(args ...any)                 { log.Fatal(args...) }
 func (*wholeRun) Error(args ...any)                 { log.Fatal(args...) }

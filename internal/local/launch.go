@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/system/cores"
 	"tidewell.dev/homeport/internal/system/memory"
 	"tidewell.dev/homeport/internal/system/shm"
 )
@@ -27,11 +28,19 @@ const NewNameVariable = "HOMEPORT_LOCAL_NEW_NAME"
 // machines. Leave it to `homeport local`. See journal/bugs/313-a-witness-on-an-old-disk-hid-a-successor.md.
 const AllWereDownVariable = "HOMEPORT_LOCAL_ALL_WERE_DOWN"
 
-// launchMembers launches those that are not running.
+// machineThreads is how many threads this process could run when it started. That heeds the quota of its cgroup.
+var machineThreads = runtime.GOMAXPROCS(0)
+
+// launchMembers launches those that are not running. They run on the cores that the cluster was started on, which are
+// the link's, whoever launches them.
 func (c *Cluster) launchMembers(s *state, members []member) error {
-	// A node takes threads as its load grows. This keeps one from crowding out the others altogether.
-	threads := min(max(4*runtime.GOMAXPROCS(0)/len(s.members()), 2), runtime.GOMAXPROCS(0))
-	var err error
+	own, err := cores.Of(c.lastPID(linkName))
+	if err != nil {
+		return fmt.Errorf("%w: %w", c.errDown(), err)
+	}
+	// A node takes threads as its load grows, if it may have three. This keeps one from crowding out the others.
+	most := min(len(own), machineThreads)
+	threads := min(max(4*most/len(s.members()), 3), most)
 	for _, m := range members {
 		if err == nil && !c.Running(m.name) {
 			_ = shm.FreeOnceGone(c.path("data", m.name), s.Name+"/"+m.name) // a failure costs only a page of memory until the next boot
@@ -43,7 +52,7 @@ func (c *Cluster) launchMembers(s *state, members []member) error {
 			if s.allWereDown {
 				command.Env = append(command.Env, AllWereDownVariable+"=1")
 			}
-			err = c.launch(m.name, command)
+			err = own.Run(func() error { return c.launch(m.name, command) })
 		}
 	}
 	return errors.Join(err, c.save(s))

@@ -152,7 +152,7 @@ func startElsewhere(t *testing.T, c *harness.Cluster, node string, onACopy bool,
 	process := exec.Command(words[0], append(words[1:], "--data="+data, "--proxy="+proxy, "--bind="+otherHost)...)
 	process.Stderr = log
 	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	c.Must(process.Start())
+	c.Must(harness.OnCores(t, process.Start))
 	t.Cleanup(func() {
 		_ = process.Process.Kill()
 		_ = process.Wait()

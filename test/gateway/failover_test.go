@@ -136,7 +136,7 @@ func (c cluster) gatewayInWest(east string) string {
 	command := exec.CommandContext(c.t.Context(), harness.Binary(c.t), "gateway", "--cluster", file, "--region", "west", "--http", "127.0.0.1:0", "--grpc", "127.0.0.1:0")
 	log, err := command.StderrPipe()
 	c.Must(err)
-	c.Must(command.Start())
+	c.Must(harness.OnCores(c.t, command.Start))
 	c.t.Cleanup(func() { _ = command.Wait() })
 	started, err := bufio.NewReader(log).ReadString('\n')
 	c.Must(err)

@@ -49,13 +49,28 @@ func built(t testing.TB, once func() (string, error)) string {
 	return path
 }
 
-// Run runs homeport to its end, and returns all that it printed.
+// Run runs homeport to its end, on the test's cores if it has any, and returns all that it printed.
 func Run(t testing.TB, arguments ...string) (string, error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*Timeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, Binary(t), arguments...).CombinedOutput()
+	command := exec.CommandContext(ctx, Binary(t), arguments...)
+	if booked(t) != nil {
+		return Output(t, command)
+	}
+	output, err := command.CombinedOutput()
 	return string(output), err
+}
+
+// Output runs a command to its end on the test's cores, and returns all that it printed.
+func Output(t testing.TB, command *exec.Cmd) (string, error) {
+	var output strings.Builder
+	command.Stdout, command.Stderr = &output, &output
+	if err := OnCores(t, command.Start); err != nil {
+		return "", err
+	}
+	err := command.Wait()
+	return output.String(), err
 }
 
 // build leaves the binary in a folder under bin, where go build finds it up to date for the next package.

@@ -4,10 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path"
 	"path/filepath"
-	"runtime"
-	"sync"
 	"testing"
 	"time"
 
@@ -19,8 +16,7 @@ import (
 // Tests of different packages are different processes, so they share the machine through locks on
 // files, which the kernel gives back however a process ends.
 
-// claim locks a name until the test ends, and reports whether it was free.
-func claim(t testing.TB, name string) bool {
+func openLock(t testing.TB, name string) *os.File {
 	dir := filepath.Join(os.TempDir(), fmt.Sprintf("homeport-claims-%d", os.Getuid()))
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		t.Fatal(err)
@@ -29,6 +25,21 @@ func claim(t testing.TB, name string) bool {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return file
+}
+
+// awaitLock waits for a name, and locks it until the file is closed.
+func awaitLock(t testing.TB, name string) *os.File {
+	file := openLock(t, name)
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX); err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
+// claim locks a name until the test ends, and reports whether it was free.
+func claim(t testing.TB, name string) bool {
+	file := openLock(t, name)
 	if unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
 		_ = file.Close()
 		return false
@@ -46,7 +57,7 @@ const (
 // Ports waits until the machine has cores for one more cluster, and returns the first of 1,000 ports
 // that are the test's own.
 func Ports(t testing.TB) int {
-	takeTurn(t)
+	coresOf(t, usualCores)
 	for {
 		for i := range portRanges {
 			if base := firstPort + i*local.Ports; unused(base) && claim(t, fmt.Sprint("ports-", base)) {
@@ -68,26 +79,4 @@ func unused(base int) bool {
 		}
 	}
 	return true
-}
-
-// turns has the names of the tests that hold one, so that none waits for itself or for its parent.
-var turns sync.Map
-
-func takeTurn(t testing.TB) {
-	const coresEach = 3
-	for name := t.Name(); name != "."; name = path.Dir(name) {
-		if _, held := turns.Load(name); held {
-			return
-		}
-	}
-	turns.Store(t.Name(), true)
-	t.Cleanup(func() { turns.Delete(t.Name()) })
-	for {
-		for i := range min(max(runtime.NumCPU()/coresEach, 1), portRanges/2) {
-			if claim(t, fmt.Sprint("turn-", i)) {
-				return
-			}
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
 }

@@ -1,7 +1,7 @@
 // Package harness gives tests a cluster of real processes.
 //
 // The binary is built from the tree under test, with the race detector if the tests have it. Tests
-// in any number of packages may run in parallel: they queue for the machine's cores and never share
+// in any number of packages may run in parallel: they queue for cores of their own, and never share
 // a port. No process outlives its test, even one that times out.
 package harness
 
@@ -38,9 +38,14 @@ func Start(t testing.TB, o local.Options) *Cluster {
 	if o.Binary == "" {
 		o.Binary = Binary(t)
 	}
+	own := coresOf(t, weightOf(o))
 	o.BasePort, o.Dir, o.Tethered = Ports(t), Dir(t), true
 	o.Shards, o.Memory = cmp.Or(o.Shards, 8), cmp.Or(o.Memory, "512MiB")
-	cluster, err := local.Up(t.Context(), o)
+	var cluster *local.Cluster
+	err := own.Run(func() (err error) {
+		cluster, err = local.Up(t.Context(), o)
+		return err
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

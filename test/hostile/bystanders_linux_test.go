@@ -20,6 +20,7 @@ import (
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/clusterfile"
+	"tidewell.dev/homeport/internal/system/cores"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
 )
@@ -57,7 +58,7 @@ type verdict struct {
 	Writes              int64
 }
 
-func startBystanders(t *testing.T, s setting) *bystandersProcess {
+func startBystanders(t *testing.T, own cores.Set, s setting) *bystandersProcess {
 	command := exec.Command(os.Args[0], "-test.run=^TestBystandersProcess$")
 	command.Env = append(os.Environ(), settingName+"="+string(must(json.Marshal(s))))
 	verdicts, toTest, err := os.Pipe()
@@ -65,7 +66,7 @@ func startBystanders(t *testing.T, s setting) *bystandersProcess {
 	defer toTest.Close()
 	command.Stdout, command.Stderr, command.ExtraFiles = os.Stderr, os.Stderr, []*os.File{toTest}
 	orders := must(command.StdinPipe())
-	must(0, command.Start())
+	must(0, own.Run(command.Start))
 	t.Cleanup(func() {
 		if err := errors.Join(orders.Close(), command.Wait(), verdicts.Close()); err != nil {
 			t.Errorf("the bystanders' process: %v", err)

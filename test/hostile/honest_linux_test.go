@@ -28,8 +28,15 @@ type fleet struct {
 	t *testing.T
 }
 
+// bookCrowd gives the cluster and the callers in this process cores of their own.
+func bookCrowd(t *testing.T) {
+	harness.PlainBinary(t) // while every core may build it
+	harness.Flood(t, harness.BookAhead(t, 3, 3)[1])
+}
+
 // TestHonestCallersAreNotTakenForAttackers demands that none of them is refused or has its connection closed.
 func TestHonestCallersAreNotTakenForAttackers(t *testing.T) {
+	bookCrowd(t)
 	cluster := harness.Start(t, local.Options{Binary: harness.PlainBinary(t), Shards: shards, Memory: fmt.Sprint(budgetMiB, "MiB")})
 	token, err := cluster.Client().CreateCredential(t.Context(), "shop", "application", "")
 	cluster.Must(err)

@@ -25,6 +25,7 @@ func TestANodeOfFourGiBHoldsTenThousandQuietConnections(t *testing.T) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil || files.Cur < 2*connections {
 		t.Skipf("a process may open only %d files", files.Cur)
 	}
+	bookCrowd(t)
 	cluster := harness.Start(t, local.Options{Binary: harness.PlainBinary(t), Shards: shards, Memory: "4GiB"})
 	token, err := cluster.Client().CreateCredential(t.Context(), "shop", "application", "")
 	cluster.Must(err)

@@ -19,6 +19,7 @@ import (
 	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/system/cores"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
 )
@@ -58,9 +59,18 @@ func newSiege(t *testing.T) *siege {
 	return s
 }
 
+// bookFlood gives the cluster, the attackers in this process and the bystanders cores of their own.
+func bookFlood(t *testing.T) (forBystanders cores.Set) {
+	harness.PlainBinary(t) // while every core may build it
+	sets := harness.BookAhead(t, 4, 3, 1)
+	harness.Flood(t, sets[1])
+	return sets[2]
+}
+
 // besiege has the attackers and the bystanders all use East's gateway, or else its nodes.
 func besiege(t *testing.T, gateway bool) *siege {
 	options := local.Options{Binary: harness.PlainBinary(t), Nodes: nodes, Shards: shards, Memory: fmt.Sprint(budgetMiB, "MiB"), Gateways: gateway}
+	forBystanders := bookFlood(t)
 	s := &siege{Cluster: harness.Start(t, options), tokens: map[string]string{}}
 	s.operator = s.Client().In(pb.East)
 	for i := range nodes {
@@ -91,7 +101,7 @@ func besiege(t *testing.T, gateway bool) *siege {
 			s.Must(err)
 		}
 	}
-	s.bystanders = startBystanders(t, setting{Dir: s.Dir, Targets: s.targets, Neighbour: neighbour, OwnToken: s.tokens[neighbour], ShopToken: s.tokens["shop"]})
+	s.bystanders = startBystanders(t, forBystanders, setting{Dir: s.Dir, Targets: s.targets, Neighbour: neighbour, OwnToken: s.tokens[neighbour], ShopToken: s.tokens["shop"]})
 	return s
 }
 

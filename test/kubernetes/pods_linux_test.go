@@ -111,7 +111,7 @@ func (c *cluster) run(p *pod) {
 	defer log.Close()
 	begin := func(process *exec.Cmd) *exec.Cmd {
 		process.Stderr = log
-		must(c.t, process.Start())
+		must(c.t, harness.OnCores(c.t, process.Start))
 		return process
 	}
 	p.volumes = map[string]string{}

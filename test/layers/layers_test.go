@@ -48,7 +48,7 @@ var rows = [][]string{
 	{"core/generation", "edit"},
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"alarm", "core/storage/engine", "proto", "rawjson", "release", "system/userfile", "system/logqueue"},
-	{"core/storage/durable", "system/osfs", "system/aio"},
+	{"core/storage/durable", "system/osfs", "system/cores", "system/aio"},
 	{"vfs", "selfcheck"},
 }
 

@@ -27,7 +27,7 @@ func TestNothingOutlivesUpInTheForeground(t *testing.T) {
 			up := exec.CommandContext(t.Context(), harness.Binary(t), upArguments(t, dir)...)
 			up.Stderr = t.Output()
 			output, err := up.StdoutPipe()
-			if err != nil || up.Start() != nil {
+			if err != nil || harness.OnCores(t, up.Start) != nil {
 				t.Fatal("cannot run up")
 			}
 			for lines := bufio.NewScanner(output); lines.Scan() && !strings.Contains(lines.Text(), "Ctrl-C"); {

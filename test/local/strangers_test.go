@@ -41,7 +41,7 @@ func logs(t *testing.T, saying string, arguments ...string) {
 	defer log.Close()
 	node := exec.CommandContext(t.Context(), harness.Binary(t), arguments...)
 	node.Stderr = log
-	if err := node.Start(); err != nil {
+	if err := harness.OnCores(t, node.Start); err != nil {
 		t.Fatal(err)
 	}
 	harness.Eventually(t, "the node logs "+saying, func() error {

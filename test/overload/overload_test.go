@@ -63,6 +63,8 @@ func flood(cl *client.Client) (stop func() map[pb.Code]int) {
 
 // During a cut only the witness renews East's lease, and only if East's directory gets its turn.
 func TestAFloodDuringACutIsShedAndCostsNoLease(t *testing.T) {
+	harness.Binary(t) // while every core may build it
+	harness.Flood(t, harness.BookAhead(t, 6, 2)[1])
 	c := harness.Start(t, local.Options{Shards: 48})
 	cl, ctx := c.Client(), t.Context()
 	east, west := cl.In(pb.East), cl.In(pb.West)

@@ -53,11 +53,11 @@ func (c checkout) try(script, saying string) (string, error) {
 	command.Dir = c.dir
 	// With -trimpath the copy's packages are compiled once, and not once for every folder that they are copied to.
 	command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", c.port), "GOFLAGS=-trimpath", "MAKEFLAGS=", "HOMEPORT_CLUSTER=", "no_proxy=127.0.0.1")
-	output, err := command.CombinedOutput()
-	if err != nil || !regexp.MustCompile(saying).Match(output) {
+	output, err := harness.Output(c.T, command)
+	if err != nil || !regexp.MustCompile(saying).MatchString(output) {
 		return "", fmt.Errorf("$ %s\n%s\nerror: %w; want %s", script, output, err, saying)
 	}
-	return string(output), nil
+	return output, nil
 }
 
 func (c checkout) run(script, saying string) string {

@@ -42,7 +42,7 @@ func startSite(t *testing.T, founder earlier, old, current string, flags []strin
 	s.install(old)
 	dir := harness.Dir(t)
 	flags = append(flags, "--detach", "--dir", dir, "--base-port", fmt.Sprint(port), "--shards=4", "--memory=512MiB")
-	output, err := exec.Command(s.installed, append([]string{"local", "up"}, flags...)...).CombinedOutput()
+	output, err := harness.Output(t, exec.Command(s.installed, append([]string{"local", "up"}, flags...)...))
 	if err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
@@ -64,7 +64,7 @@ func (s *site) run(arguments ...string) {
 		defer cancel()
 		command := exec.CommandContext(ctx, s.installed, arguments...)
 		command.Dir, command.Env = s.Dir, append(os.Environ(), "HOMEPORT_CLUSTER="+s.LayoutPath())
-		if output, err := command.CombinedOutput(); err != nil {
+		if output, err := harness.Output(s.t, command); err != nil {
 			return fmt.Errorf("%w: %s", err, output)
 		}
 		return nil
