@@ -108,8 +108,8 @@ func (t *Target) commit(call *client.Call, owner pb.Region, r *pb.CommitRequest)
 		keys[i], documents[i] = op.Key, string(op.Value)
 	}
 	var condition *uint64
-	if first := r.Ops[0]; first.IfAbsent || first.IfMatch != "" {
-		condition = new(number([]byte(first.IfMatch)))
+	if first := r.Ops[0]; first.IfAbsent || first.GetIfMatch() != "" {
+		condition = new(number([]byte(first.GetIfMatch())))
 	}
 	args := []any{r.Tenant, epochOf(owner), r.IdempotencyKey, keys, documents, condition}
 	pick(t.regions[owner].writers, r.Tenant).enqueue(Statement{Write, owner, args, func(rows [][][]byte) {
@@ -143,7 +143,7 @@ func (t *Target) read(call *client.Call, tenant, after string, s Statement, answ
 
 func (t *Target) get(call *client.Call, owner pb.Region, r *pb.GetRequest) {
 	get := Statement{Kind: Get, Owner: owner, Args: []any{r.Tenant, r.Key}}
-	t.read(call, r.Tenant, r.After, get, func(seq uint64, rows [][][]byte) {
+	t.read(call, r.Tenant, r.GetAfter(), get, func(seq uint64, rows [][][]byte) {
 		if rows[0][1] == nil {
 			call.Done(client.Result{Err: &pb.Error{Code: pb.Code_CODE_NOT_FOUND, Epoch: epochOf(owner), Seq: seq}})
 			return
@@ -157,7 +157,7 @@ func (t *Target) list(call *client.Call, owner pb.Region, r *pb.ListRequest) {
 	// The first and the last characters of the C collation that no key has.
 	const least, greatest = "!", "~"
 	args := []any{r.Tenant, cmp.Or(r.Cursor, r.Prefix), r.Prefix + greatest, r.Limit}
-	t.read(call, r.Tenant, r.After, Statement{Kind: List, Owner: owner, Args: args}, func(seq uint64, rows [][][]byte) {
+	t.read(call, r.Tenant, r.GetAfter(), Statement{Kind: List, Owner: owner, Args: args}, func(seq uint64, rows [][][]byte) {
 		page := &pb.ListResponse{Epoch: epochOf(owner), Seq: seq, Token: string(rows[0][0])}
 		for _, row := range rows {
 			if row[1] != nil {
