@@ -41,7 +41,7 @@ compare:
 	benchmarks/compare/run -rounds $(ROUNDS)
 
 ## To change it.
-.PHONY: generate quick test generated lint core core-alone core-threaded unit simulated processes prebuilt
+.PHONY: generate quick test generated lint newest-go core core-alone core-threaded unit simulated processes prebuilt
 
 # Regenerates the Go code of every .proto file.
 generate: OUTPUT := .
@@ -71,6 +71,14 @@ generated:
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run
 	GOOS=darwin go vet ./cmd/...
+	go vet -C benchmarks/compare ./...
+
+# go.mod names the oldest Go that must do. This is the newest, which go fetches by itself.
+NEWEST_GO := go1.27.3
+newest-go:
+	GOTOOLCHAIN=$(NEWEST_GO) go build -o /dev/null ./cmd/homeport
+	GOTOOLCHAIN=$(NEWEST_GO) go vet ./...
+	GOTOOLCHAIN=$(NEWEST_GO) go test ./internal/system/clock ./internal/edit ./internal/clusterfile ./internal/bench/workload
 
 # The core's own packages and the checkers', which read no real clock. Only those that start goroutines have races to detect.
 CORE = $(shell find ./internal/core -name '*_test.go' -exec dirname {} \; | sort -u)
