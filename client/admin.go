@@ -37,7 +37,9 @@ func (c *Client) Nodes(ctx context.Context) ([]*pb.Node, error) {
 	return response.GetListNodes().GetItems(), err
 }
 
-// ChangeNode adds, drains or removes a member of the region.
+// ChangeNode adds, drains or removes a member of the region. Each of those names the state that is wanted, so the call
+// goes on through another node if its own dies. A removal that had been made by then ends in [ErrNotFound], with an
+// unknown outcome.
 func (c *Client) ChangeNode(ctx context.Context, request *pb.ChangeNodeRequest) error {
 	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: request}})
 	return err

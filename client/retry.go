@@ -41,7 +41,7 @@ func traitsOf(r *pb.Request) traits {
 		t.roams = true
 	case *pb.Request_DeleteTenant, *pb.Request_ClearLosses:
 		t.roams, t.staysOnceSent = true, true
-	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch, *pb.Request_ChangeNode:
+	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch:
 		t.repeatable = false
 	}
 	// The other region's other region is this one, and its latest is not this one's.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 
 	"tidewell.dev/homeport/client"
@@ -72,5 +73,28 @@ func TestAWriteThatAStoppingNodeTookAndNeverAnsweredIsUnknown(t *testing.T) {
 		if !result.Err.GetOutcomeUnknown() {
 			t.Errorf("%s: the call ended with %v", name, result.Err)
 		}
+	}
+}
+
+// The machines that an operator removes are often switched off the next moment, while clients still have connections.
+func TestAChangeOfMembersGoesAroundANodeThatHasJustDied(t *testing.T) {
+	t.Parallel()
+	east := stage(t, func(*pb.Request) *pb.Response { return &pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}} })
+	var died atomic.Bool
+	config := client.Config{East: []string{east[0].address, east[1].address}, Token: adminToken}
+	config.Dial = func(ctx context.Context, _ pb.Region, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return cuedConn{conn, func() {
+			if !died.Swap(true) {
+				_ = conn.Close()
+			}
+		}}, err
+	}
+	removal := &pb.ChangeNodeRequest{Change: "remove", Name: write().Tenant()} // which is the cue
+	if err := open(t, config).ChangeNode(t.Context(), removal); err != nil || !died.Load() {
+		t.Errorf("the removal gave %v", err)
+	}
+	if taken := seen(east...); len(taken) != 1 {
+		t.Errorf("the nodes took %v", taken)
 	}
 }
