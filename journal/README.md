@@ -698,6 +698,9 @@ what that cost, which test shows it and who found it.
 - [1270. A commit resolved a namesake's write through a stranded commit](bugs/1270-a-commit-resolved-a-namesakes-write-through-another.md)
 - [1271. An upgrade frees a resolved write](bugs/1271-an-upgrade-frees-a-resolved-write.md)
 - [1306. A restore skipped a tenant on a guess](bugs/1306-a-restore-skipped-a-tenant-on-a-guess.md)
+- [1330. No build with Go 1.27](bugs/1330-no-build-with-go-1-27.md)
+- [1336. A removal failed at a node that had just died](bugs/1336-a-removal-failed-at-a-dead-node.md)
+- [1540. A slow phase of `bench` was reported with zeros](bugs/1540-a-slow-phase-was-reported-with-zeros.md)
 
 ## Old words and new
 

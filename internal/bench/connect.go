@@ -37,7 +37,7 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 	if err != nil {
 		return nil, err
 	}
-	c.TwoSites, c.Meter = layout.Witness == nil, newScraper(http, layout.Servers()).meter
+	c.TwoSites, c.Meter = layout.Witness == nil, newScraper(http, serverScrapeTimeout, layout.Servers()...).meter
 	tls, err := layout.TLS()
 	if err != nil {
 		return nil, err
@@ -79,7 +79,8 @@ func (c *Config) UseGateways(clusterFile string, plainHTTP bool) (disconnect fun
 		return nil, err
 	}
 	meters := map[string]*scraper{
-		east.Name: newScraper(http, []clusterfile.Node{east}), west.Name: newScraper(http, []clusterfile.Node{west}),
+		east.Name: newScraper(http, gatewayScrapeTimeout, east),
+		west.Name: newScraper(http, gatewayScrapeTimeout, west),
 	}
 	c.GatewayMeter = func(ctx context.Context) map[string]float64 {
 		defer http.CloseIdleConnections()

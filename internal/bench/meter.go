@@ -17,10 +17,12 @@ func (r *run) meterGateways(ctx context.Context, plans []*plan) map[string][]flo
 		return (p.to - p.from) / 10 * time.Duration(r.Part) / time.Duration(r.Parts)
 	}
 	r.sleepUntil(ctx, 0)
-	since, before := r.now(), r.GatewayMeter(ctx)
+	before := r.GatewayMeter(ctx)
+	since := r.now() // A busy gateway is slow to answer, and reads its meter only then.
 	for _, p := range plans {
 		r.sleepUntil(ctx, p.to-ahead(p))
-		now, used := r.now(), r.GatewayMeter(ctx)
+		used := r.GatewayMeter(ctx)
+		now := r.now()
 		for name := range used {
 			cores[name] = append(cores[name], (used[name]-before[name])/(now-since).Seconds())
 		}

@@ -90,7 +90,12 @@ func (rec *recorder) count(s *sample) {
 		rec.seconds[second].Refuse(results.Refusals{Series: s.series, Code: s.code, Count: 1})
 		return
 	}
-	if s.outcome != conditionFailed {
+	if s.outcome == notFound {
+		rec.seconds[second].NotFound++
+	}
+	if s.outcome == conditionFailed {
+		rec.seconds[second].ConditionsFailed++
+	} else {
 		rec.time(second, s.series, s)
 	}
 	rec.timeApart(second, s)
@@ -122,12 +127,6 @@ func countAnswer(in *results.Second, s *sample) {
 		in.Writes++
 	} else {
 		in.Reads++
-	}
-	switch s.outcome {
-	case conditionFailed:
-		in.ConditionsFailed++
-	case notFound:
-		in.NotFound++
 	}
 }
 

@@ -13,12 +13,18 @@ import (
 	"tidewell.dev/homeport/internal/clusterfile"
 )
 
-// scrapeTimeout ends one round of scrapes before the next is due.
-const scrapeTimeout = 700 * time.Millisecond
+const (
+	// serverScrapeTimeout ends one round of scrapes before the next is due.
+	serverScrapeTimeout = 700 * time.Millisecond
+	// gatewayScrapeTimeout is long, since a gateway is read only once a phase, and no later reading makes up for that.
+	// Its new connection may wait behind those of all the buyers.
+	gatewayScrapeTimeout = 30 * time.Second
+)
 
 // scraper is a meter that reads each server's own /metrics, and so works across machines.
 type scraper struct {
 	client  *http.Client
+	timeout time.Duration
 	servers []scraped
 }
 
@@ -29,8 +35,8 @@ type scraped struct {
 	total               float64
 }
 
-func newScraper(client *http.Client, servers []clusterfile.Node) *scraper {
-	s := &scraper{client: client}
+func newScraper(client *http.Client, timeout time.Duration, servers ...clusterfile.Node) *scraper {
+	s := &scraper{client: client, timeout: timeout}
 	for _, server := range servers {
 		s.servers = append(s.servers, scraped{url: server.HTTP + "/metrics"})
 	}
@@ -40,7 +46,7 @@ func newScraper(client *http.Client, servers []clusterfile.Node) *scraper {
 // meter is for [Config.Meter]. A server that does not answer is caught up with when it does; one
 // that dies takes with it only what it used since the last call.
 func (s *scraper) meter(ctx context.Context) (cpuSeconds float64, memoryBytes uint64) {
-	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	memory := make([]float64, len(s.servers))
 	var scrapes sync.WaitGroup

@@ -68,11 +68,12 @@ type Second struct {
 	Latency  map[Series]Tally `json:"latency,omitempty"`
 	Offered  uint64           `json:"offered"`
 	Refusals []Refusals       `json:"refusals,omitempty"`
-	// The rest are of the answers that came in it.
-	Writes           uint64 `json:"writes"`
-	Reads            uint64 `json:"reads"`
-	ConditionsFailed uint64 `json:"conditions_failed"` // among the writes
-	NotFound         uint64 `json:"not_found"`         // among the reads
+	// ConditionsFailed and NotFound are of those operations too. Latency has the reads, and not the writes.
+	ConditionsFailed uint64 `json:"conditions_failed"`
+	NotFound         uint64 `json:"not_found"`
+	// Writes and Reads count the answers that came in it.
+	Writes uint64 `json:"writes"`
+	Reads  uint64 `json:"reads"`
 }
 
 // Refusals counts the operations of one series that ended with one error code.

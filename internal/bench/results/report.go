@@ -151,7 +151,14 @@ func (r *Raw) count(p *Phase, seconds []Second) {
 	}
 	p.WritesPerS, p.ReadsPerS = float64(writes)/p.Seconds, float64(reads)/p.Seconds
 	p.FailedShare, p.ShedShare, p.RefusedShare = ratio(missed, offered), ratio(shed, offered), ratio(refused, offered)
-	p.ConditionFailedShare, p.NotFoundShare = ratio(conditionsFailed, writes), ratio(notFound, reads)
+	// These two are of the phase's own operations, however late those were answered.
+	p.ConditionFailedShare = ratio(conditionsFailed, conditionsFailed+timed(seconds, Write, RemoteWrite))
+	p.NotFoundShare = ratio(notFound, timed(seconds, Read, TokenRead, RemoteTokenRead, List))
+}
+
+// timed counts the operations of some series that were answered.
+func timed(seconds []Second, series ...Series) uint64 {
+	return uint64(percentiles(seconds, series...).Count)
 }
 
 // judgeGenerators says whether the generators' own delay could be a large part of what they measured.
