@@ -84,7 +84,7 @@ type call struct {
 	once      bool
 	isGet     bool
 	borrows   bool
-	needsLink bool // it succeeds only while the regions can reach each other
+	needsLink bool // it does not succeed in a cut
 	both      bool // and no takeover can change that
 	checked   bool // its caller looks at which region has answered
 	hasToken  bool // it reads at or after one
@@ -150,7 +150,7 @@ func (c *Client) Send(spec Call) {
 	if request.GetReadLog().GetWaitMs() > 0 || request.GetChanges().GetWaitMs() > 0 {
 		k.poll = request.CloneVT()
 	}
-	k.needsLink = k.both || request.GetCreateTenant() != nil
+	k.needsLink = request.GetCommit().MayAwaitOtherRegion() || request.GetCreateTenant() != nil
 	if c.config.Gateway {
 		k.traits.roams = roamsAtGateway(request, k.traits)
 	}

@@ -85,10 +85,13 @@ func Epoch(epoch uint64) WriteOption {
 	}
 }
 
-// Both answers only once both regions have the write, so that no failover can strand it. It is off by default, since
-// the write then waits for a round trip between the regions, and cannot be acknowledged in a cut. Use it for writes
-// that must not wait in the ledger. The gain was not measured, and no journal entry is about it;
-// journal/decisions/stranded-entries-stay-in-place.md has what happens without it.
+// Safe answers only once no automatic failover can strand the write: both regions have it, or it is the survivor's
+// after a takeover. It is off by default, since the write then waits for a round trip between the regions, and cannot
+// be acknowledged in a cut. Use it for writes that must not wait in the ledger. See journal/decisions/safe-writes.md.
+func Safe() WriteOption { return func(r *pb.CommitRequest) { r.Safe = true } }
+
+// Both answers only once both regions have the write, so that it outlasts the loss of either's disks. It is off by
+// default, since it costs what [Safe] does, and also fails for as long as one region is dead.
 func Both() WriteOption { return func(r *pb.CommitRequest) { r.Both = true } }
 
 // A ReadOption changes a Get or a GetMany.

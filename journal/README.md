@@ -35,6 +35,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [A replay undoes nothing](decisions/a-replay-undoes-nothing.md): telling a later write from equal bytes, stranded tenants, and items too large to show
 - [The owner works changes out](decisions/the-owner-works-changes-out.md): adds and merges on a document's text, conflicts by field, and an order from both coasts
 - [One write, one fate](decisions/one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
+- [Safe writes](decisions/safe-writes.md): one rule for the feed, for callers, and for creations and quotas
 - [The change feed](decisions/the-change-feed.md): a cursor of two offsets a shard, and resets that wait for the logs
 - [Reconciling in bulk](decisions/reconciling-in-bulk.md): steps that judge as one replay does, and a summary by trial
 - [A cheaper replay](decisions/a-cheaper-replay.md): what a step remembers and prefetches, and what is left in filing
@@ -455,26 +456,27 @@ what that cost, which test shows it and who found it.
 - [242. A word for a later restart ended the refusal of earlier keys](bugs/242-a-word-for-a-later-restart-cleared-an-earlier-recovery.md)
 - [243. Former machines called a write of their successors lost](bugs/243-former-machines-called-a-write-lost.md)
 - [244. Between two sites, one reboot during a restart needs an operator](bugs/244-one-reboot-during-a-restart-needs-an-operator.md)
+- [260. `homeport recover` asked for a false word](bugs/260-recover-asked-for-a-false-word.md)
 - [262. A node that runs twice raises no alarm](bugs/262-a-node-that-runs-twice-raises-no-alarm.md)
 - [266. A region never found the other's new addresses](bugs/266-a-region-never-found-the-others-new-addresses.md)
 - [267. A retry across a fork stayed open](bugs/267-a-retry-across-a-fork-stayed-open.md)
-- [260. `homeport recover` asked for a false word](bugs/260-recover-asked-for-a-false-word.md)
-- [272. A false conflict after damage](bugs/272-a-false-conflict-after-damage.md)
-- [273. Two sites did not come to rest](bugs/273-two-sites-did-not-come-to-rest.md)
-- [271. A waiting shard was not in `waits`](bugs/271-a-waiting-shard-was-not-in-waits.md)
-- [274. A chain of resolving commits made a write twice](bugs/274-a-chain-of-resolving-commits-made-a-write-twice.md)
-- [276. A missed conflict after damage](bugs/276-a-missed-conflict-after-damage.md)
-- [277. A lag that was too low](bugs/277-a-lag-that-was-too-low.md)
-- [275. A former machine took its name back](bugs/275-a-former-machine-took-its-name-back.md)
 - [268. `homeport recover` stopped at a wait that came late](bugs/268-recover-stopped-at-a-wait-that-came-late.md)
 - [270. A node that was cut off gave a healthy voter up](bugs/270-a-node-that-was-cut-off-gave-a-voter-up.md)
+- [271. A waiting shard was not in `waits`](bugs/271-a-waiting-shard-was-not-in-waits.md)
+- [272. A false conflict after damage](bugs/272-a-false-conflict-after-damage.md)
+- [273. Two sites did not come to rest](bugs/273-two-sites-did-not-come-to-rest.md)
+- [274. A chain of resolving commits made a write twice](bugs/274-a-chain-of-resolving-commits-made-a-write-twice.md)
+- [275. A former machine took its name back](bugs/275-a-former-machine-took-its-name-back.md)
+- [276. A missed conflict after damage](bugs/276-a-missed-conflict-after-damage.md)
+- [277. A lag that was too low](bugs/277-a-lag-that-was-too-low.md)
 - [310. New writes depended on a lost dictionary](bugs/310-new-writes-depended-on-a-lost-dictionary.md)
 - [312. A lost dictionary hid the whole ledger](bugs/312-a-lost-dictionary-hid-the-ledger.md)
 - [313. A witness on an old disk hides a successor](bugs/313-a-witness-on-an-old-disk-hid-a-successor.md)
 - [320. `recover` asked its question from an incomplete status](bugs/320-recover-asked-from-an-incomplete-status.md)
+- [321. A rival was never outvoted](bugs/321-a-rival-was-never-outvoted.md)
+- [322. An outdated state filed writes that were in force](bugs/322-an-outdated-state-filed-writes-that-were-in-force.md)
 - [340. A stranded write was replayed into another tenant of its name](bugs/340-a-stranded-write-entered-a-namesake.md)
 - [341. Writes to a revived tenant outlive its deletion](bugs/341-writes-to-a-revived-tenant-outlive-its-deletion.md)
-- [321. A rival was never outvoted](bugs/321-a-rival-was-never-outvoted.md)
 - [365. A deletion was answered with an earlier one](bugs/365-a-deletion-was-answered-with-an-earlier-one.md)
 - [366. A repeat in the other region deletes the next tenant](bugs/366-a-repeat-in-the-other-region-deletes-the-next-tenant.md)
 - [367. An interrupted poll let silent callers in](bugs/367-an-interrupted-poll-let-silent-callers-in.md)
@@ -483,12 +485,6 @@ what that cost, which test shows it and who found it.
 - [372. An abandoned log gave way to an epoch bump](bugs/372-an-abandoned-log-gave-way-to-an-epoch-bump.md)
 - [373. A re-seed listed only one of two losses](bugs/373-a-re-seed-listed-one-of-two-losses.md)
 - [374. A killed process still had its memory](bugs/374-a-killed-process-still-had-its-memory.md)
-- [322. An outdated state filed writes that were in force](bugs/322-an-outdated-state-filed-writes-that-were-in-force.md)
-- [420. An overwritten record is filed after damage](bugs/420-an-overwritten-record-is-filed-after-damage.md)
-- [450. A deserted rival in a later term never rejoined](bugs/450-a-deserted-rival-in-a-later-term-never-rejoined.md)
-- [451. A group waited for a founder that never led](bugs/451-a-group-waited-for-a-founder-that-never-led.md)
-- [470. A voter gave way to a leader that had only been paused](bugs/470-a-voter-gave-way-to-a-leader-that-had-only-been-paused.md)
-- [471. A lost value was waited for twice](bugs/471-a-lost-value-was-waited-for-twice.md)
 - [390. An accepted vouch was ignored](bugs/390-an-accepted-vouch-was-ignored.md)
 - [391. One old disk undid a move that a voter had missed](bugs/391-one-old-disk-undid-a-move.md)
 - [392. Logs of two histories seemed to match](bugs/392-logs-of-two-histories-seemed-to-match.md)
@@ -498,10 +494,15 @@ what that cost, which test shows it and who found it.
 - [396. A woken node ended a sound process](bugs/396-a-woken-node-ended-a-sound-process.md)
 - [397. `recover` offered a takeover from serving machines](bugs/397-recover-offered-a-takeover-from-serving-machines.md)
 - [398. Two regions' lapses had one id](bugs/398-two-regions-lapses-had-one-id.md)
+- [400. The first shard to drain had the others' writes held back](bugs/400-a-drained-shard-held-back-the-others.md)
+- [420. An overwritten record is filed after damage](bugs/420-an-overwritten-record-is-filed-after-damage.md)
+- [450. A deserted rival in a later term never rejoined](bugs/450-a-deserted-rival-in-a-later-term-never-rejoined.md)
+- [451. A group waited for a founder that never led](bugs/451-a-group-waited-for-a-founder-that-never-led.md)
+- [470. A voter gave way to a leader that had only been paused](bugs/470-a-voter-gave-way-to-a-leader-that-had-only-been-paused.md)
+- [471. A lost value was waited for twice](bugs/471-a-lost-value-was-waited-for-twice.md)
 - [480. A loss that was dated ahead hid a later one](bugs/480-a-loss-dated-ahead-hid-a-later-one.md)
 - [481. A lapse that is dated behind is not listed](bugs/481-a-lapse-dated-behind-is-not-listed.md)
 - [482. One region lists a loss of the other's copies](bugs/482-one-region-lists-a-loss-of-the-others-copies.md)
-- [400. The first shard to drain had the others' writes held back](bugs/400-a-drained-shard-held-back-the-others.md)
 - [500. Logs that share an empty entry seem to match](bugs/500-logs-that-share-an-empty-entry-seem-to-match.md)
 - [501. An upgraded replica missed a false match](bugs/501-an-upgraded-replica-missed-a-false-match.md)
 - [701. A replica diverged in a bulk replay](bugs/701-a-replica-diverged-in-a-bulk-replay.md)
@@ -690,16 +691,17 @@ what that cost, which test shows it and who found it.
 - [1211. Running founders were called missing](bugs/1211-running-founders-were-called-missing.md)
 - [1212. A lost entry holds up a drain](bugs/1212-a-lost-entry-holds-up-a-drain.md)
 - [1220. Originals that keep their lease list no loss of their copies' writes](bugs/1220-leased-originals-list-no-loss-of-their-copies-writes.md)
-- [1260. A reset waited for its turn until its moment was dropped](bugs/1260-a-reset-waited-until-its-moment-was-dropped.md)
-- [1261. A tenant's snapshots ended its neighbours'](bugs/1261-a-tenants-snapshots-ended-its-neighbours.md)
 - [1230. One list was taken for a flood](bugs/1230-one-list-was-taken-for-a-flood.md)
 - [1240. `recover` takes the effect of its own word for a change of disks](bugs/1240-recover-takes-its-own-word-for-other-disks.md)
 - [1241. The plan of `recover` leaves out the shards' takeover](bugs/1241-a-plan-leaves-out-the-shards-takeover.md)
 - [1250. A planned stop left unread writes `unknown`](bugs/1250-a-planned-stop-left-unread-writes-unknown.md)
+- [1260. A reset waited for its turn until its moment was dropped](bugs/1260-a-reset-waited-until-its-moment-was-dropped.md)
+- [1261. A tenant's snapshots ended its neighbours'](bugs/1261-a-tenants-snapshots-ended-its-neighbours.md)
 - [1270. A commit resolved a namesake's write through a stranded commit](bugs/1270-a-commit-resolved-a-namesakes-write-through-another.md)
 - [1271. An upgrade frees a resolved write](bugs/1271-an-upgrade-frees-a-resolved-write.md)
 - [1306. A restore skipped a tenant on a guess](bugs/1306-a-restore-skipped-a-tenant-on-a-guess.md)
 - [1330. No build with Go 1.27](bugs/1330-no-build-with-go-1-27.md)
+- [1332. The example shop hung on a new item after a takeover](bugs/1332-the-shop-hung-on-a-new-item-after-a-takeover.md)
 - [1336. A removal failed at a node that had just died](bugs/1336-a-removal-failed-at-a-dead-node.md)
 - [1540. A slow phase of `bench` was reported with zeros](bugs/1540-a-slow-phase-was-reported-with-zeros.md)
 

@@ -165,10 +165,10 @@ class Shop:
         return self.stock(item, count)
 
     def introduce(self, item):
-        """Waits for both regions. If a failover cut this off, the orders could not be replayed past a second put."""
+        """Is a safe write. If a failover cut this off, the orders could not be replayed past a second put."""
         try:
             new = {"put": f"stock:{item}", "value": {"n": 0}, "if_none_match": "*"}
-            self.commit([new], {"Homeport-Durability": "both"})
+            self.commit([new], {"Homeport-Durability": "safe"})
         except Refused as refusal:
             if not refusal.failed:  # Otherwise somebody else was first.
                 raise

@@ -1201,7 +1201,10 @@ type CommitRequest struct {
 	// Answer only once both regions have the write.
 	Both bool `protobuf:"varint,5,opt,name=both,proto3" json:"both,omitempty"`
 	// The ids of open writes in the tenant's ledger. The commit takes their place, and closes them as superseded.
-	Resolves      []string `protobuf:"bytes,6,rep,name=resolves,proto3" json:"resolves,omitempty"`
+	Resolves []string `protobuf:"bytes,6,rep,name=resolves,proto3" json:"resolves,omitempty"`
+	// Answer only once no automatic failover can strand the write: both regions have it, or it is the survivor's after a
+	// takeover. `both` asks for more, and so includes this.
+	Safe          bool `protobuf:"varint,7,opt,name=safe,proto3" json:"safe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1276,6 +1279,13 @@ func (x *CommitRequest) GetResolves() []string {
 		return x.Resolves
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetSafe() bool {
+	if x != nil {
+		return x.Safe
+	}
+	return false
 }
 
 type CommitResponse struct {
@@ -2774,14 +2784,15 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x04_max\"/\n" +
 	"\bOpResult\x12\x19\n" +
 	"\x05value\x18\x01 \x01(\x12H\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"\xd2\x01\n" +
+	"\x06_value\"\xe6\x01\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12,\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04both\x18\x05 \x01(\bR\x04both\x12\x1a\n" +
-	"\bresolves\x18\x06 \x03(\tR\bresolvesB\x12\n" +
+	"\bresolves\x18\x06 \x03(\tR\bresolves\x12\x12\n" +
+	"\x04safe\x18\a \x01(\bR\x04safeB\x12\n" +
 	"\x10_idempotency_key\"\xa7\x01\n" +
 	"\x0eCommitResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +

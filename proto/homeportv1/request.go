@@ -133,3 +133,7 @@ func (c *CommitRequest) OnlyDeletes() bool {
 
 // DoneResponse returns the answer to a request that succeeded, and has nothing to tell.
 func DoneResponse() *Response { return &Response{Body: &Response_Done{Done: &Done{}}} }
+
+// MayAwaitOtherRegion reports whether a commit asks for a durability that its own region cannot always give. It is
+// false of nil.
+func (c *CommitRequest) MayAwaitOtherRegion() bool { return c.GetBoth() || c.GetSafe() }

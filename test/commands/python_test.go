@@ -95,6 +95,7 @@ func TestThePythonExampleKeepsItsStockThroughAFailover(t *testing.T) {
 	const stranded = 42
 	c.Must(c.Kill("east"))
 	bothOrder()
+	west.asks("stock limes 0", "There are 0 limes.") // A new item takes a safe write.
 
 	c.Must(c.Heal())
 	c.Must(c.Start("east"))
@@ -154,7 +155,7 @@ func checkTheBooks(t *testing.T, c *harness.Cluster, region pb.Region, told map[
 	if !maps.Equal(orders, told) {
 		t.Errorf("%s has the orders %v, and the buyers were told of %v", region.Name(), orders, told)
 	}
-	if !maps.Equal(goods, map[string]int{"oysters": delivered, "lemons": delivered}) {
+	if !maps.Equal(goods, map[string]int{"oysters": delivered, "lemons": delivered, "limes": 0}) {
 		t.Errorf("in %s the stock and the open orders add up to %v", region.Name(), goods)
 	}
 }

@@ -29,6 +29,8 @@ func TestOnlyAPinnedCallDiesWithItsRegion(t *testing.T) {
 	_, err = program.Put(t.Context(), "shop", "k", []byte("1"), client.Both())
 	c.Must(err)
 	c.Must(c.Kill("east"))
+	_, err = program.Put(t.Context(), "shop", "k", []byte("2"), client.Safe()) // It is held until the takeover.
+	c.Must(err)
 
 	var replay struct{ ID string }
 	harness.Eventually(t, "the gateway begins a replay in West", func() error {

@@ -109,6 +109,10 @@ func TestWritesThatACutMakesImpossibleAreNotHeld(t *testing.T) {
 	if both := c.Do("gateway-east", "PUT", s.record("k"), "1", "Homeport-Durability", "both"); both.Code() != "owner_unreachable" {
 		t.Errorf("a write that must reach both regions got %v", both)
 	}
+	safe := c.Do("gateway-east", "PUT", s.record("k"), "1", "Homeport-Durability", "safe")
+	if safe.Code() != "owner_unreachable" {
+		t.Errorf("a safe write got %v", safe)
+	}
 	if around := c.put(outside, s); around.OK() != nil || around.Header.Get("Homeport-Answered-By") != "east" {
 		t.Errorf("a gateway that can reach the owner got %v", around)
 	}

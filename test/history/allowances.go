@@ -174,6 +174,12 @@ func (c *checker) rivalMayFollow(at time.Duration) bool {
 	return c.during(FalseWord, at, forever) != nil || c.during(Rivals, at, forever) != nil
 }
 
+// mayBeUndone reports whether an operator's override or lost disks may have undone something that was safe when a call
+// was answered.
+func (c *checker) mayBeUndone(call *Call) bool {
+	return c.disksLostSince(call.Start) || c.rivalMayFollow(call.Start) || c.during(GivenUp, call.Start, forever) != nil
+}
+
 // partlyKnown reports whether the tenant may have had writes that the history does not show.
 func (t *tenant) partlyKnown() bool { return len(t.trunk.holes) > 0 || t.disksLostSince(0) }
 

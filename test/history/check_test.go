@@ -214,6 +214,7 @@ var violations = []struct {
 	{ruleSaved, "a deleted record is back in the end", func(s *story) {
 		s.get(pb.West, "b", "", found("2", "etag-1.2")).Final = true
 	}},
+	{ruleSafe, "a safe write is stranded", func(s *story) { s.a3.Request.GetCommit().Safe = true }},
 	{ruleBoth, "a both write is stranded", func(s *story) { s.a3.Request.GetCommit().Both = true }},
 	{ruleBoth, "falsely vouched disks strand a both write", func(s *story) {
 		s.a3.Request.GetCommit().Both = true

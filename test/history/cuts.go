@@ -68,12 +68,13 @@ func (c *checker) checkCutReported(cut *Fault, calls []*Call) {
 func (c *checker) checkCutServes(cut *Fault, calls []*Call) {
 	var reads, writes []*Call
 	for _, call := range calls {
+		commit := call.Request.GetCommit()
 		switch {
 		case call.Request.GetGet() != nil && tokenPresented(call) == "":
 			reads = append(reads, call)
-		case call.Code() == pb.Code_CODE_OWNER_UNREACHABLE && !call.NotApplied() && !call.Request.GetCommit().GetBoth():
+		case call.Code() == pb.Code_CODE_OWNER_UNREACHABLE && !call.NotApplied() && !commit.MayAwaitOtherRegion():
 			c.violate(ruleCutReported, "a far write's outcome is unknown after the link is known to be down", cut, call)
-		case call.Request.GetCommit() != nil && !call.Request.GetCommit().Both && call.Code() != pb.Code_CODE_OWNER_UNREACHABLE:
+		case commit != nil && !commit.MayAwaitOtherRegion() && call.Code() != pb.Code_CODE_OWNER_UNREACHABLE:
 			writes = append(writes, call)
 		}
 	}

@@ -68,6 +68,7 @@ func describeRequest(r *pb.Request) string {
 		c := body.Commit
 		return "commit " + c.Tenant + " " + describeOps(c.Ops) +
 			optional("key", c.GetIdempotencyKey()) + optional("epoch", c.Epoch) + optional("both", c.Both) +
+			optional("safe", c.Safe) +
 			optional("resolves", strings.Join(c.Resolves, " "))
 	case *pb.Request_Get:
 		return "get " + body.Get.Tenant + "/" + body.Get.Key + optional("after", body.Get.GetAfter())

@@ -79,11 +79,6 @@ func (c *consumer) take(call *Call) {
 	}
 }
 
-// mayBeUndone reports whether an operator's override or lost disks may have undone what a call was given.
-func (c *consumer) mayBeUndone(call *Call) bool {
-	return c.disksLostSince(call.Start) || c.rivalMayFollow(call.Start) || c.during(GivenUp, call.Start, forever) != nil
-}
-
 func (c *consumer) checkWrite(call *Call, item *pb.Change) {
 	w := c.tokens[item.Token]
 	if t := c.tenants[item.Tenant]; w == nil && t != nil && !c.mayBeUndone(call) {

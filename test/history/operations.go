@@ -138,7 +138,7 @@ func (t *tenant) checkArrived(o *operation) {
 	}
 	for _, call := range t.calls {
 		commit := call.Request.GetCommit()
-		if commit != nil && !commit.Both && call.Code() == pb.Code_CODE_OWNER_UNREACHABLE && call.Region == o.to && call.Start > o.outcome.End &&
+		if commit != nil && !commit.MayAwaitOtherRegion() && call.Code() == pb.Code_CODE_OWNER_UNREACHABLE && call.Region == o.to && call.Start > o.outcome.End &&
 			!undoneBy(call.End) && !t.disturbed(o.order.Start-recoveryTime, call.End) {
 			t.violate(ruleOutcome, "an operation is done, and its target does not know that it owns the tenant", o.order, o.outcome, call)
 			return

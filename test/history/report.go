@@ -14,6 +14,7 @@ type Rule string
 const (
 	ruleSaved       Rule = "P1 an acknowledged write survives or is in the ledger"
 	ruleBoth        Rule = "P1 a write that both regions had is never stranded"
+	ruleSafe        Rule = "P1 no automatic failover undoes what was acknowledged as safe"
 	ruleLedger      Rule = "P1 the ledger is exact"
 	ruleResolution  Rule = "P1 nothing is merged or dropped without being asked"
 	ruleConflict    Rule = "P1 the ledger says truly what a replay would undo"

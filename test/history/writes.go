@@ -24,6 +24,9 @@ func (t *tenant) checkWrites() {
 			if undone && !t.bothCopiesGivenUp(writerOf(w.epoch), ack.Start) && !t.forkChosenAgainst(w, ack) {
 				t.violate(ruleBoth, "a write acknowledged with durability both did not survive", ack, w)
 			}
+			if ack.Request.GetCommit().Safe && w.fate != survived && !t.mayBeUndone(ack) {
+				t.violate(ruleSafe, "a write acknowledged with durability safe did not survive", ack, w)
+			}
 			if w.intent != nil && !slices.Contains(w.intent.attempts, ack) {
 				t.violate(ruleOnce, "two different requests were acknowledged with one write", w.acks[0], ack)
 			}

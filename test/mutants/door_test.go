@@ -9,7 +9,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: hand over while a change of credentials spreads",
-		[]edit{{"frontdoor/router/drain.go", "GetBoth() || j.changesCredentials()", "GetBoth()"}},
+		[]edit{{"frontdoor/router/drain.go", "Region() || j.changesCredentials()", "Region()"}},
 		catcher{"test/stories/credentials", "TestAPlannedStopOfTheDirectorysLeaderFailsNoRotation"},
 	},
 	{

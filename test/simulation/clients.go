@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ func newClients(r *run, seed uint64) *clients {
 	c.market.Reconcile, c.market.Pad = true, r.damaging
 	c.market.Leavers = deletes(r.seed)
 	c.market.KeyedDeletions = repeatsDeletions(r.seed)
+	c.market.Safe = rand.New(rand.NewPCG(seed, 1520)).IntN(2) == 0
 	c.market.Alike = r.seed%firstStockSeed >= firstAlikeSeed
 	c.market.Stock = r.seed%firstBulkSeed >= firstStockSeed
 	c.market.Bulk = r.seed%firstFeedSeed >= firstBulkSeed

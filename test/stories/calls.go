@@ -131,3 +131,9 @@ func CreationByName(attempts string, home pb.Region) *pb.Request {
 	request.GetCreateTenant().ByName = true
 	return request
 }
+
+// Safely gives a commit the durability `safe`.
+func Safely(request *pb.Request) *pb.Request {
+	request.GetCommit().Safe = true
+	return request
+}

@@ -17,7 +17,12 @@ import (
 
 // gated has a request for each feature of this tree's newest level, which must be refused until the upgrade is finished,
 // and then succeed. The tenant "spare" is there for them to use.
-var gated = []struct{ method, path, body string }{}
+var gated = []struct {
+	method, path, body string
+	headers            []string
+}{
+	{"PUT", "/v1/tenants/spare/records/safe", "{}", []string{"Homeport-Durability", "safe"}},
+}
 
 var nodes = []string{"east-0", "west-0", "east-1", "west-1", "east-2", "west-2"}
 
@@ -131,7 +136,7 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 	c.roll(l, current, nodes...)
 	c.expect(oldLevel, current)
 	for _, r := range gated {
-		if answer := c.Do("east-0", r.method, r.path, r.body); !strings.Contains(answer.Body, "finish the upgrade first") {
+		if answer := c.Do("east-0", r.method, r.path, r.body, r.headers...); !strings.Contains(answer.Body, "finish the upgrade first") {
 			t.Errorf("%s %s before the upgrade is finished: %+v", r.method, r.path, answer)
 		}
 	}
@@ -145,7 +150,7 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 	})
 	c.expect(newLevel, current)
 	for _, r := range gated {
-		c.Must(c.Do("east-0", r.method, r.path, r.body).OK())
+		c.Must(c.Do("east-0", r.method, r.path, r.body, r.headers...).OK())
 	}
 	l.awaitProgress()
 	c.roll(l, current, "witness", "gateway-east", "gateway-west")

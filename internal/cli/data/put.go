@@ -61,11 +61,10 @@ func writeFlags(command *cobra.Command) func() []client.WriteOption {
 	holds := flags.String("if", "", "only if the record holds each value of this JSON `object` at its JSON Pointer")
 	epoch := flags.Uint64("epoch", 0, "only under this epoch")
 	key := flags.String("idempotency-key", "", "a `name` for the write; a repeat of it writes nothing")
-	// With this no failover strands the write. Off, since the write then waits for a round trip between the regions,
-	// and cannot be acknowledged in a cut. Use it for writes that must not wait in the ledger. The gain was not
-	// measured, and no journal entry is about it; journal/decisions/stranded-entries-stay-in-place.md has what happens
-	// without it.
-	both := flags.Bool("both", false, "answer only once both regions have it, so that no failover can strand it")
+	// Off, since the write then waits for a round trip between the regions, and cannot be acknowledged in a cut. Use
+	// them for writes that must not wait in the ledger. See journal/decisions/safe-writes.md.
+	safe := flags.Bool("safe", false, "answer only once no automatic failover can strand it")
+	both := flags.Bool("both", false, "answer only once both regions have it, even after a takeover")
 	resolves := flags.StringArray("resolves", nil, "take the place of the stranded write with this `id`, and close it")
 	return func() []client.WriteOption {
 		var options []client.WriteOption
@@ -84,6 +83,9 @@ func writeFlags(command *cobra.Command) func() []client.WriteOption {
 		}
 		if flags.Changed("idempotency-key") {
 			options = append(options, client.IdempotencyKey(*key))
+		}
+		if *safe {
+			options = append(options, client.Safe())
 		}
 		if *both {
 			options = append(options, client.Both())

@@ -144,11 +144,7 @@ func (f *feeding) fateOfPlace() ownership.Fate {
 
 // safeThrough returns the offset up to which no failover can strand a log's entries.
 func (f *feeding) safeThrough(origin pb.Region) uint64 {
-	v := f.view
-	if origin != v.Region || v.Alone(f.q.Deposed) {
-		return v.Log(origin).End
-	}
-	return min(v.delivered, v.Outbox.End)
+	return f.view.SafeThrough(origin, f.view.delivered, f.q.Deposed)
 }
 
 // PublishDelivery has a leader tell its replicas now what it knows the other region to have.

@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -86,9 +87,14 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 			c.kindOf(e.Kind).answer(c, w.ledger, filed, e)
 		}
 	}
+	closesFork := wasOpen && !a.ForkOpen()
+	if closesFork && c.Allows(release.Rolling) {
+		a.ForkClosedAt = a.Outbox.End
+		c.restated = true
+	}
 	c.ageKeys()
 	w.resolver.actOn(c, filed)
-	if wasOpen && !a.ForkOpen() {
+	if closesFork {
 		w.ledger.matchEarlierTerms(c)
 	}
 	return Result{}

@@ -300,6 +300,7 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 		a.GaveUpPeer = false
 	}
 	a.Term, a.Phase, a.Halted = uint64(term), ownership.Phase_PHASE_SOUND, false
+	a.ForkClosedAt = 0
 	c.state.Alarm, c.state.Loss = "", nil
 	c.state.OpenAtTakeover = c.state.StrandedOpen > 0
 	rc.confirm(c)

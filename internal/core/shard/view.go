@@ -95,7 +95,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 	} else {
 		v.ShardState = &ownership.ShardState{
 			Region: a.Region, Term: a.Term, ForkOffset: a.ForkOffset, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,
-			ForgottenTerm: a.ForgottenTerm, TakeoverId: a.TakeoverId, Claimant: a.Claimant,
+			ForgottenTerm: a.ForgottenTerm, TakeoverId: a.TakeoverId, Claimant: a.Claimant, ForkClosedAt: a.ForkClosedAt,
 			Outbox: endingAt(was.Outbox, a.Outbox.End), Inbox: endingAt(was.Inbox, a.Inbox.End),
 		}
 	}

@@ -23,7 +23,7 @@ type pass struct {
 	held     quota.Holding
 	operator bool // it holds the memory that is kept for operators
 	writes   bool
-	both     bool // a commit that waits for both regions
+	both     bool // a commit that may wait for both regions
 	hasToken bool // a get at or after a token
 	long     bool // a list that asks for a long page
 }
@@ -136,8 +136,9 @@ func (s *Server) passFor(caller *pb.Credential, request *pb.Request, encoded int
 	return pass{
 		request: request, id: request.Id, tally: s.meter.tallyOf(request), operator: fromOperator(caller, request),
 		held:   quota.Holding{Account: account, Bytes: quota.Weight(request, encoded)},
-		writes: request.Writes(), both: request.GetCommit().GetBoth(), hasToken: request.GetGet().GetAfter() != "",
-		long: request.RecordsAsked() > limits.DefaultPageItems,
+		writes: request.Writes(), both: request.GetCommit().MayAwaitOtherRegion(),
+		hasToken: request.GetGet().GetAfter() != "",
+		long:     request.RecordsAsked() > limits.DefaultPageItems,
 	}
 }
 

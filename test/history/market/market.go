@@ -37,6 +37,8 @@ type Market struct {
 	Leavers bool
 	// KeyedDeletions gives their deletions idempotency keys, and makes half of them repeats.
 	KeyedDeletions bool
+	// Safe gives some writes the durability `safe`, and some repeats of writes that did not have it.
+	Safe bool
 
 	rand    *rand.Rand
 	prefix  string

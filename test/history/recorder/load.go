@@ -36,6 +36,7 @@ const burst = 3
 // the answers until stop is called, which returns once the last call has ended and may be called again.
 func (r *Recorder) Run(ctx context.Context, load Load) (stop func(), err error) {
 	m, creations := market.New(load.Seed, load.Prefix, load.Tenants)
+	m.Safe = true
 	m.Reconcile = load.Reconcile
 	m.Stock = load.Stock
 	b := &buyers{Recorder: r, market: m}

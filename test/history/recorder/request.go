@@ -161,6 +161,8 @@ func commitRoute(c *pb.CommitRequest) (r *route) {
 	}
 	if c.Both {
 		r.set("homeport-durability", "both")
+	} else if c.Safe {
+		r.set("homeport-durability", "safe")
 	}
 	return r.set("idempotency-key", c.GetIdempotencyKey()).set("homeport-epoch", number(c.Epoch))
 }

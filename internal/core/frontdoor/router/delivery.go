@@ -12,30 +12,37 @@ import (
 // the shard's leadership, and the write is not made again.
 
 // awaitedBy returns the entry that both regions must have before a request is answered. Its offset is zero if none.
-func (w *writer) awaitedBy(request *pb.Request, s *shard.Shard, result shard.Result) (entry ownership.Position) {
-	switch body := request.GetBody().(type) {
-	case *pb.Request_Commit:
-		if made := result.Response.GetCommit(); made != nil && body.Commit.Both { // A repeat's may be in either log.
-			entry, _ = ownership.ParseToken(body.Commit.Tenant, made.Token)
-		}
-		return entry
-	case *pb.Request_SetQuota, *pb.Request_DeletionStep:
-		if s.ShardState().Alone(w.lease.Standing().Deposed) {
-			return entry
-		}
+func (w *writer) awaitedBy(request *pb.Request, s *shard.Shard, result shard.Result) ownership.Position {
+	asked := durabilityOf(request)
+	var entry ownership.Position
+	switch made := result.Response.GetCommit(); {
+	case request.GetCommit() == nil:
+		entry = s.ShardState().Position(w.region, result.Offset)
+	case made != nil && asked != inRegion: // A repeat's may be in either log.
+		entry, _ = ownership.ParseToken(request.Tenant(), made.Token)
 	}
-	return s.ShardState().Position(w.region, result.Offset)
+	safeWillDo := asked == safe || request.GetSetQuota() != nil || request.GetDeletionStep() != nil
+	if safeWillDo && entry.Offset != 0 && w.isSafe(entry, s) {
+		return ownership.Position{}
+	}
+	return entry
 }
 
 func (w *writer) acknowledgeOnceDelivered(j *job, s *shard.Shard, result shard.Result) {
-	entry := w.awaitedBy(j.GetRequest(), s, result)
+	entry, asked := w.awaitedBy(j.GetRequest(), s, result), durabilityOf(j.GetRequest())
 	if entry.Offset == 0 {
 		w.acknowledge(j, s, result)
 		return
 	}
+	if asked == safe && w.knownCut(s.ID) {
+		refusal := w.errMustReach()
+		refusal.OutcomeUnknown = true
+		w.jobs.refuse(j, refusal)
+		return
+	}
 	delivery := &routerpb.Delivery{
 		Term: uint64(result.Term), Origin: entry.Origin, Offset: entry.Offset, Incarnation: entry.Incarnation,
-		Afresh: j.GetRequest().GetCommit() != nil,
+		Afresh: asked == inBoth,
 	}
 	w.jobs.start(&job{
 		Question: &routerpb.Question{Group: s.ID, Body: &routerpb.Question_Delivery{Delivery: delivery}},

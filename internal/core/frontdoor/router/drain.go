@@ -77,7 +77,7 @@ func (d *dispatcher) noteChange(j *job) {
 }
 
 func (j *job) needsSteadyLead() bool {
-	return j.isLargeWrite() && j.GetRequest().GetCommit().GetBoth() || j.changesCredentials()
+	return j.isLargeWrite() && j.GetRequest().GetCommit().MayAwaitOtherRegion() || j.changesCredentials()
 }
 
 func (j *job) changesCredentials() bool {

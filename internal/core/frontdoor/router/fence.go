@@ -40,11 +40,7 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 	standing := w.lease.Standing()
 	request := j.GetRequest()
 	commit := request.GetCommit()
-	needsLink := commit.GetBoth()
-	if create := request.GetCreateTenant(); create != nil && create.Home != w.region && standing.Deposed != create.Home && !s.ShardState().ForkOpen() {
-		_, epoch, _ := s.Owner(create.Tenant)
-		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
-	}
+	needsLink := w.needsLink(j, s)
 	switch noRoom, passing := w.lackOfRoom(j, s); {
 	case !w.fence.Admits(s, standing):
 		w.hesitate(j, w.fence.ErrFenced(), standing.Deposed != w.region)
@@ -61,8 +57,7 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 			w.jobs.refuse(j, noRoom)
 		}
 	case needsLink && !w.mirror.Linked(s.ID):
-		e := pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE,
-			"this write must reach %s, which cannot be reached; try again later", w.region.Other().Name())
+		e := w.errMustReach()
 		e.OutcomeUnknown = j.repeats
 		w.hesitate(j, e, standing.LinkUp)
 	case w.m.Now() >= j.deadline:

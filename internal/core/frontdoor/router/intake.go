@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -81,7 +82,9 @@ func (r *Router) begin(actor string, in intake, now machine.Instant, waited time
 	if writes {
 		r.m.Observe(machine.StageIntake, waited)
 	}
-	switch {
+	switch tooNew := r.refusesAtThisLevel(request); {
+	case tooNew != nil:
+		in.respond(tooNew.Response())
 	case writes && waited >= limits.WriteWait || request.Expired(waited) || hasExpired(expiryOf(request), now):
 		in.respond(pb.Errorf(pb.Code_CODE_UNAVAILABLE,
 			"the request waited at node %s for longer than it may; try again", r.m.Self().Name).Response())
@@ -90,4 +93,12 @@ func (r *Router) begin(actor string, in intake, now machine.Instant, waited time
 	default:
 		r.Do(actor, request, in.respond)
 	}
+}
+
+// refusesAtThisLevel returns why the cluster's feature level does not allow a request, or nil.
+func (r *Router) refusesAtThisLevel(request *pb.Request) *pb.Error {
+	if request.GetCommit().GetSafe() {
+		return r.Directory.Allows(release.Rolling, "the durability safe")
+	}
+	return nil
 }

@@ -76,7 +76,7 @@ type job struct {
 	// out says that an attempt that may take effect is under way, and uncertain that an earlier one
 	// ended without saying whether it did.
 	out, uncertain bool
-	// Of a commit for both regions that met a cut: whether its idempotency key was looked for, and found.
+	// Of a write that needs the other region, and met a cut: whether its idempotency key was looked for, and found.
 	lookedForRepeat, repeats bool
 	// inquired says that a read's mark was strange, and has been asked after.
 	inquired bool

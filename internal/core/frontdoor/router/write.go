@@ -258,8 +258,7 @@ func (w *writer) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 // command returns that of any job but a commit.
 func (w *writer) command(j *job) *shardpb.Command {
 	otherDeposed := w.lease.Standing().Deposed == w.region.Other()
-	// A shard that has just changed its leader is not linked either, and that is no cut.
-	cut := !w.mirror.Linked(j.Group) && !w.lease.Standing().LinkUp
+	cut := w.knownCut(j.Group)
 	switch body := j.GetRequest().GetBody().(type) {
 	case *pb.Request_CreateTenant:
 		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed, AboveStranded: true, OnOneScale: true}

@@ -484,7 +484,9 @@ type ShardState struct {
 	GaveUpPeer bool      `protobuf:"varint,563,opt,name=gave_up_peer,json=gaveUpPeer,proto3" json:"gave_up_peer,omitempty"`
 	Recovery   *Recovery `protobuf:"bytes,564,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The survivor of the last takeover that is in force here, until it has claimed every tenant. See shard/claims.go.
-	Claimant      homeportv1.Region `protobuf:"varint,620,opt,name=claimant,proto3,enum=homeport.v1.Region" json:"claimant,omitempty"`
+	Claimant homeportv1.Region `protobuf:"varint,620,opt,name=claimant,proto3,enum=homeport.v1.Region" json:"claimant,omitempty"`
+	// Where the outbox ended when the fork of this region's last takeover closed. It is zero below level 4. See safety.go.
+	ForkClosedAt  uint64 `protobuf:"varint,1520,opt,name=fork_closed_at,json=forkClosedAt,proto3" json:"fork_closed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +794,13 @@ func (x *ShardState) GetClaimant() homeportv1.Region {
 	return homeportv1.Region(0)
 }
 
+func (x *ShardState) GetForkClosedAt() uint64 {
+	if x != nil {
+		return x.ForkClosedAt
+	}
+	return 0
+}
+
 // Recovery is the last occasion on which a shard or its peer shard went on by an operator's word. See recovery.go.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1051,7 +1060,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xd3\v\n" +
+	"incomplete\"\xfa\v\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -1099,7 +1108,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\fgave_up_peer\x18\xb3\x04 \x01(\bR\n" +
 	"gaveUpPeer\x129\n" +
 	"\brecovery\x18\xb4\x04 \x01(\v2\x1c.homeport.ownership.RecoveryR\brecovery\x120\n" +
-	"\bclaimant\x18\xec\x04 \x01(\x0e2\x13.homeport.v1.RegionR\bclaimant\"\xa7\x01\n" +
+	"\bclaimant\x18\xec\x04 \x01(\x0e2\x13.homeport.v1.RegionR\bclaimant\x12%\n" +
+	"\x0efork_closed_at\x18\xf0\v \x01(\x04R\fforkClosedAt\"\xa7\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +

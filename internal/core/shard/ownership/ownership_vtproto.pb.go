@@ -159,6 +159,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.GaveUpPeer = m.GaveUpPeer
 	r.Recovery = m.Recovery.CloneVT()
 	r.Claimant = m.Claimant
+	r.ForkClosedAt = m.ForkClosedAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -526,6 +527,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForkClosedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkClosedAt))
+		i--
+		dAtA[i] = 0x5f
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.InboxKeyFor != 0 {
 		i -= 8
@@ -1296,6 +1304,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.InboxKeyFor != 0 {
 		n += 10
+	}
+	if m.ForkClosedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForkClosedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2821,6 +2832,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.InboxKeyFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkClosedAt", wireType)
+			}
+			m.ForkClosedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForkClosedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4702,6 +4732,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.InboxKeyFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkClosedAt", wireType)
+			}
+			m.ForkClosedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForkClosedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -138,12 +138,6 @@ func (a *ShardState) ForkOpen() bool {
 	return Term(a.Term).Survivor() == a.Region && !a.heardThisTerm()
 }
 
-// Alone reports whether the shard's entries are safe from a failover without having crossed the link, given which
-// region is deposed. That cannot take over until it is reinstated, which waits for them (mirror/outage.go).
-func (a *ShardState) Alone(deposed pb.Region) bool {
-	return deposed == a.Region.Other() && a.ForkOpen()
-}
-
 // LedgerComplete reports whether the shard has filed all that the takeovers which it knows of have stranded.
 func (a *ShardState) LedgerComplete() bool { return a.Phase == Phase_PHASE_SOUND && !a.ForkOpen() }
 

@@ -2,6 +2,7 @@ package rest
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -94,13 +95,21 @@ func (in *input) text(p *parameter) string {
 	return value
 }
 
-// is reports whether a parameter that has only one value was given.
-func (in *input) is(p *parameter, only string) bool {
+// choice returns one of the values that a parameter's schema lists, or "" if the parameter is absent.
+func (in *input) choice(p *parameter) string {
 	value, given := in.lookup(p)
-	if given && value != only {
-		in.refuse(validate.Invalid("%s can only be %q here", p.Name, only))
+	if !given {
+		return ""
 	}
-	return given
+	var allowed []string
+	for _, listed := range p.Schema.Enum {
+		if listed == value {
+			return value
+		}
+		allowed = append(allowed, fmt.Sprintf("%q", listed))
+	}
+	in.refuse(validate.Invalid("%s can only be %s here", p.Name, strings.Join(allowed, " or ")))
+	return ""
 }
 
 func (in *input) boolean(p *parameter) bool {

@@ -37,8 +37,10 @@ var (
 	epochParameter = inHeader("Homeport-Epoch", "Write only under this epoch.", &huma.Schema{
 		Type: "integer", Format: "int64", Minimum: new(0.0),
 	})
-	durabilityParameter = inHeader("Homeport-Durability", "Answer only once the other region has the write too.",
-		enumSchema("both"))
+	durabilityParameter = inHeader("Homeport-Durability",
+		"With `safe`, answer only once no automatic failover can strand the write. "+
+			"With `both`, only once the other region has it too, even after a takeover.",
+		enumSchema("safe", "both"))
 	ifMatchParameter = inHeader("If-Match", "Only if the record has this ETag, or exists at all if it is `*`.",
 		&huma.Schema{Type: "string", Pattern: "^[^,]+$"})
 	ifSameParameter = inHeader("If-Match", "Answer 412 unless the record has one of these ETags.",
@@ -180,7 +182,7 @@ func writeRecord(in *input, document []byte) *pb.Request {
 	in.refuse(validate.That(!strings.Contains(etag, ","), "If-Match on a write takes one ETag"))
 	return commitOf(in, &pb.Op{
 		Key: in.text(keyParameter), Value: document,
-		IfMatch: pb.NilIfEmpty(unquoteETag(etag)), IfAbsent: in.is(ifAbsentParameter, "*"),
+		IfMatch: pb.NilIfEmpty(unquoteETag(etag)), IfAbsent: in.choice(ifAbsentParameter) == "*",
 	})
 }
 
@@ -212,8 +214,12 @@ func postCommit(in *input) *pb.Request {
 
 func commitOf(in *input, ops ...*pb.Op) *pb.Request {
 	in.ops = len(ops)
-	request := &pb.CommitRequest{Tenant: in.text(tenantParameter), Ops: ops,
-		IdempotencyKey: pb.NilIfEmpty(in.text(idempotencyParameter)), Both: in.is(durabilityParameter, "both")}
+	request := &pb.CommitRequest{
+		Tenant: in.text(tenantParameter), Ops: ops, IdempotencyKey: pb.NilIfEmpty(in.text(idempotencyParameter)),
+	}
+	durability := in.choice(durabilityParameter)
+	request.Safe = durability == "safe"
+	request.Both = durability == "both"
 	if epoch := in.number(epochParameter, 63); epoch != nil {
 		// Zero would mean any epoch. Here it is one that no tenant has, like the largest.
 		request.Epoch = cmp.Or(*epoch, math.MaxUint64)
