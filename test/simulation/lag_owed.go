@@ -71,7 +71,7 @@ func (r *run) watchLogs() {
 					continue
 				}
 				for _, w := range r.truth.written[logName{region, s.ID}] {
-					w.seeLeader(r.world.Now(), branchOf(s), s.ShardState().Outbox)
+					w.seeLeader(r.world.Now(), branchOf(s), s.ShardState())
 				}
 			}
 		}
@@ -83,10 +83,12 @@ func (r *run) mayHaveLostWrites(region pb.Region) bool {
 	return r.truth.disksLost[region] != 0 || slices.ContainsFunc(r.history.Faults, givenUp)
 }
 
-// seeLeader takes no notice of one that Raft had already replaced.
-func (w *written) seeLeader(now time.Duration, b branch, outbox *ownership.Log) {
+// seeLeader takes no notice of one that Raft had already replaced. The leader that made the write counts only once
+// a takeover has re-seeded it.
+func (w *written) seeLeader(now time.Duration, b branch, state *ownership.ShardState) {
 	replaced := b.history == w.in.history && b.raftTerm <= w.in.raftTerm
-	if !replaced && !w.isIn(outbox) {
+	reseeded := b == w.in && state.Term > w.under.term
+	if (!replaced || reseeded) && !w.isIn(state.Outbox) {
 		w.absentUntil = now + lookEvery
 	}
 }

@@ -24,6 +24,7 @@ func TestLagMayLeaveOutOnlyAWriteThatItsOwnLogWentOnWithout(t *testing.T) {
 		// leader was seen without the write at that time.
 		leader   branch
 		seen     time.Duration
+		term     uint64
 		writesOn bool
 		under    mandate
 		wrong    bool
@@ -33,6 +34,8 @@ func TestLagMayLeaveOutOnlyAWriteThatItsOwnLogWentOnWithout(t *testing.T) {
 		"East's log went on without it":       {leader: successor, seen: 19 * s},
 		"East's log has had it back since":    {leader: successor, seen: 15 * s, wrong: true},
 		"only a replaced leader lacks it":     {leader: branch{history: 1, raftTerm: 2}, seen: 19 * s, wrong: true},
+		"only a copy of the writer lacks it":  {leader: writer, seen: 19 * s, wrong: true},
+		"the writer was re-seeded without it": {leader: writer, seen: 19 * s, term: 9},
 		"copies lack it, and originals write": {leader: successor, seen: 19 * s, writesOn: true, wrong: true},
 		"the originals are brought back":      {leader: successor, seen: 19 * s, writesOn: true, under: mandate{term: 9}},
 	} {
@@ -48,7 +51,7 @@ func TestLagMayLeaveOutOnlyAWriteThatItsOwnLogWentOnWithout(t *testing.T) {
 			w, had := write(5, 10*s), inboxes{}
 			r.truth.written[log] = []*written{w}
 			if c.seen != 0 {
-				w.seeLeader(c.seen, c.leader, logUpTo(4))
+				w.seeLeader(c.seen, c.leader, &ownership.ShardState{Term: c.term, Outbox: logUpTo(4)})
 			}
 			for _, end := range c.inboxEnds {
 				had.add(0, logUpTo(end))
