@@ -23,6 +23,9 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// SafeLevel is the feature level from which a cluster has safe writes.
+const SafeLevel = 4
+
 // History is everything that one run saw. Neither list need be in order.
 type History struct {
 	Calls  []*Call

@@ -14,7 +14,7 @@ var (
 var feedMutants = []mutant{
 	{
 		"feed: show a write that has not crossed the link",
-		[]edit{{"shard/feed.go", "return min(v.delivered, v.Outbox.End)", "return v.Outbox.End"}},
+		[]edit{{"shard/feed.go", "f.view.delivered, f.q.Deposed", "f.view.Outbox.End, f.q.Deposed"}},
 		feedThroughACut,
 	},
 	{
@@ -99,12 +99,12 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: show what a region that is not deposed lacks",
-		[]edit{{"shard/ownership/shard_state.go", "deposed == a.Region.Other() && ", ""}},
+		[]edit{{"shard/ownership/safety.go", "return deposed == a.Region.Other() && ", "return "}},
 		feedStory("TestTheFeedWaitsWhileAShardOfAServingRegionIsReseeded"),
 	},
 	{
 		"feed: answer a quota at once, though the reinstatement will not wait for it",
-		[]edit{{"shard/ownership/shard_state.go", "a.Region.Other() && a.ForkOpen()", "a.Region.Other()"}},
+		[]edit{{"shard/ownership/safety.go", "a.Region.Other() && a.ForkOpen()", "a.Region.Other()"}},
 		feedStory("TestAQuotaOrADeletionWaitsForARegionThatHasRejoined"),
 	},
 	{

@@ -37,7 +37,8 @@ type Market struct {
 	Leavers bool
 	// KeyedDeletions gives their deletions idempotency keys, and makes half of them repeats.
 	KeyedDeletions bool
-	// Safe gives some writes the durability `safe`, and some repeats of writes that did not have it.
+	// Safe gives some writes the durability `safe`, and some repeats of writes that did not have it. That begins
+	// once a status has shown a feature level that allows it.
 	Safe bool
 
 	rand    *rand.Rand
@@ -50,6 +51,7 @@ type Market struct {
 	past    []*pb.CommitRequest // a sample of acknowledged writes
 	tokens  []ticket            // a sample of the tokens of writes and reads
 	shards  uint32
+	level   uint32 // the highest feature level that a status has shown
 	leavers map[string]*leaver
 }
 
@@ -127,6 +129,7 @@ func (m *Market) Learn(call *history.Call) {
 		here.epochs[call.Tenant()] = body.CreateTenant.Tenant.GetEpoch()
 	case *pb.Response_Status:
 		m.shards = body.Status.ShardCount
+		m.level = max(m.level, body.Status.Versions.GetFeatureLevel())
 	case *pb.Response_ReadLog:
 		if request, items := call.Request.GetReadLog(), body.ReadLog.Items; len(items) > 0 {
 			here.offsets[pb.LogName(request.Origin, request.Shard)] = items[len(items)-1].Offset
@@ -192,6 +195,8 @@ func (m *Market) queue(region pb.Region, request *pb.Request) {
 		s.queued = append(s.queued, request)
 	}
 }
+
+func (m *Market) asksForSafe() bool { return m.Safe && m.level >= history.SafeLevel }
 
 func (m *Market) chance(p float64) bool { return m.rand.Float64() < p }
 

@@ -55,7 +55,7 @@ func (m *Market) write(region pb.Region) *pb.Request {
 	}
 	m.serial++
 	commit := &pb.CommitRequest{Tenant: t.name, Both: m.chance(0.05)}
-	commit.Safe = m.Safe && m.chance(0.1)
+	commit.Safe = m.asksForSafe() && m.chance(0.1)
 	count := 1
 	if m.chance(0.25) {
 		count = 2 + m.rand.IntN(4)
@@ -134,7 +134,7 @@ func (m *Market) repeat() *pb.Request {
 	if m.chance(0.5) {
 		commit.Epoch = 0
 	}
-	commit.Safe = m.Safe && m.chance(0.3)
+	commit.Safe = m.asksForSafe() && m.chance(0.3)
 	if m.chance(0.05) {
 		m.serial++
 		commit.Ops[0].Value = m.document()
