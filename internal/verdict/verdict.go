@@ -5,6 +5,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -37,12 +38,13 @@ const (
 
 // Verdict is the state of a cluster, in words for an operator.
 type Verdict struct {
-	Headline string    `json:"headline" doc:"The gravest thing that is true."`
-	Tone     Tone      `json:"tone" enum:"good,warn,bad"`
-	Well     bool      `json:"well" doc:"The regions serve, are linked and have caught up."`
-	Runbook  string    `json:"runbook" doc:"The name of a page in docs/runbooks, or empty."`
-	Advice   []string  `json:"advice" doc:"What to do next."`
-	Concerns []Concern `json:"concerns" doc:"Everything that needs attention."`
+	Headline  string    `json:"headline" doc:"The gravest thing that is true."`
+	Tone      Tone      `json:"tone" enum:"good,warn,bad"`
+	Well      bool      `json:"well" doc:"The regions serve, are linked and have caught up."`
+	TakenOver string    `json:"taken_over" enum:"east,west," doc:"The region that owns no tenant, though it may not know yet."`
+	Runbook   string    `json:"runbook" doc:"The name of a page in docs/runbooks, or empty."`
+	Advice    []string  `json:"advice" doc:"What to do next."`
+	Concerns  []Concern `json:"concerns" doc:"Everything that needs attention."`
 }
 
 // Concern is one thing that is wrong.
@@ -54,9 +56,9 @@ type Concern struct {
 // Of judges the reports of one region or of both. Their order does not matter.
 func Of(given ...Report) Verdict {
 	regions := reports(slices.Clone(given))
-	slices.SortFunc(regions, func(a, b Report) int { return int(a.Region - b.Region) })
+	slices.SortFunc(regions, func(a, b Report) int { return cmp.Compare(a.Region, b.Region) })
 
-	v := Verdict{Tone: Good, Advice: []string{}, Concerns: regions.concerns()}
+	v := Verdict{Tone: Good, TakenOver: regions.takenOver().Name(), Advice: []string{}, Concerns: regions.concerns()}
 	found, words := regions.first(findings)
 	if found != nil {
 		v.Headline = words + regions.timeLeft()
@@ -105,6 +107,12 @@ func (r Report) known() *status {
 		return &status{Region: r.Region, State: cannotJudge}
 	}
 	return r.Status
+}
+
+// takenOver goes by the status with the later term, or by East's if both have the same.
+func (regions reports) takenOver() pb.Region {
+	latest := slices.MaxFunc(regions, func(a, b Report) int { return cmp.Compare(a.Status.GetTerm(), b.Status.GetTerm()) })
+	return latest.Status.GetDeposed()
 }
 
 func (regions reports) serving() string {

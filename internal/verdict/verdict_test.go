@@ -43,6 +43,14 @@ func TestEveryFindingHasARunbookAndAnExample(t *testing.T) {
 	}
 }
 
+func TestARegionThatHasNotHeardOfItsTakeoverOwnsNothing(t *testing.T) {
+	east := Report{Region: pb.East, Status: &status{State: "fenced", Term: 1, TenantsOwned: 57}}
+	west := Report{Region: pb.West, Status: &status{State: "serving", Term: 2, Deposed: pb.East}}
+	if v := Of(east, west); v.TakenOver != "east" {
+		t.Errorf("%+v", v)
+	}
+}
+
 func TestANewClusterThatLacksAFounderIsNotSentToRecover(t *testing.T) {
 	west := &status{State: "fenced", ShardsSilent: 48}
 	regions := reports{

@@ -35,14 +35,11 @@ send. The command fails only if no region answers.`,
 	// entry.
 	shards := command.Flags().Bool("shards", false, "show every shard too")
 	return session.Remote(command, func(s *session.Session, _ []string) error {
-		ask := func(c *client.Client, ctx context.Context) (*pb.StatusResponse, error) {
-			return c.Status(ctx, &pb.StatusRequest{Shards: *shards})
-		}
 		deadline, progress := time.Now().Add(*wait), s.Progress()
-		regions := statuses(session.AskEach(s, ask))
+		regions := askForStatuses(s, *shards)
 		for !regions.verdict().Well && time.Now().Before(deadline) && clock.Sleep(s.Ctx, 250*time.Millisecond) {
 			progress("%s", regions.verdict().Headline)
-			regions = session.AskEach(s, ask)
+			regions = askForStatuses(s, *shards)
 		}
 		if !slices.ContainsFunc(regions, func(r regionStatus) bool { return r.Err == nil }) {
 			return session.Failures(regions)
@@ -61,6 +58,24 @@ type (
 	regionStatus = session.Answer[*pb.StatusResponse]
 	statuses     []regionStatus
 )
+
+// askForStatuses tells a region that refuses from one that is silent, even if some of its nodes are down.
+func askForStatuses(s *session.Session, shards bool) statuses {
+	regions := session.AskEach(s, func(c *client.Client, ctx context.Context) (*pb.StatusResponse, error) {
+		return c.Status(ctx, &pb.StatusRequest{Shards: shards})
+	})
+	for i, r := range regions {
+		if client.Code(r.Err) != pb.Code_CODE_UNAVAILABLE || s.Client.Mislabelled() != nil {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(s.Ctx, time.Second)
+		if refusal := s.Client.RefusalOfStatus(ctx, r.Region); refusal != nil {
+			regions[i].Err = refusal
+		}
+		cancel()
+	}
+	return regions
+}
 
 // silence is the JSON of a region that gave no status.
 type silence struct {
@@ -83,7 +98,7 @@ func (regions statuses) verdict() verdict.Verdict {
 func (regions statuses) print(s *session.Session, shards bool) error {
 	v := regions.verdict()
 	s.Say("%s\n", v.Headline)
-	if err := regions.printRegions(s, shards); err != nil {
+	if err := regions.printRegions(s, v, shards); err != nil {
 		return err
 	}
 	if versions := regions.versions(); versions != "" {
@@ -105,7 +120,7 @@ func (regions statuses) print(s *session.Session, shards bool) error {
 }
 
 // printRegions prints a row for each region. With shards, its JSON has them too.
-func (regions statuses) printRegions(s *session.Session, shards bool) error {
+func (regions statuses) printRegions(s *session.Session, v verdict.Verdict, shards bool) error {
 	table := s.Table("REGION", "STATE", "OWNS", "TERM", "LINK", "LAG", "BACKLOG", "WITNESS", "STRANDED")
 	for _, a := range regions {
 		if a.Err != nil {
@@ -120,7 +135,11 @@ func (regions statuses) printRegions(s *session.Session, shards bool) error {
 		if !shards {
 			r.Shards = nil
 		}
-		table.Row(r, a.Region, r.State, session.Number(r.TenantsOwned)+" of "+session.Number(r.Tenants), r.Term,
+		owned := r.TenantsOwned
+		if v.TakenOver == a.Region.Name() {
+			owned = 0
+		}
+		table.Row(r, a.Region, r.State, session.Number(owned)+" of "+session.Number(r.Tenants), r.Term,
 			link, session.Lag(r.Link.GetLagSeconds()), session.Number(r.Link.GetBacklogEvents()), r.Witness,
 			session.Bounded(r.ItemsOpen(), r.StrandedComplete))
 	}
