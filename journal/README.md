@@ -143,6 +143,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Shards that have forgotten or forked wait for an operator](decisions/forks-wait-for-a-choice.md): no calendar picks a history, and what the waits cost
 - [A lease is given to a history](decisions/a-lease-is-given-to-a-history.md): how a shard's former machines are stopped without guessing, and what the grants cost
 - [A fair PostgreSQL](decisions/postgresql-peer.md): how the system that we compare with is set up
+- [One verdict for the command and the console](decisions/one-verdict.md): why the browser gathers the statuses, and a node judges them
 
 ## Findings
 
@@ -704,6 +705,10 @@ what that cost, which test shows it and who found it.
 - [1332. The example shop hung on a new item after a takeover](bugs/1332-the-shop-hung-on-a-new-item-after-a-takeover.md)
 - [1336. A removal failed at a node that had just died](bugs/1336-a-removal-failed-at-a-dead-node.md)
 - [1540. A slow phase of `bench` was reported with zeros](bugs/1540-a-slow-phase-was-reported-with-zeros.md)
+- [1320. The console judged by other rules than `homeport status`](bugs/1320-the-console-judged-by-its-own-rules.md)
+- [1321. A reload undid signing out](bugs/1321-a-reload-undid-signing-out.md)
+- [1322. A region that could not judge a token was misjudged](bugs/1322-a-region-that-refused-a-token-was-misjudged.md)
+- [1323. Four faults of the console's pages](bugs/1323-four-faults-of-the-consoles-pages.md)
 
 ## Old words and new
 

@@ -34,7 +34,8 @@ func TestTheLedgerShowsACreationAndAnItemThatIsTooLarge(t *testing.T) {
 	s.cluster.Must(s.cluster.Start("east"))
 
 	s.signIn("west-0")
-	s.see(".verdict", "3 stranded writes await a decision")
+	s.see(".verdict", "lists stranded writes")
+	s.see(".masthead", "Ledger3")
 	s.openLedger()
 	s.see(".stranded-group", "acme", "Changed since", "Too large to show")
 	s.search("fern")

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/node/api/rest"
+	"tidewell.dev/homeport/internal/node/auth"
 	"tidewell.dev/homeport/internal/node/console"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -18,6 +20,7 @@ import (
 const (
 	east, west            = pb.Region_REGION_EAST, pb.Region_REGION_WEST
 	nearStatus, farStatus = "GET /v1/status", "GET /v1/status far"
+	whoAmI                = "GET /v1/whoami"
 )
 
 // mock is a console at a node of East whose API says what a test tells it to, for states that a real cluster takes long
@@ -39,6 +42,7 @@ func withMocks(t *testing.T, cases map[string]func(*mock)) {
 			mux := http.NewServeMux()
 			mux.Handle("/", console.Handler(nil))
 			mux.Handle("/v1/", m)
+			mux.Handle("/v1/verdict", rest.Handler(judge{}, mux, mux))
 			server := httptest.NewServer(mux)
 			t.Cleanup(server.Close)
 			m.url = server.URL
@@ -46,9 +50,21 @@ func withMocks(t *testing.T, cases map[string]func(*mock)) {
 			t.Cleanup(func() { m.open("about:blank") })
 			m.answer(nearStatus, serving(east))
 			m.answer(farStatus, serving(west))
+			m.answer(whoAmI, admin)
 			run(m)
 		})
 	}
+}
+
+var admin = &pb.Credential{Name: "ops", Role: auth.Admin}
+
+// judge is as much of a node as the API needs to give a verdict.
+type judge struct{ rest.Node }
+
+func (judge) Identify(*http.Request) (*pb.Credential, *pb.Error) { return admin, nil }
+
+func (judge) Call(_ context.Context, _ *pb.Credential, _ *pb.Request, deliver func(*pb.Response)) {
+	deliver(&pb.Response{})
 }
 
 func serving(region pb.Region) *pb.StatusResponse {

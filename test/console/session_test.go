@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"tidewell.dev/homeport/internal/local"
@@ -35,6 +36,11 @@ func TestSigningInAndGoingOnElsewhere(t *testing.T) {
 	s.see(".verdict", "This node does not answer")
 	west := s.follow(".silence", "Go on at west")
 	west.see(".masthead", "You are in West")
+
+	west.click(".masthead", "Sign out")
+	west.do(chromedp.Reload())
+	west.see("form", "An admin’s token")
+	west.until("it cannot ask for the token again", `() => window.opener ? 'it knows the tab that opened it' : ''`)
 }
 
 func (s *story) lookAsAReader() {
@@ -47,9 +53,9 @@ func (s *story) lookAsAReader() {
 	s.click("main", "Take over from West")
 	s.see("dialog", "This is a dry run", "Tenants that move 0")
 	s.press("take over from west")
-	s.click("dialog", "Take over")
-	s.see("dialog", "a reader's, and may change nothing")
-	s.see(".masthead", "You are in East")
+	s.see("dialog", "A reader’s token may change nothing")
+	s.cannotSubmit()
+	s.see(".masthead", "You are in East, as audit Reader")
 }
 
 // alone opens the console with no cluster behind it.

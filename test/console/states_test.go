@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/alarm"
+	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -12,6 +13,8 @@ func TestTheConsoleSaysWhatIsKnownOfTheCluster(t *testing.T) {
 	withMocks(t, map[string]func(*mock){
 		"every alarm":        showsEveryAlarm,
 		"a silent node":      blamesNoRegionForItsNode,
+		"a token in doubt":   doesNotVouchForARegionThatCannotJudge,
+		"a takeover unheard": countsNoTenantTwice,
 		"a fenced owner":     givesAFencedOwnerNoWrites,
 		"a doubtful answer":  passesADoubtOn,
 		"a deleted tenant":   forgetsADeletedTenant,
@@ -38,13 +41,36 @@ func showsEveryAlarm(m *mock) {
 
 func blamesNoRegionForItsNode(m *mock) {
 	m.visit("overview")
-	m.see(".verdict", "Both regions are serving")
+	m.see(".verdict", "Both regions serve")
 	m.handle(nearStatus, hangingUp)
 	m.handle(farStatus, hangingUp)
 	m.see(".verdict", "This node does not answer")
 	m.see(".region.east", "Unknown")
 	m.see(".region.west", "Unknown")
 	m.see(".link", "Link Unknown", "Witness Unknown")
+}
+
+func doesNotVouchForARegionThatCannotJudge(m *mock) {
+	m.visit("overview")
+	m.handle(nearStatus, refusing(http.StatusServiceUnavailable, "unavailable", "", auth.CannotJudge))
+	m.see(".verdict", "This node gives no status", "taken over")
+	m.see(".silence", "cannot judge the token")
+}
+
+// East has lost two nodes, and so has not learnt that West has taken over.
+func countsNoTenantTwice(m *mock) {
+	near, far := serving(east), serving(west)
+	near.State = "fenced"
+	near.NodesSilent = []string{"east-1", "east-2"}
+	near.Term, near.Tenants, near.TenantsOwned = 1, 100, 57
+	far.Term, far.Tenants, far.TenantsOwned = 2, 100, 100
+	far.Deposed = east
+	m.answer(nearStatus, near)
+	m.answer(farStatus, far)
+	m.visit("overview")
+	m.see(".concerns li", "East says", "east-1, east-2")
+	m.see(".region.east", "Fenced", " 0 tenants owned")
+	m.see(".region.west", "100 tenants owned")
 }
 
 const getAcme = "GET /v1/tenants/acme"

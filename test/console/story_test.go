@@ -2,7 +2,6 @@ package console
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
@@ -45,30 +44,10 @@ func (s *story) holds(node, path, want string) {
 
 func (s *story) signIn(node string) { s.signInAt(s.cluster.Node(node).HTTP, s.cluster.Token) }
 
-// seeAllWell demands that the overview has no concern. The nodes share this machine's disk, so if less than a
-// tenth of that is free, it demands that concern and no other.
 func (s *story) seeAllWell() {
 	s.Helper()
-	admin := s.cluster.Client()
-	harness.Eventually(s, "all is well", func() error {
-		nodes, err := admin.Nodes(s.Context())
-		if err != nil {
-			return err
-		}
-		want := []string{"Both regions are serving, and in step Nothing needs attention."}
-		if nodes[0].DiskFreeBytes < nodes[0].DiskTotalBytes/10 {
-			want = []string{
-				"Both regions are serving But some things need attention.",
-				"East says Nodes east-0, east-1, and east-2 are short of disk",
-				"West says Nodes west-0, west-1, and west-2 are short of disk",
-			}
-		}
-		shown, err := call[[]string](s.tab, `() => [...document.querySelectorAll('.verdict, .concerns li')].map(each => each.innerText.replace(/\s+/g, ' '))`)
-		if err == nil && !slices.Equal(shown, want) {
-			return fmt.Errorf("the overview shows %q, want %q", shown, want)
-		}
-		return err
-	})
+	s.seeVerdict([]string{"Both regions serve, and have caught up."})
+	s.see(".verdict.good", "Nothing needs attention.")
 }
 
 // An operator in West lives through East's death and return.
@@ -98,7 +77,7 @@ func (s *story) glance() {
 	s.see(".chart", "Time to drain", "East → West In step")
 
 	s.cluster.Must(s.cluster.Kill("east-2"))
-	s.see(".concerns li", "East", "east-2 is down")
+	s.see(".concerns li", "East", "No answer from east-2")
 	s.see(".region.east", "2 of 3")
 	s.cluster.Must(s.cluster.Start("east-2"))
 	s.seeAllWell()
@@ -136,7 +115,7 @@ func (s *story) failOver() {
 	s.cluster.Must(s.cluster.Kill("east"))
 
 	s.signIn("west-1") // a console that never saw East
-	s.see(".verdict", "East cannot be reached")
+	s.see(".verdict", "East does not answer")
 	s.see(".region.east", "Unreachable", "4 tenants owned")
 	s.see(".chart", "Time to drain", "West → East Not draining")
 
@@ -163,7 +142,8 @@ func (s *story) reconcile() {
 	s.cluster.Must(s.cluster.Heal())
 	s.cluster.Must(s.cluster.Start("east"))
 	s.click(".masthead", "Overview")
-	s.see(".verdict", "5 stranded writes await a decision")
+	s.see(".verdict", "lists stranded writes")
+	s.see(".concerns li", "5 stranded writes await a decision")
 	s.openLedger()
 	s.see(".stranded-group", "birch", "It builds on seq 1")
 	s.search("acme")
@@ -206,7 +186,7 @@ func (s *story) reconcile() {
 
 func (s *story) failBack() {
 	s.click(".masthead", "Overview")
-	s.see(".verdict", "4 tenants are away from home")
+	s.see(".verdict", "West owns 4 tenants of East")
 	s.click(".masthead", "Ownership")
 	s.click("main", "Fail back 4 tenants to East")
 	s.click("dialog", "Fail back")
@@ -241,7 +221,7 @@ func TestOldDisksRaiseAnAlarmThatAnOperatorClears(t *testing.T) {
 	s.put("east-0", "acme", `{"home": "east"}`)
 	s.cluster.Must(s.cluster.Cut())
 	s.signIn("east-0")
-	s.see(".verdict", "West cannot be reached") // so East sends nothing more, for the link to deliver late
+	s.see(".verdict", "East cannot reach West", "do not fail over") // so East sends nothing more, for the link to deliver late
 	east := []string{"east-0", "east-1", "east-2"}
 	for _, node := range east {
 		s.cluster.Must(s.cluster.SaveDisk(node))
@@ -255,7 +235,7 @@ func TestOldDisksRaiseAnAlarmThatAnOperatorClears(t *testing.T) {
 	s.cluster.Must(s.cluster.WaitServing(s.Context()))
 
 	s.signIn("west-0")
-	s.see(".verdict", "Acknowledged writes may have been lost")
+	s.see(".verdict", "lists writes that may have been lost")
 	s.click(".verdict", "See when")
 	s.see("tr", "East", "could not be proved current", "Open")
 	s.click("main", "Clear")

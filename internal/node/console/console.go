@@ -1,6 +1,6 @@
 // Package console serves the operators' console: files that are the same for everyone, and hold no data.
 // All that the page shows it asks of /v1, at the node that served it, with the operator's own token. The one
-// exception is that before a failover it asks the other region for its status directly.
+// exception is that it asks the other region for its status directly, when that does not come over the link.
 //
 // The files in web/ are sent as they are written. They build the page from text nodes alone, and the
 // policy below has the browser hold them to that: no inline code, no other origin, no string as HTML.
@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"embed"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -32,17 +33,24 @@ var types = map[string]string{
 	".svg":  "image/svg+xml",
 }
 
-// Handler serves the page at / and its parts under /console/. If remoteURLs is not nil, the page may
-// ask the nodes that it returns for their status, and for nothing else.
+// Handler serves the page at / and its parts under /console/. If remoteURLs is not nil, the page may ask the nodes
+// that it returns for their status, and for nothing else. /console/far.json lists them, as the policy does.
 func Handler(remoteURLs func() []string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		allowed := policy
+		far := []string{}
 		if remoteURLs != nil {
-			for _, url := range remoteURLs() {
-				allowed += " " + url + "/v1/status"
-			}
+			far = append(far, remoteURLs()...)
+		}
+		allowed := policy
+		for _, url := range far {
+			allowed += " " + url + "/v1/status"
 		}
 		w.Header().Set("Content-Security-Policy", allowed)
+		if r.URL.Path == "/console/far.json" {
+			w.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(w).Encode(far) // It fails only for a client that has left.
+			return
+		}
 		serve(w, r)
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
+	"tidewell.dev/homeport/internal/verdict"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -23,8 +24,9 @@ type input struct {
 	caller  *pb.Credential
 	query   url.Values
 	refusal *pb.Error
-	secret  string // of the credential that the request makes
-	ops     int    // of the commit that it makes
+	secret  string           // of the credential that the request makes
+	ops     int              // of the commit that it makes
+	reports []verdict.Report // that it asks to have judged
 }
 
 // newInput begins to read a request that takes these parameters, and refuses it if it has others.

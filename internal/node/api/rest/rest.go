@@ -154,7 +154,7 @@ func (s server) profiles(handler http.HandlerFunc) http.HandlerFunc {
 		}
 		// A gateway may remember a token that has been revoked, and no node sees this request. So one is asked.
 		refusal := pb.Errorf(pb.Code_CODE_FORBIDDEN, "this needs an admin's token")
-		s.node.Call(r.Context(), caller, &pb.Request{Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}, func(response *pb.Response) {
+		s.node.Call(r.Context(), caller, whoAmI(nil), func(response *pb.Response) {
 			if response.GetError() != nil || response.GetCaller().GetRole() == auth.Admin {
 				refusal = response.GetError()
 			}

@@ -26,7 +26,10 @@ func adminRoutes() []*route {
 	return []*route{orRemote(&route{
 		method: "GET", path: "/v1/status", id: "getStatus", summary: "The state of this region. Answered in every state.",
 		parameters: []*parameter{shardsParameter}, gives: ok(message(&pb.StatusResponse{})), request: getStatus,
-	}), {
+	}), verdictRoute(), {
+		method: "GET", path: "/v1/whoami", id: "whoAmI", summary: "The name and role of the caller's token.",
+		gives: ok(message(&pb.Credential{})), request: whoAmI,
+	}, {
 		method: "GET", path: "/v1/digest", id: "getDigest",
 		summary:    "Scan the records, ownership, settings and ledger. Converged regions agree.",
 		parameters: []*parameter{shardParameter}, gives: ok(message(&pb.DigestResponse{})), request: getDigest,
@@ -73,6 +76,10 @@ func getDigest(in *input) *pb.Request {
 		request.Shard = new(uint32(*shard))
 	}
 	return &pb.Request{Body: &pb.Request_Digest{Digest: request}}
+}
+
+func whoAmI(*input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}
 }
 
 func getRoutes(*input) *pb.Request {

@@ -4,7 +4,7 @@
 import { Cluster, regions } from './lib/cluster.js';
 import { h, mount, redraw } from './lib/dom.js';
 import { compact, since, title } from './lib/format.js';
-import { elsewhere, regionName, shown } from './lib/parts.js';
+import { badge, elsewhere, regionName, shown } from './lib/parts.js';
 import { refuseTokenInLink, session, signOut } from './lib/session.js';
 import { ledger } from './pages/ledger.js';
 import { overview } from './pages/overview.js';
@@ -40,6 +40,8 @@ function begin() {
   document.querySelector('[autofocus]')?.focus();
 }
 
+const caller = ({ name, role }) => [h('span.name', name), ' ', badge(role)];
+
 function masthead() {
   const { stranded_open: writes, creations_open: creations, stranded_complete: complete, deposed } = cluster.status ?? {};
   const open = writes + creations;
@@ -49,7 +51,7 @@ function masthead() {
     h('nav', { 'aria-label': 'Sections' }, Object.keys(sections).map(section => h('a',
       { href: `#/${section}`, 'aria-current': section === page.section && 'page' },
       title(section), section === 'ledger' && tally && h('span.tally', tally)))),
-    h('p', cluster.status && ['You are in ', regionName(cluster.here)]),
+    h('p', cluster.status && ['You are in ', regionName(cluster.here)], session.caller && [', as ', caller(session.caller)]),
     h('button.quiet', { onclick: () => signOut() }, 'Sign out')));
 }
 

@@ -11,12 +11,13 @@ const patienceMs = { question: 6_000, order: 20_000, page: 120_000 };
 class Problem extends Error {
   constructor({ code, detail, outcome }, unconfirmed) {
     super(detail[0].toUpperCase() + detail.slice(1) + '.');
-    Object.assign(this, { code, unconfirmed, uncertain: outcome === 'unknown' });
+    Object.assign(this, { code, detail, unconfirmed, uncertain: outcome === 'unknown' });
   }
 }
 
 async function request(kind, path, body, parse = parseAnswer) {
-  const [method, outcome] = kind === 'order' ? ['POST', 'unknown'] : ['GET'];
+  const method = body ? 'POST' : 'GET';
+  const outcome = kind === 'order' ? 'unknown' : undefined;
   const { token } = session;
   let response, text;
   try {
@@ -42,17 +43,36 @@ export function query(parameters) {
 }
 
 export const get = (path, parameters = {}) => request('question', path + query(parameters));
-export const post = (path, body, parse) => request('order', path, JSON.stringify(body), parse);
+export const post = (path, body, parse) => request('order', path, JSON.stringify(body ?? {}), parse);
 
-/** Asks nodes of the other region for its status, past the link. It gives undefined if none answers soon. */
-export function statusAt(urls) {
-  const options = { signal: AbortSignal.timeout(2000), cache: 'no-store', headers: { Authorization: `Bearer ${session.token}` } };
+/** Has the node judge what each region answered, by the rules of `homeport status`. */
+export const verdictOn = answers => request('question', 'verdict', JSON.stringify(answers));
+
+// The page's policy allows only the addresses that the node knew when it served the page, so these are read once.
+const farURLs = fetch('/console/far.json', { cache: 'no-store' }).then(response => response.json()).catch(() => []);
+
+/**
+ * Asks nodes of the other region for its status, past the link. It gives undefined if none answers soon, and throws
+ * if those that answer refuse.
+ */
+export async function farStatus(region) {
+  const headers = { Authorization: `Bearer ${session.token}` };
   const ask = async url => {
-    const response = await fetch(`${url}/v1/status`, options);
-    return response.ok ? response.json() : Promise.reject(response.status);
+    const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(2000), cache: 'no-store', headers });
+    const answer = await response.json();
+    if (!response.ok) throw new Problem(answer);
+    if (answer.region !== region) throw new Error('the address is now another region’s');
+    return answer;
   };
   // A token that came over TLS does not go on without it.
-  return Promise.any(urls.filter(url => url.startsWith(location.protocol)).map(ask)).catch(() => undefined);
+  const urls = (await farURLs).filter(url => url.startsWith(location.protocol));
+  try {
+    return await Promise.any(urls.map(ask));
+  } catch ({ errors }) {
+    const refusal = errors.find(error => error instanceof Problem);
+    if (refusal) throw refusal;
+    return undefined;
+  }
 }
 
 /** Gets the next page of a list that is not empty, or else its last. */
@@ -67,8 +87,9 @@ export async function getPage(path, parameters, parse) {
 /**
  * An answer that is kept: the last `value`, the time it came `at`, and the `problem` if the last try
  * failed. With everyMs it is asked for again, one request at a time, until the signal ends it.
+ * everyMs may be a function of the last value. `settled` is called after each try.
  */
-export function watch(ask, { everyMs, signal } = {}) {
+export function watch(ask, { everyMs, signal, settled } = {}) {
   const kept = {
     /** The value, unless it may be out of date. */
     get fresh() { return this.problem ? undefined : this.value; },
@@ -78,13 +99,16 @@ export function watch(ask, { everyMs, signal } = {}) {
       } catch (problem) {
         kept.problem = problem;
       }
+      settled?.();
       redraw();
     },
   };
+  const pause = () => new Promise(resolve => setTimeout(resolve, everyMs?.call ? everyMs(kept.value) : everyMs));
+  /** Settles with the first try. */
+  kept.first = kept.refresh();
   (async () => {
-    do {
-      await Promise.all([kept.refresh(), new Promise(resolve => setTimeout(resolve, everyMs))]);
-    } while (everyMs && !signal.aborted);
+    await Promise.all([kept.first, pause()]);
+    while (everyMs && !signal.aborted) await Promise.all([kept.refresh(), pause()]);
   })();
   return kept;
 }

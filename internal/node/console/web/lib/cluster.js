@@ -1,7 +1,9 @@
 // What this node knows of both regions. The other region is asked through this node and on its own
-// timer, so nothing here waits for it.
+// timer, so nothing here waits for it. In a cut the browser asks it for its status directly.
 
-import { get, watch } from './api.js';
+import { farStatus, get, verdictOn, watch } from './api.js';
+import { redraw } from './dom.js';
+import { session } from './session.js';
 
 export const regions = ['east', 'west'];
 export const other = region => (region === 'east' ? 'west' : 'east');
@@ -18,14 +20,21 @@ class Side {
   /** One for each status that came, oldest first. */
   samples = [];
 
-  constructor(far, signal) {
+  constructor(far, askForStatus, signal, settled) {
     this.far = far;
-    this.status = watch(async () => this.#note(await get('status', { far })), { everyMs: 1000, signal });
+    this.status = watch(async () => this.#note(await askForStatus()), { everyMs: 1000, signal, settled });
     this.nodes = watch(async () => (await get('nodes', { far, limit: 1000 })).items, { everyMs: 3000, signal });
   }
 
   /** The latest sample, unless the region has stopped answering. */
   get now() { return this.status.fresh && this.samples.at(-1); }
+
+  /** What to judge: the status without its long lists, or why there is none. It is undefined before the first try. */
+  get answer() {
+    const { value, problem } = this.status;
+    if (problem) return problem.detail ?? problem.message;
+    return value && { ...value, traffic: [], waits: [...new Map(value.waits.map(wait => [wait.code, wait])).values()] };
+  }
 
   #note(status) {
     const at = Date.now();
@@ -53,9 +62,39 @@ class Side {
 }
 
 export class Cluster {
+  /** The node's judgement of the two statuses: its `value`, or the `problem` that kept it from giving one. */
+  verdict = {};
+  #judging = false;
+
   constructor(signal) {
-    this.near = new Side(false, signal);
-    this.far = new Side(true, signal);
+    const judge = () => signal.aborted || this.#judge();
+    this.near = new Side(false, () => get('status'), signal, judge);
+    this.far = new Side(true, () => this.#askFar(), signal, judge);
+    watch(async () => {
+      const caller = session.caller ?? await get('whoami');
+      if (!signal.aborted) session.caller = caller;
+    }, { everyMs: 1000, signal });
+  }
+
+  async #askFar() {
+    try {
+      return await get('status', { far: true });
+    } catch (problem) {
+      await this.near.status.first;
+      const status = this.status && await farStatus(this.there);
+      if (!status) throw problem;
+      return status;
+    }
+  }
+
+  // One request at a time, so that no verdict replaces a later one.
+  async #judge() {
+    if (this.#judging || !this.near.status.fresh || !this.far.answer) return;
+    this.#judging = true;
+    const answers = { [this.here]: this.near.answer, [this.there]: this.far.answer };
+    this.verdict = await verdictOn(answers).then(value => ({ value }), problem => ({ problem }));
+    this.#judging = false;
+    redraw();
   }
 
   /** This region's last status. Pages are shown only once there is one. */
@@ -77,10 +116,11 @@ export class Cluster {
     return state === 'serving' && (deposed === this.there || (link.up && link.lag_seconds < steadyLagSeconds));
   }
 
-  /** How many tenants a region owns, as this one knows it. */
+  /** How many tenants a region owns, by its own count if it gives one. */
   owned(region) {
-    const { tenants, tenants_owned: ours } = this.status;
-    return region === this.here ? ours : tenants - ours;
+    if (this.verdict.value?.taken_over === region) return 0;
+    const own = region === this.here ? this.status : this.far.status.fresh;
+    return own?.tenants_owned ?? this.status.tenants - this.status.tenants_owned;
   }
 
   /** Seconds until what a region had to send at a sample has arrived: Infinity if it is not gaining. */

@@ -1,7 +1,8 @@
 // A dialog that says what an order will do, takes the operator's word, and shows how it goes.
 
 import { h, mount, redraw } from './dom.js';
-import { trouble } from './parts.js';
+import { onlyLooks, trouble } from './parts.js';
+import { mayChange } from './session.js';
 
 /**
  * `build` is given a signal that ends with the dialog, and returns:
@@ -16,7 +17,7 @@ export function confirm(build) {
   const { name, verb, body, phrase, ready = () => true, act } = build(open.signal);
   const dialog = document.body.appendChild(document.createElement('dialog'));
   let typed = '', sending = false, problem, outcome;
-  const allowed = () => !sending && ready() && (!phrase || typed === phrase);
+  const allowed = () => mayChange() && !sending && ready() && (!phrase || typed === phrase);
 
   async function onsubmit(event) {
     event.preventDefault();
@@ -43,6 +44,7 @@ export function confirm(build) {
     phrase && h('label.field', h('span', 'To go on, type ', h('strong.name', phrase)),
       h('input', { name: 'phrase', oninput, autocomplete: 'off', spellcheck: 'false' })),
     trouble(problem),
+    !mayChange() && h('p.notice.warn', onlyLooks),
     h('.actions', close(sending ? 'Close' : 'Cancel'), h('button', { class: phrase ? 'danger' : 'primary', disabled: !allowed() }, sending ? 'Working…' : verb)),
   ];
   const unmount = mount(dialog, () => h('form', { onsubmit, key: !outcome },

@@ -3,7 +3,7 @@
 import { query } from './api.js';
 import { h } from './dom.js';
 import { since, title } from './format.js';
-import { openElsewhere } from './session.js';
+import { mayChange, openElsewhere } from './session.js';
 
 const tones = {
   good: ['serving', 'up', 'done', 'replayed'],
@@ -19,7 +19,7 @@ export const fact = (name, value) => h('div', h('dt', name), h('dd', value ?? '�
 export const empty = text => h('p.empty', text);
 
 /** Words from the server. Its `commands` are set as code, and the regions get their capitals. */
-export const prose = text => title(text).split('`').map((part, i) => (i % 2 ? h('code', part) : part.replace(/(?<= )(east|west)(?=[ ,;]|\.?$)/g, title)));
+export const prose = text => title(text).split('`').map((part, i) => (i % 2 ? h('code', part) : part.replace(/(?<= )(?<!--\w+ )(east|west)(?=[ ,;']|\.( |$)|$)/g, title)));
 
 const unconfirmed = 'The region that answered may have been taken over, so this may be of any age.';
 
@@ -38,6 +38,13 @@ export const shown = (kept, draw) => [
   doubt(kept.value),
   kept.value ? draw(kept.value) : !kept.problem && empty('Loading…'),
 ];
+
+export const onlyLooks = 'A reader’s token may change nothing.';
+
+/** A button that changes something, or opens a dialog that does. */
+export function orderButton(selector, { disabled, onclick }, label) {
+  return h(selector, { onclick, disabled: disabled || !mayChange(), title: !mayChange() && onlyLooks }, label);
+}
 
 export const heading = (name, about, ...actions) => h('header.heading', h('div', h('h1', name), h('p', about)), h('.actions', actions));
 export const panel = (name, ...body) => h('section.panel', h('h2', name), body);
@@ -63,12 +70,13 @@ export function pager(path, parameters, cursor, next) {
     next && h('a.button', { href: path + query({ ...parameters, cursor: next }) }, 'Next page'));
 }
 
-export function search(label, value, go) {
+/** `go` is given the text on Enter, and `typed`, if there is one, at each key. */
+export function search(label, value, go, typed) {
   const onsubmit = event => {
     event.preventDefault();
     go(event.target.elements.search.value.trim());
   };
-  return h('form.search', { role: 'search', onsubmit },
+  return h('form.search', { role: 'search', onsubmit, oninput: event => typed?.(event.target.value.trim()) },
     h('input', { type: 'search', name: 'search', value, placeholder: label, 'aria-label': label, 'aria-keyshortcuts': '/', autocomplete: 'off', spellcheck: 'false' }),
     h('kbd', { 'aria-hidden': 'true' }, '/'));
 }

@@ -5,7 +5,7 @@ import { getPage, post, query, watch } from '../lib/api.js';
 import { parseLedger } from '../lib/documents.js';
 import { h, redraw } from '../lib/dom.js';
 import { moment, plural, title } from '../lib/format.js';
-import { badge, empty, filter, heading, pager, prose, search, shown, tenantLink, trouble } from '../lib/parts.js';
+import { badge, empty, filter, heading, orderButton, pager, prose, search, shown, tenantLink, trouble } from '../lib/parts.js';
 import { comparison } from './comparison.js';
 import { discard, discardAll, force } from './decisions.js';
 import { cautions, isCreation, labelOf, obstacle, originOf, prospect } from './items.js';
@@ -80,8 +80,8 @@ export function ledger({ cluster, parameters: { tenant = '', state = 'open', cur
   };
   const group = ([name, items]) => h('section.stranded-group', { key: name },
     h('header', h('h2', tenantLink(name)), items.some(item => item.state === 'open') && h('.actions',
-      h('button.quiet', { onclick: () => replayAll(name, page.refresh) }, 'Replay all…'),
-      h('button.quiet', { onclick: () => discardAll(name, items, decideOneOfMany, judgeAgain) }, 'Discard all…'))),
+      orderButton('button.quiet', { onclick: () => replayAll(name, page.refresh) }, 'Replay all…'),
+      orderButton('button.quiet', { onclick: () => discardAll(name, items, decideOneOfMany, judgeAgain) }, 'Discard all…'))),
     items.map((item, i) => stranded(item, items.slice(0, i), decide)));
   const groups = ({ items, next, complete }) => [
     !complete && h('p.notice.warn', { role: 'status' }, incomplete(cluster.status)),
@@ -119,13 +119,13 @@ function advice(item, earlier) {
 
 function choices(item, decide) {
   if (item.problem?.uncertain && item.tried === 'discard') {
-    return h('button', { onclick: () => decide(item, 'discard') }, 'Repeat the discard');
+    return orderButton('button', { onclick: () => decide(item, 'discard') }, 'Repeat the discard');
   }
   const replay = item.conflict
-    ? h('button', { onclick: () => force(item, decide) }, 'Replay anyway…')
-    : h('button.primary', { onclick: () => decide(item, 'replay', {}) }, 'Replay');
+    ? orderButton('button', { onclick: () => force(item, decide) }, 'Replay anyway…')
+    : orderButton('button.primary', { onclick: () => decide(item, 'replay', {}) }, 'Replay');
   return item.state === 'open' && [
-    h('button', { onclick: () => discard(item, decide) }, 'Discard…'),
+    orderButton('button', { onclick: () => discard(item, decide) }, 'Discard…'),
     !obstacle(item) && replay,
   ];
 }

@@ -4,7 +4,7 @@ import { get, post } from '../lib/api.js';
 import { confirm } from '../lib/dialog.js';
 import { h } from '../lib/dom.js';
 import { count, moment, plural } from '../lib/format.js';
-import { badge, panel, regionName, table } from '../lib/parts.js';
+import { badge, orderButton, panel, regionName, table } from '../lib/parts.js';
 
 const pageItems = 1000;
 const causes = {
@@ -39,7 +39,7 @@ export function lossPanel(kept) {
     return [
       regionName(region), h('span.wraps', causes[cause]), h('span.wraps', span(group.map(loss => loss.window))), count(group.length),
       count(new Set(group.flatMap(loss => loss.tenants)).size),
-      cleared ? `Cleared by ${by}` : h('.actions', badge('open'), h('button', { onclick: () => clear(group, kept) }, 'Clear…')),
+      cleared ? `Cleared by ${by}` : h('.actions', badge('open'), orderButton('button', { onclick: () => clear(group, kept) }, 'Clear…')),
     ];
   };
   return losses.length > 0 && panel('Possible losses', table(['Region', 'Why', 'Writes at risk', '#Windows', '#Tenants', 'State'], [...alike.values()].map(row)));

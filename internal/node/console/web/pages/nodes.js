@@ -12,16 +12,6 @@ const behind = node => !down(node) && node.copies_behind > 0;
 const filling = node => !down(node) && node.disk_free_bytes < node.disk_total_bytes / 10;
 const urgency = node => 4 * down(node) + 2 * filling(node) + behind(node);
 
-/** A sentence for each kind of trouble, however many nodes have it. */
-export function nodeConcerns(nodes = []) {
-  const kinds = [[down, 'is down', 'are down'], [behind, 'has replicas catching up', 'have replicas catching up'], [filling, 'is short of disk', 'are short of disk']];
-  return kinds.flatMap(([applies, one, many]) => {
-    const names = nodes.filter(applies).map(node => node.name);
-    const named = names.length > 4 ? [...names.slice(0, 3), `${names.length - 3} more`] : names;
-    return names.length ? `${names.length > 1 ? 'nodes' : 'node'} ${new Intl.ListFormat('en').format(named)} ${names.length > 1 ? many : one}` : [];
-  });
-}
-
 const row = node => [
   h('span.name', node.name), badge(node.state),
   [behind(node) && h('span.warn', `${count(node.copies_behind)} behind, of `), count(node.copies)], count(node.leaders),

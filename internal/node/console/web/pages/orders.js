@@ -1,6 +1,6 @@
 // The three ways that tenants change hands. Each is an order to this region.
 
-import { get, post, statusAt, watch } from '../lib/api.js';
+import { farStatus, get, post, watch } from '../lib/api.js';
 import { bound } from '../lib/cluster.js';
 import { confirm } from '../lib/dialog.js';
 import { h, redraw } from '../lib/dom.js';
@@ -96,8 +96,8 @@ export function failover({ there }) {
 
 /** Asks the region that is to be taken over, if this one could not. A browser often reaches both sides of a cut. */
 async function askDirectly(plan) {
-  const status = !plan.events_counted && await statusAt(plan.from_urls);
-  if (status?.region !== plan.from) return plan;
+  const status = !plan.events_counted && await farStatus(plan.from).catch(() => undefined);
+  if (!status) return plan;
   return {
     ...plan, from_alive: true, events_counted: status.shards_silent === 0, events_at_risk: Math.max(plan.events_at_risk, status.link.backlog_events),
     warnings: plan.from_alive ? plan.warnings : [`${plan.from} is alive, and only cut off: it has just answered this browser`, ...plan.warnings],

@@ -1,84 +1,72 @@
 // Both regions at a glance. First comes one sentence that says how things stand.
 
 import { chart } from '../lib/chart.js';
-import { bound, other, regions, steadyLagSeconds } from '../lib/cluster.js';
+import { other, regions } from '../lib/cluster.js';
 import { h } from '../lib/dom.js';
 import { compact, count, duration, plural, since, title } from '../lib/format.js';
 import { badge, elsewhere, fact, prose, regionName } from '../lib/parts.js';
-import { nodeConcerns, nodePanels } from './nodes.js';
+import { nodePanels } from './nodes.js';
 
 export function overview({ cluster }) {
   const nodes = nodePanels(cluster);
-  return () => {
-    const concerns = concernsOf(cluster);
-    return [
-      verdict(cluster, concerns),
-      h('section.panel.map', { 'aria-label': 'Regions' }, region(cluster, 'east'), link(cluster), region(cluster, 'west'), shares(cluster)),
-      h('section.panel.charts', { 'aria-label': 'Plots' }, charts(cluster)),
-      nodes(),
-    ];
-  };
-}
-
-/** Each region's alarms and ailing nodes. What both regions say is said once. Silence ends no alarm. */
-function concernsOf(cluster) {
-  const said = new Map();
-  for (const region of regions) {
-    const { status, nodes } = cluster.side(region);
-    for (const text of new Set([...status.value?.alarms ?? [], ...nodeConcerns(status.fresh && nodes.fresh)])) {
-      said.set(text, [...said.get(text) ?? [], region]);
-    }
-  }
-  return [...said];
-}
-
-function concern(cluster, [text, speakers]) {
-  const both = speakers.length > 1;
-  const fresh = speakers.every(region => cluster.side(region).status.fresh);
-  const verb = fresh ? (both ? 'say' : 'says') : 'last said';
-  return h('li',
-    h('span.aside', both ? 'Both' : regionName(speakers[0]), ` ${verb}`),
-    h('span', prose(text.replace(/^(\w+): (.*)/, '$2 (`$1`)'))));
+  return () => [
+    verdict(cluster),
+    h('section.panel.map', { 'aria-label': 'Regions' }, region(cluster, 'east'), link(cluster), region(cluster, 'west'), shares(cluster)),
+    h('section.panel.charts', { 'aria-label': 'Plots' }, charts(cluster)),
+    nodes(),
+  ];
 }
 
 const behind = lag => `${lag === Infinity ? 'an unknown time' : duration(lag)} behind`;
-const timeLeft = seconds => (seconds === Infinity ? 'It cannot yet say for how long.' : `That should take another ${duration(Math.max(seconds, 1))}.`);
 
-/** The gravest thing that is true, as [tone, sentence, what it means, where to act]. */
-function judge(cluster, concerns) {
-  const { status, far } = cluster;
-  const [here, there] = [title(cluster.here), title(cluster.there)];
-  const statuses = [status, far.status.fresh].filter(Boolean);
-  const inState = state => statuses.find(each => each.state === state)?.region;
-  const lag = Math.max(...statuses.map(each => bound(each.link.lag_seconds)));
-  const returning = statuses.find(each => each.catching_up);
-  const away = statuses.find(each => each.tenants_away > 0);
-  if (cluster.near.status.problem) return ['bad', 'This node does not answer', 'Its region may well be serving. Any other node has the same console.'];
-  if (inState('rejoining')) return ['warn', `${title(inState('rejoining'))} is rejoining`, 'It files the writes that never left it, undoes them, and catches up.'];
-  if (status.deposed === cluster.there) return ['warn', `${here} has taken over from ${there}`, `Writes that never left ${there} will come to the ledger when it is back.`];
-  if (inState('fenced')) return ['bad', `${title(inState('fenced'))} is fenced`, 'It takes no writes until it is sure that it has not been taken over.'];
-  if (status.tenants_in_transit > 0) return ['bad', `${plural(status.tenants_in_transit, 'tenant')} may have no writer`, `The link failed while ${here} was handing them to ${there}. Mend it, or fail over.`, 'ownership'];
-  if (!status.link.up) return ['bad', `${there} cannot be reached`, `${here} serves reads and its own tenants’ writes. Writes to ${there}’s tenants are refused here.`, 'ownership'];
-  if (returning) return ['warn', `${title(returning.region)} is catching up`, `${timeLeft(bound(returning.link.catch_up_seconds))} Until then ${title(other(returning.region))} answers its reads.`];
-  if (lag >= steadyLagSeconds) return ['warn', `Replication is ${behind(lag)}`, 'A failover now would strand what has not crossed the link.'];
-  if (status.losses_open > 0) return ['bad', 'Acknowledged writes may have been lost', 'A region came back on disks that were old, or could not be proved current.', 'losses'];
-  const open = status.stranded_open + status.creations_open;
-  if (open > 0) return ['warn', `${status.stranded_complete ? '' : 'At least '}${plural(open, 'stranded write awaits', 'stranded writes await')} a decision`, 'Nothing is replayed or discarded until you say so.', 'ledger'];
-  if (away) return ['warn', `${plural(away.tenants_away, 'tenant is', 'tenants are')} away from home`, `${title(away.region)} serves them until you fail back.`, 'ownership'];
-  if (!far.status.fresh) return [far.status.problem ? 'warn' : '', `${here} is serving`, `The link is up, but ${there} has not given its status.`];
-  if (concerns.length) return ['warn', 'Both regions are serving', 'But some things need attention.'];
-  return ['good', 'Both regions are serving, and in step', 'Nothing needs attention.'];
+/** The page on which a runbook is carried out, and the words of the button that leads there. */
+const ways = {
+  'region-died': ['ownership', 'Failover and failback'],
+  'tenants-in-transit': ['ownership', 'Failover and failback'],
+  'possible-loss': ['ownership', 'See when'],
+  reconciling: ['ledger', 'Open the ledger'],
+};
+
+/** The cluster is judged by the node, in package verdict. The page speaks for itself only when it has no verdict. */
+function judged({ near, verdict, there }) {
+  const { problem } = near.status;
+  if (problem?.code) {
+    return { tone: 'bad', headline: 'This node gives no status.', advice: ['Its region may have lost its lease, or been taken over.'] };
+  }
+  if (problem) {
+    return { tone: 'bad', headline: 'This node does not answer.', advice: ['That says nothing of its region. Any other node has the same console.'] };
+  }
+  if (verdict.problem) return { tone: 'warn', headline: 'This node gives no verdict.', advice: [verdict.problem.message] };
+  return verdict.value ?? { headline: `Asking ${there}…`, advice: [] };
 }
 
-function verdict(cluster, concerns) {
-  const [tone, sentence, meaning, way] = judge(cluster, concerns);
-  const ways = { ownership: ['ownership', 'Failover and failback'], losses: ['ownership', 'See when'], ledger: ['ledger', 'Open the ledger'] };
+function concern(region, verb, text) {
+  return h('li',
+    h('span.aside', region === 'both' ? 'Both' : regionName(region), ` ${verb}`),
+    h('span', prose(text.replace(/^(\w+): (.*)/, '$2 (`$1`)'))));
+}
+
+function concerns(cluster, current) {
+  const items = current.map(({ region, text }) => {
+    const verb = region === 'both' ? 'say' : cluster.side(region).status.fresh ? 'says' : 'is unheard';
+    return concern(region, verb, text);
+  });
+  // Silence ends no alarm.
+  for (const region of regions) {
+    const { problem, value } = cluster.side(region).status;
+    if (problem && value) items.push(...value.alarms.map(text => concern(region, 'last said', text)));
+  }
+  return items.length > 0 && h('ul.concerns', { 'aria-label': 'Needs attention' }, items);
+}
+
+function verdict(cluster) {
+  const { tone, headline, advice, runbook, concerns: current = [] } = judged(cluster);
+  const [page, label] = ways[runbook] ?? [];
   return [
     h('header.heading.verdict', { class: tone },
-      h('div', h('h1', sentence), h('p', meaning)),
-      way && h('a.button', { href: `#/${ways[way][0]}` }, ways[way][1])),
-    concerns.length > 0 && h('ul.concerns', { 'aria-label': 'Needs attention' },
-      concerns.map(each => concern(cluster, each))),
+      h('div', h('h1', prose(headline)), advice.map(line => h('p', prose(line))), tone === 'good' && h('p', 'Nothing needs attention.')),
+      page && h('a.button', { href: `#/${page}` }, label)),
+    concerns(cluster, current),
   ];
 }
 
@@ -98,7 +86,7 @@ function region(cluster, name) {
     h('header', h('h2', regionName(name)),
       (status.fresh || status.problem) && badge(cluster.stateOf(name)), h('span.aside', whereabouts)),
     h('p.figure', h('strong', count(cluster.owned(name))), cluster.owned(name) === 1 ? ' tenant owned' : ' tenants owned',
-      cluster.status.shards_silent > 0 && ', in the shards that answer'),
+      (status.fresh ?? cluster.status).shards_silent > 0 && ', in the shards that answer'),
     h('dl.facts', status.problem ? fact('Last heard', status.at ? `${since(status.at)} ago` : 'Not since this page was opened') : facts));
 }
 

@@ -3,7 +3,7 @@
 import { get, watch } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { bounded, count, moment, plural, title } from '../lib/format.js';
-import { badge, elsewhere, empty, heading, panel, prose, regionName, shown, table } from '../lib/parts.js';
+import { badge, elsewhere, empty, heading, orderButton, panel, prose, regionName, shown, table } from '../lib/parts.js';
 import { getLosses, lossPanel, span } from './losses.js';
 import { failback, failover, move, progress } from './orders.js';
 
@@ -29,15 +29,16 @@ function orders(cluster, here, there) {
   const held = cluster.far.status.fresh?.tenants_away;
   const notNow = deposed ? `${title(deposed)} must rejoin first.` : !link.up && `${there} cannot be reached.`;
   const noneAway = held ? `${there} holds ${plural(held, 'tenant')} of ${here}’s: fail back from its console.` : `${here} holds none of ${there}’s tenants.`;
-  const order = (name, about, obstacle, button, label, onclick) => h('section.panel.order',
-    h('h2', name), h('p', about), h('p.aside', obstacle), h(button, { disabled: Boolean(obstacle), onclick }, label));
+  const order = (name, about, obstacle, button, label, onclick, draw = orderButton) => h('section.panel.order',
+    h('h2', name), h('p', about), h('p.aside', obstacle), draw(button, { disabled: Boolean(obstacle), onclick }, label));
   return [
     order('Move', 'Give tenants a new home, while both regions are well. Nothing is stranded.',
       notNow || (owned === 0 && `${here} owns no tenants.`), 'button', `Move tenants to ${there}…`, () => move(cluster, [])),
     order('Failback', 'After a takeover, hand tenants back to their home. It never happens by itself.',
       away === 0 ? noneAway : notNow, 'button.primary', `Fail back ${away ? `${plural(away, 'tenant')} ` : ''}to ${there}…`, () => failback(cluster)),
+    // A reader may see the dry run.
     order('Failover', `Take all of ${there}’s tenants by force. Writes that have not left it are stranded. A dry run comes first.`,
-      deposed === cluster.there && `${here} has already taken over.`, 'button.wary', `Take over from ${there}…`, () => failover(cluster)),
+      deposed === cluster.there && `${here} has already taken over.`, 'button.wary', `Take over from ${there}…`, () => failover(cluster), h),
   ];
 }
 

@@ -4,26 +4,26 @@ import { getPage, query, watch } from '../lib/api.js';
 import { confirm } from '../lib/dialog.js';
 import { h } from '../lib/dom.js';
 import { count, plural } from '../lib/format.js';
-import { empty, heading, pager, shown, table, trouble } from '../lib/parts.js';
+import { empty, heading, orderButton, pager, shown, table, trouble } from '../lib/parts.js';
 import { follow } from './orders.js';
 
 export function summary({ parameters: { cursor } }) {
   const page = watch(() => getPage('stranded/summary', { cursor, limit: 25 }));
   const row = ({ tenant, open, clean, conflicting, superseded = 0, unjudged = 0 }) => [
-    h('a.name', { href: `#/ledger${query({ tenant })}` }, tenant),
+    h('a.name.wraps', { href: `#/ledger${query({ tenant })}` }, tenant),
     ...[open, clean, conflicting, superseded, unjudged].map(count),
-    h('button.quiet', { onclick: () => replayAll(tenant, page.refresh) }, 'Replay…'),
+    orderButton('button.quiet', { onclick: () => replayAll(tenant, page.refresh) }, 'Replay…'),
   ];
   const columns = ['Tenant', '#Open', '#Clean', '#Conflicting', '#Superseded', '#Not judged', 'Clean writes'];
   const tenants = ({ items, next, complete }) => [
-    !complete && h('p.notice.warn', { role: 'status' }, 'The ledger was not complete when this page was read.'),
-    h('.panel', items.length ? table(columns, items.map(row)) : empty('No stranded writes are open.')),
+    !complete && h('p.notice.warn', { role: 'status' }, 'The ledger was not complete when this page was read, so more may be open.'),
+    items.length ? h('.panel', table(columns, items.map(row))) : complete && h('.panel', empty('No stranded writes are open.')),
     pager('#/ledger/summary', {}, cursor, next),
   ];
   return () => [
     heading('Ledger by tenant', 'A clean write would replay without force, after those before it.',
       h('button', { onclick: page.refresh }, 'Refresh'),
-      h('button.primary', { onclick: () => replayAll(undefined, page.refresh) }, 'Replay every clean write…')),
+      orderButton('button.primary', { onclick: () => replayAll(undefined, page.refresh) }, 'Replay every clean write…')),
     shown(page, tenants),
   ];
 }

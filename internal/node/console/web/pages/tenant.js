@@ -4,7 +4,7 @@ import { get, query, watch } from '../lib/api.js';
 import { regions } from '../lib/cluster.js';
 import { h } from '../lib/dom.js';
 import { count, duration, moment, plural, title } from '../lib/format.js';
-import { doubt, elsewhere, empty, fact, heading, panel, regionName, shown, table, trouble } from '../lib/parts.js';
+import { doubt, elsewhere, empty, fact, heading, orderButton, panel, regionName, shown, table, trouble } from '../lib/parts.js';
 import { move } from './orders.js';
 
 const causes = { creation: 'Created', move: 'Planned move', takeover: 'Takeover', raise: 'Raised past a rival’s epoch' };
@@ -15,7 +15,7 @@ export function tenant({ cluster, name: spelled, signal }) {
 
   const mover = known => (known.owner === cluster.here
     ? takesWrites(cluster, known)
-      && h('button', { onclick: () => move(cluster, [name]) }, `Move to ${title(cluster.there)}…`)
+      && orderButton('button', { onclick: () => move(cluster, [name]) }, `Move to ${title(cluster.there)}…`)
     : cluster.far.status.fresh
       && elsewhere(cluster.anotherNode(known.owner), `Move it from ${title(known.owner)}’s console`));
   const sides = region => (region === cluster.here ? [near, far] : [far, near]);
