@@ -3,6 +3,11 @@ package mutants
 // doorMutants each let one caller harm the others.
 var doorMutants = []mutant{
 	{
+		"door: charge an answer for no more than its request",
+		[]edit{{"../node/api/batch.go", "case more.Bytes <= 0:", "case more.Bytes <= 0 || p.operator:"}},
+		catcher{"internal/node/api", "TestAnAdminsUnreadAnswersAreCharged"},
+	},
+	{
 		"door: hand over only once the owner has no more large writes to start",
 		[]edit{{"frontdoor/router/drain.go", "r.Mirror.NoteStop()", ""}},
 		catcher{"test/stories/requests", "TestAPlannedStopOfTheReceivingLeaderLeavesNoLargeWriteInDoubt"},

@@ -117,7 +117,12 @@ func accountOf(caller *pb.Credential, request *pb.Request) quota.Account {
 
 // fromOperator reports whether a request is an admin's, and about the cluster rather than its data.
 func fromOperator(caller *pb.Credential, request *pb.Request) bool {
-	return caller.Role == auth.Admin && request.Tenant() == "" && request.GetReadLog() == nil && request.GetResolve() == nil
+	switch request.Body.(type) {
+	case *pb.Request_Changes, *pb.Request_ShardChanges, *pb.Request_ReadLog, *pb.Request_ListStranded,
+		*pb.Request_Resolve: // Their answers have documents, even if they name no tenant.
+		return false
+	}
+	return caller.Role == auth.Admin && request.Tenant() == ""
 }
 
 func (s *Server) memoryOf(p *pass) *quota.Memory {
@@ -231,7 +236,8 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 		p.request.TimeoutMs = pb.TimeoutMs(time.Until(deadline))
 	}
 	a, answered := s.ask(ctx, l, p)
-	if answered && a.lacked > 0 && s.awaitRoom(ctx.Done(), quota.Holding{Account: p.held.Account, Bytes: a.lacked}) {
+	lacked := quota.Holding{Account: p.held.Account, Bytes: a.lacked}
+	if answered && a.lacked > 0 && s.awaitRoom(ctx.Done(), a.memory, lacked) {
 		p.request, p.held.Bytes = p.request.CloneVT(), p.held.Bytes+a.lacked // Only what can be repeated has its answer dropped.
 		l.from.Begin(l.turn)
 		dropped := a.Response
@@ -239,7 +245,7 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 			a.Response = dropped // The first attempt was applied, whatever the second says.
 		}
 	}
-	defer s.memory.Release(a.held)
+	defer a.release()
 	if !answered || !l.from.Begin(l.turn) {
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its answer came")
 		refusal.OutcomeUnknown = p.writes
@@ -281,7 +287,7 @@ func (s *Server) ask(ctx context.Context, l lone, p pass) (_ answer, answered bo
 		return a, true
 	case <-ctx.Done():
 		// The backend may still work on it, so it keeps its memory.
-		go func() { s.memory.Release((<-replies).held) }()
+		go func() { (<-replies).release() }()
 		return answer{}, false
 	}
 }

@@ -44,11 +44,18 @@ type batch struct {
 type answer struct {
 	*pb.Response
 	size int
-	// held is to be released from the server's memory once the answer has left. An operator's holds nothing.
+	// held is to be released from memory once the answer has left. A refusal of what was never admitted has neither.
 	held    quota.Holding
+	memory  *quota.Memory
 	toWrite bool
 	// lacked is how many more bytes its quota account needed, if it is a refusal in place of an answer that did not fit.
 	lacked int
+}
+
+func (a answer) release() {
+	if a.memory != nil {
+		a.memory.Release(a.held)
+	}
 }
 
 func (s *Server) newBatch(gone <-chan struct{}, caller *pb.Credential, passes []pass, copies int, deliver func(answer)) *batch {
@@ -168,24 +175,22 @@ func (b *batch) answerSized(response *pb.Response) int {
 		}
 	}
 	response.Id = p.id
-	a := answer{Response: response, size: response.SizeVT(), held: p.held, toWrite: p.writes}
+	memory := s.memoryOf(p)
+	a := answer{Response: response, size: response.SizeVT(), held: p.held, memory: memory, toWrite: p.writes}
 	size := a.size
-	weight := min(b.copies*size+quota.DecodedWeight(response), max(size, s.memory.MostForAnAnswer()))
+	weight := min(b.copies*size+quota.DecodedWeight(response), max(size, memory.MostForAnAnswer()))
 	switch more := (quota.Holding{Account: p.held.Account, Bytes: weight - p.held.Bytes}); {
-	case p.operator:
-		s.operatorMemory.Release(p.held)
-		a.held.Bytes = 0
 	case shedByBackend(a.GetError()):
 		a.held.Bytes = 0
-		s.releaseLater(p.held)
+		releaseLater(memory, p.held)
 	case more.Bytes <= 0:
 	case a.GetError() != nil || p.writes && a.GetResolved() == nil: // These have no documents, and are hardly larger than their reservation.
-		s.memory.Charge(more)
+		memory.Charge(more)
 		a.held.Bytes += more.Bytes
-	case s.memory.Reserve(more):
+	case memory.Reserve(more):
 		a.held.Bytes += more.Bytes
 	default:
-		s.holdInPlaceOf(more)
+		holdInPlaceOf(memory, more)
 		a.lacked = more.Bytes
 		refusal := errNoMemory
 		if p.writes {
@@ -204,14 +209,14 @@ func (b *batch) answerSized(response *pb.Response) int {
 
 // holdInPlaceOf fills a quota account's share for a second, in place of an answer that did not fit in it. The answer was made, and perhaps
 // carried from another node, for nothing. If dropping it left the quota account room to ask again, that would go on at the network's speed.
-func (s *Server) holdInPlaceOf(dropped quota.Holding) {
+func holdInPlaceOf(memory *quota.Memory, dropped quota.Holding) {
 	held := quota.Holding{Account: dropped.Account}
 	for dropped.Bytes /= 2; dropped.Bytes > smallAnswer; dropped.Bytes /= 2 {
-		if s.memory.Reserve(dropped) {
+		if memory.Reserve(dropped) {
 			held.Bytes += dropped.Bytes
 		}
 	}
-	s.releaseLater(held)
+	releaseLater(memory, held)
 }
 
 func shedByBackend(refusal *pb.Error) bool {
@@ -222,6 +227,6 @@ func shedByBackend(refusal *pb.Error) bool {
 //
 // A quota account's memory is all that bounds what it can send on to the others. If a refusal freed it at once, a flood of
 // 3 MiB commits would be carried to their leader, and decoded and shed there, as fast as the network goes.
-func (s *Server) releaseLater(held quota.Holding) {
-	time.AfterFunc(time.Second, func() { s.memory.Release(held) })
+func releaseLater(memory *quota.Memory, held quota.Holding) {
+	time.AfterFunc(time.Second, func() { memory.Release(held) })
 }

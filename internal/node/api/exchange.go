@@ -86,7 +86,7 @@ func (s *Server) exchange(ctx context.Context, wire wire, from *conn.Connection,
 	e.ctx, e.end = context.WithCancelCause(ctx)
 	e.stuck = time.AfterFunc(limits.TransferTime, func() { e.end(errUnread) })
 	e.stuck.Stop()
-	e.unfrozenPeriod, e.mailbox = s.thaw.Period(), &mailbox{memory: s.memory}
+	e.unfrozenPeriod, e.mailbox = s.thaw.Period(), &mailbox{}
 	e.mailbox.exchange.Store(e)
 	defer e.mailbox.exchange.Store(nil)
 	defer context.AfterFunc(s.draining, e.close)()
@@ -99,7 +99,7 @@ func (s *Server) exchange(ctx context.Context, wire wire, from *conn.Connection,
 	defer e.mu.Unlock()
 	e.ended = true
 	for _, p := range slices.Concat(e.small, e.bulky) {
-		p.handOver(s.memory).Put(nil)
+		p.handOver().Put(nil)
 	}
 	e.small, e.bulky = nil, nil
 	if err := context.Cause(e.ctx); !errors.Is(err, io.EOF) {

@@ -35,7 +35,7 @@ func (e *exchange) enqueue(a answer) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.ended {
-		e.server.memory.Release(a.held)
+		a.release()
 		return
 	}
 	queue := &e.small
@@ -200,7 +200,7 @@ func (e *exchange) sendMessage() error {
 	var answers, changes int
 	if p := e.take(); p != nil {
 		changes = p.changes
-		answers = p.handOver(e.server.memory).answers
+		answers = p.handOver().answers
 		// A credential revoked while its requests waited gets no answers to them.
 		if _, refusal, mustEnd := e.caller(); mustEnd {
 			p.Put(nil)

@@ -2,8 +2,6 @@ package api
 
 import (
 	"sync/atomic"
-
-	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 )
 
 // mailbox is all that a batch knows of its stream, and it forgets the stream when that ends.
@@ -12,7 +10,6 @@ import (
 // can be 10 MiB, for as long as anything points at the stream or its context. Once its connection is closed nobody
 // is charged for that. So a caller who left one get waiting on each of many streams could fill any memory.
 type mailbox struct {
-	memory   *quota.Memory
 	exchange atomic.Pointer[exchange]
 }
 
@@ -20,7 +17,7 @@ func (m *mailbox) deliver(a answer) {
 	if e := m.exchange.Load(); e != nil {
 		e.enqueue(a)
 	} else {
-		m.memory.Release(a.held)
+		a.release()
 	}
 }
 

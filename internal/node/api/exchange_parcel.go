@@ -22,9 +22,10 @@ type parcel struct {
 	body    []byte // encoded without that room
 	answers int
 	changes int // how many of those are to changes
-	// held is what the answers' quota accounts are charged, until the parcel is handed over.
-	held []quota.Holding
-	// unpaid is what the connection is charged: at first for refusals, which have no quota account, and then for it all.
+	// held is what the answers' quota accounts are charged in heldIn, until the parcel is handed over.
+	held   []quota.Holding
+	heldIn *quota.Memory
+	// unpaid is what the connection is charged: at first for the answers that are not in held, and then for it all.
 	unpaid int
 	to     holder
 }
@@ -102,10 +103,12 @@ func (p *parcel) add(a answer) {
 	if a.toWrite {
 		p.changes++
 	}
-	if a.held.Bytes > 0 {
+	if a.held.Bytes > 0 && (p.heldIn == nil || p.heldIn == a.memory) {
 		p.held = append(p.held, a.held)
+		p.heldIn = a.memory
 	} else {
 		p.charge(a.size)
+		a.release()
 	}
 }
 
@@ -127,9 +130,11 @@ func (p *parcel) charge(bytes int) {
 
 // handOver readies the parcel for its wire, which calls Put once it is sent, or never if the connection closes
 // first. So from here on the connection is charged for it, and not its quota accounts.
-func (p *parcel) handOver(memory *quota.Memory) *parcel {
+func (p *parcel) handOver() *parcel {
 	p.charge(cap(p.encoded))
-	memory.Release(p.held...)
+	if p.heldIn != nil {
+		p.heldIn.Release(p.held...)
+	}
 	return p
 }
 

@@ -233,5 +233,5 @@ func (s *Server) unaryAnswer(ctx context.Context, response *pb.Response) (any, e
 	}
 	p := newParcel(to)
 	p.encode(body, size)
-	return p.handOver(s.memory).buffer(callOf(ctx)), nil
+	return p.handOver().buffer(callOf(ctx)), nil
 }

@@ -24,12 +24,16 @@ func serveHTTP(s *Server, r *http.Request) *httptest.ResponseRecorder {
 
 func serveHTTPFor(token string, s *Server, r *http.Request) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
+	serveHTTPTo(w, token, s, r)
+	return w
+}
+
+func serveHTTPTo(w http.ResponseWriter, token string, s *Server, r *http.Request) {
 	r.Header.Set("Authorization", "Bearer "+token)
 	near, _ := net.Pipe()
 	from := &conn.HTTPConnection{Raw: s.connections.Open(near)}
 	defer from.Raw.Close()
 	s.http.Handler.ServeHTTP(w, r.WithContext(s.http.ConnContext(r.Context(), from)))
-	return w
 }
 
 func TestARegionThatIsCatchingUpIsNotReadyAndSaysWhoAnswered(t *testing.T) {

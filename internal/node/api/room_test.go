@@ -157,7 +157,60 @@ func TestCallsThatAreResetLeaveNothingOnTheirConnection(t *testing.T) {
 	p := newParcel(call.from.raw)
 	response := record(make([]byte, 200_000))
 	p.encode(response, response.SizeVT())
-	p.handOver(s.memory).buffer(call)
+	p.handOver().buffer(call)
 	call.served()
 	expectQuiet("an answer")
+}
+
+// untaken is the connection of a caller who reads nothing until the test ends.
+type untaken struct {
+	*httptest.ResponseRecorder
+	t *testing.T
+	// answered is given the status and the length of the answer.
+	answered chan<- [2]int
+}
+
+func (w untaken) Write(body []byte) (int, error) {
+	w.answered <- [2]int{w.Code, len(body)}
+	<-w.t.Context().Done()
+	return len(body), nil
+}
+
+func TestAnAdminsUnreadAnswersAreCharged(t *testing.T) {
+	const callers = 48
+	text := `"` + strings.Repeat("x", limits.RecordBytes) + `"`
+	for path, response := range map[string]*pb.Response{
+		"/v1/changes": {Body: &pb.Response_Changes{Changes: &pb.ChangesResponse{Next: text}}},
+		"/v1/tenants": {Body: &pb.Response_ListTenants{ListTenants: &pb.ListTenantsResponse{Next: text}}},
+	} {
+		s, _ := start(t, answering(func(*pb.Request) *pb.Response { return response.CloneVT() }))
+		answered := make(chan [2]int)
+		for range callers {
+			request := httptest.NewRequest(http.MethodGet, path, nil)
+			go serveHTTPTo(untaken{httptest.NewRecorder(), t, answered}, adminToken, s, request)
+		}
+		unread := 0
+		for range callers {
+			if answer := <-answered; answer[0] == http.StatusOK {
+				unread += answer[1]
+			}
+		}
+		if held := s.memory.Held() + s.operatorMemory.Held(); unread == 0 || unread > held {
+			t.Errorf("%s: %d bytes of answers are unread, and %d are charged for", path, unread, held)
+		}
+	}
+}
+
+func TestPagesOfDocumentsTakeNoneOfTheOperatorsMemory(t *testing.T) {
+	backend, held := holding()
+	s, _ := start(t, backend)
+	caller := dialFrames(t, s, adminToken)
+	caller.send(
+		&pb.Request{Body: &pb.Request_Changes{Changes: &pb.ChangesRequest{}}},
+		&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{}}})
+	<-held
+	<-held
+	if taken := s.operatorMemory.Held(); taken > 0 {
+		t.Errorf("they hold %d bytes of it", taken)
+	}
 }

@@ -54,9 +54,9 @@ func (s *Server) await(gone <-chan struct{}, account quota.Account, deadline mac
 }
 
 // awaitRoom reserves memory for an answer, and reports whether there was room in time.
-func (s *Server) awaitRoom(gone <-chan struct{}, h quota.Holding) (reserved bool) {
+func (s *Server) awaitRoom(gone <-chan struct{}, memory *quota.Memory, h quota.Holding) (reserved bool) {
 	s.await(gone, h.Account, s.now().Add(timeoutFor(h)), func() bool {
-		reserved = s.memory.Reserve(h)
+		reserved = memory.Reserve(h)
 		return reserved
 	})
 	return reserved
