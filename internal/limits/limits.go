@@ -110,6 +110,7 @@ const (
 // What clients may hold of a node.
 const (
 	ClientConnections = 16384 // of HTTP and gRPC together, if the memory budget allows so many
+	LastingCalls      = 256   // streams and long polls on one connection of gRPC
 	TokenlessCalls    = 16    // of gRPC reflection
 	HeaderBytes       = 16 << 10
 	HeaderFields      = 128     // names in a gRPC call's metadata, or parameters in a query

@@ -3,6 +3,11 @@ package mutants
 // doorMutants each let one caller harm the others.
 var doorMutants = []mutant{
 	{
+		"door: let streams take all of a connection's calls",
+		[]edit{{"../node/api/call_grpc.go", "c.lasting == limits.LastingCalls", "false"}},
+		catcher{"internal/node/api", "TestCallsThatLastLeaveRoomOnTheirConnection"},
+	},
+	{
 		"door: charge an answer for no more than its request",
 		[]edit{{"../node/api/batch.go", "case more.Bytes <= 0:", "case more.Bytes <= 0 || p.operator:"}},
 		catcher{"internal/node/api", "TestAnAdminsUnreadAnswersAreCharged"},

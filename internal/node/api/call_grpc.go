@@ -10,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/conn"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // What gRPC holds for a call, beyond its headers and messages.
@@ -49,6 +50,7 @@ type grpcCall struct {
 	accepted   bool // it passed the screen
 	serving    bool // its handler may be running
 	onWire     bool
+	lasting    bool // it counts in its connection's lasting, while it is on the wire
 }
 
 // frameHeader is the start of a frame of HTTP/2.
@@ -138,7 +140,12 @@ func (c *grpcConnection) endStream(id uint32, byCaller bool) {
 	}
 	c.mu.Unlock()
 	if ended {
-		call.update(func() { call.onWire = false })
+		call.update(func() {
+			call.onWire = false
+			if call.lasting {
+				c.lasting--
+			}
+		})
 	}
 }
 
@@ -201,6 +208,31 @@ func (call *grpcCall) update(change func()) (calls int) {
 	return calls
 }
 
+var errTooManyLasting = pb.Errorf(pb.Code_CODE_OVERLOADED,
+	"a connection may have %d streams and long polls; open another, or follow many tenants with one stream",
+	limits.LastingCalls)
+
+// isLongPoll reports whether a request will usually wait for as long as it may.
+func isLongPoll(request *pb.Request) bool {
+	return request.GetChanges().GetWaitMs() > 0 || request.GetReadLog().GetWaitMs() > 0
+}
+
+// mayLast counts the call among those that stay open, and reports false if its connection has too many of them.
+func (call *grpcCall) mayLast() bool {
+	c := call.from
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call.lasting || !call.onWire {
+		return true
+	}
+	if c.lasting == limits.LastingCalls {
+		return false
+	}
+	call.lasting = true
+	c.lasting++
+	return true
+}
+
 // countStream is the interceptor of every streaming call.
 func countStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	call := callOf(stream.Context())
@@ -208,5 +240,8 @@ func countStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo
 		return statusOf(errGone)
 	}
 	defer call.served()
+	if !call.mayLast() {
+		return statusOf(errTooManyLasting)
+	}
 	return handler(service, stream)
 }

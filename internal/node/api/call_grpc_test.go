@@ -2,13 +2,17 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"io"
 	"net"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/net/http2"
@@ -278,5 +282,54 @@ func TestAConnectionStaysChargedForItsLargestRefusal(t *testing.T) {
 		if held := s.connections.Known.Held() + s.connections.Strangers.Held(); held < int64(conn.QuietBytes+2*sent) {
 			t.Errorf("the refusal of %s took %d bytes, and the connection is charged for %d", name, sent, held)
 		}
+	}
+}
+
+// A stock client holds back a call, without a word, for as long as its connection has the most that it may.
+func TestCallsThatLastLeaveRoomOnTheirConnection(t *testing.T) {
+	const followers = 600
+	for name, follow := range map[string]func(context.Context, pb.HomeportClient) error{
+		"streams": func(ctx context.Context, c pb.HomeportClient) error {
+			stream, err := c.Changes(ctx, &pb.ChangesRequest{Tenant: "acme"})
+			if err == nil {
+				_, err = stream.Recv()
+			}
+			return err
+		},
+		"long polls": func(ctx context.Context, c pb.HomeportClient) error {
+			_, err := c.ReadChanges(ctx, &pb.ChangesRequest{Tenant: "acme", WaitMs: 30_000})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var waiting, refused atomic.Int64
+			s, _ := start(t, &script{serve: func(request *pb.Request, reply func(*pb.Response)) {
+				if request.GetGet() != nil {
+					reply(record([]byte("1")))
+				} else {
+					waiting.Add(1)
+				}
+			}})
+			channel := pb.NewHomeportClient(dial(t, s))
+			ctx, cancel := context.WithTimeout(bearing(t, tenantToken), 20*time.Second)
+			defer cancel()
+			for round := int64(1); round <= 2; round++ { // Those that have ended make room for as many.
+				following, leave := context.WithCancel(ctx)
+				var all sync.WaitGroup
+				for range followers {
+					all.Go(func() {
+						if codeOf(follow(following, channel)) == pb.Code_CODE_OVERLOADED {
+							refused.Add(1)
+						}
+					})
+				}
+				await(func() bool { return waiting.Load()+refused.Load() == round*followers || ctx.Err() != nil })
+				if _, err := channel.Get(ctx, get(1, "acme").GetGet()); err != nil || waiting.Load() != round*256 {
+					t.Errorf("%d were taken and %d refused, and a get got %v", waiting.Load(), refused.Load(), err)
+				}
+				leave()
+				all.Wait()
+			}
+		})
 	}
 }

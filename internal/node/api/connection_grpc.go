@@ -104,6 +104,7 @@ type grpcConnection struct {
 	mu      sync.Mutex
 	calls   int                  // that are charged for
 	streams map[uint32]*grpcCall // those of them that have not ended on the wire
+	lasting int                  // those of the streams that may stay open for long
 	// stopWatch ends the wait for a freeze, which begins with the first call that is accepted.
 	stopWatch func() bool
 	review    *time.Timer

@@ -31,9 +31,10 @@ const (
 	streamWindowBytes     = 2 << 20
 	connectionWindowBytes = 16 << 20
 	// gRPC takes a buffer for writing from a pool, and only while it writes. One for reading is part of conn.QuietBytes.
-	readBufferBytes      = 8 << 10
-	writeBufferBytes     = 64 << 10
-	streamsPerConnection = 256
+	readBufferBytes  = 8 << 10
+	writeBufferBytes = 64 << 10
+	// A client holds back any call beyond streamsPerConnection, without a word. So calls that last cannot take them all.
+	streamsPerConnection = limits.LastingCalls + 64
 	// So many goroutines serve one call after another, and any further call gets its own.
 	// A new one must grow its stack.
 	callWorkers = 128
@@ -207,7 +208,14 @@ func (s *Server) callOverGRPC(
 		return
 	}
 	encoded := protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body)
-	admit := func() (pass, *pb.Error) { return s.admitEncoded(caller, encoded) }
+	admit := func() (pass, *pb.Error) {
+		p, refusal := s.admitEncoded(caller, encoded)
+		if refusal == nil && isLongPoll(p.request) && !call.mayLast() {
+			s.memoryOf(&p).Release(p.held)
+			return p, errTooManyLasting
+		}
+		return p, refusal
+	}
 	s.call(ctx, lone{
 		caller: caller, from: from, turn: turn, bytes: size, admit: admit, consumed: func() { encoded = nil },
 		unfrozenPeriod: call.unfrozenPeriod,
