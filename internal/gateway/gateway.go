@@ -134,6 +134,7 @@ func Run(ctx context.Context, c Config) error {
 	case <-ctx.Done():
 	}
 	log.Info("stopping")
+	server.Withdraw(context.WithoutCancel(ctx))
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), server.Drain(drainTime))
 	defer cancel()
 	server.Shutdown(drain)

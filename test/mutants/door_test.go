@@ -3,6 +3,11 @@ package mutants
 // doorMutants each let one caller harm the others.
 var doorMutants = []mutant{
 	{
+		"door: close kept-alive connections as soon as a gateway is stopped",
+		[]edit{{"../node/api/conn/http.go", "c.Raw.isHTTP.Store(true)", ""}},
+		catcher{"internal/node/api", "TestAGatewayThatStopsServesAKeptAliveConnectionOnceMore"},
+	},
+	{
 		"door: let streams take all of a connection's calls",
 		[]edit{{"../node/api/call_grpc.go", "c.lasting == limits.LastingCalls", "false"}},
 		catcher{"internal/node/api", "TestCallsThatLastLeaveRoomOnTheirConnection"},

@@ -120,17 +120,30 @@ func (b *batch) start(requests []*pb.Request, reply func(*pb.Response)) {
 	}
 }
 
-// poll starts a read that may wait. A server that stops refuses it at once, so that its caller can wait elsewhere.
+// poll starts a read that may wait, and cuts the wait short if the server stops. A node then refuses it, so that its
+// caller can wait elsewhere. A gateway asks again without the wait, since a stock client takes a refusal for a failure.
 func (b *batch) poll(request *pb.Request) {
 	id := request.Id
-	claim := context.AfterFunc(b.server.draining, func() {
-		b.answer(&pb.Response{Id: id, Body: &pb.Response_Error{Error: errStopping}})
-	})
+	cutShort := func() { b.answer(&pb.Response{Id: id, Body: &pb.Response_Error{Error: errStopping}}) }
+	if b.server.config.Upstream != nil {
+		again := withoutWait(request)
+		cutShort = func() { b.start([]*pb.Request{again}, b.answer) }
+	}
+	claim := context.AfterFunc(b.server.draining, cutShort)
 	b.start([]*pb.Request{request}, func(response *pb.Response) {
 		if claim() {
 			b.answer(response)
 		}
 	})
+}
+
+// withoutWait copies a request that has a wait.
+func withoutWait(request *pb.Request) *pb.Request {
+	request = request.CloneVT()
+	envelope := request.ProtoReflect()
+	body := envelope.Get(envelope.WhichOneof(envelope.Descriptor().Oneofs().ByName("body"))).Message()
+	body.Clear(body.Descriptor().Fields().ByName("wait_ms"))
+	return request
 }
 
 func (b *batch) hasWrites() bool {

@@ -110,27 +110,57 @@ type grpcConnection struct {
 	review    *time.Timer
 }
 
+// lendingListener gives gRPC connections that may turn out to speak plain frames.
+type lendingListener struct{ net.Listener }
+
+func (l lendingListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &lentConnection{Connection: accepted.(*conn.Connection)}, nil
+}
+
+// lentConnection keeps gRPC from clearing the deadline of a connection that serveFrames has taken back. Its caller would
+// otherwise have for ever to show a token.
+type lentConnection struct {
+	*conn.Connection
+	takenBack bool // belongs to the goroutine of gRPC's handshake
+}
+
+func (c *lentConnection) SetDeadline(t time.Time) error {
+	if c.takenBack {
+		return nil
+	}
+	return c.Connection.SetDeadline(t)
+}
+
 // countingCredentials puts a grpcConnection above each handshake, or serves the connection itself if it speaks plain frames.
 type countingCredentials struct {
 	credentials.TransportCredentials
 	server *Server
 }
 
-func (c countingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+func (c countingCredentials) ServerHandshake(accepted net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	lent := accepted.(*lentConnection)
+	raw := lent.Connection
+	// gRPC sends nobody GOAWAY until every handshake has ended.
+	defer context.AfterFunc(c.server.goingAway, func() { _ = raw.Close() })()
 	cork := &frames.Cork{Conn: raw}
 	above, info, err := c.TransportCredentials.ServerHandshake(cork)
 	if err != nil {
 		return nil, nil, err
 	}
 	if c.server.config.TLS != nil {
-		above = raw.(*conn.Connection).Decrypted(above)
+		above = raw.Decrypted(above)
 	}
-	secured := &securedConnection{Conn: above, raw: raw.(*conn.Connection), cork: cork, peeked: make([]byte, 1)}
+	secured := &securedConnection{Conn: above, raw: raw, cork: cork, peeked: make([]byte, 1)}
 	if _, err := io.ReadFull(above, secured.peeked); err != nil {
 		return nil, nil, err
 	}
 	if secured.peeked[0] == frames.Preface[0] {
-		c.server.serveFrames(secured)
+		lent.takenBack = true
+		c.server.frames.Go(func() { c.server.serveFrames(secured) })
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	counted := &grpcConnection{securedConnection: secured, AuthInfo: info, frameLeft: len(http2.ClientPreface), streams: map[uint32]*grpcCall{}}

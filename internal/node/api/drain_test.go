@@ -1,9 +1,17 @@
 package api
 
 import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/auth"
@@ -43,5 +51,84 @@ func TestAStopAnswersALongPoll(t *testing.T) {
 		}
 	case <-time.After(time.Minute):
 		t.Error("it got no answer")
+	}
+}
+
+// stopGateway begins a planned stop, and returns what is closed at its end.
+func stopGateway(t *testing.T, s *Server) <-chan struct{} {
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		s.Withdraw(t.Context())
+		s.Shutdown(t.Context())
+	}()
+	t.Cleanup(func() { <-stopped })
+	await(func() bool { return s.Unready() != nil })
+	return stopped
+}
+
+func TestAGatewayThatStopsServesAKeptAliveConnectionOnceMore(t *testing.T) {
+	for _, isLean := range []bool{true, false} {
+		s, address := startGateway(t, scriptedUpstream{script: countingCommits(new(atomic.Int32))}, isLean)
+		caller := must(net.Dial("tcp", address))
+		defer caller.Close()
+		put := func() *http.Response {
+			must(io.WriteString(caller, smallPut))
+			answer, err := http.ReadResponse(bufio.NewReader(caller), nil)
+			if err != nil {
+				t.Fatalf("a write got no answer (lean: %t): %v", isLean, err)
+			}
+			answer.Body.Close()
+			return answer
+		}
+		put()
+		stopped := stopGateway(t, s)
+		time.Sleep(100 * time.Millisecond) // so that a stop which does not wait has closed the connection
+		if answer := put(); answer.StatusCode != http.StatusOK || !answer.Close {
+			t.Errorf("a write got %s, and was told to close: %t (lean: %t)", answer.Status, answer.Close, isLean)
+		}
+		<-stopped
+	}
+}
+
+// The caller's write crosses the first GOAWAY. Neither a Go client nor a caller who says nothing may hold that up.
+func TestAGatewayThatStopsServesACallThatCrossesItsGoAway(t *testing.T) {
+	s, _ := startGateway(t, scriptedUpstream{script: countingCommits(new(atomic.Int32))}, true)
+	c, goClient := newRawCaller(t, s), dialFrames(t, s, tenantToken)
+	c.settle()
+	goClient.send()
+	goClient.receive()
+	silent := must(net.Dial("tcp", c.conn.RemoteAddr().String()))
+	defer silent.Close()
+	await(func() bool { return len(s.connections.All()) == 3 })
+	stopGateway(t, s)
+	c.exchange(1, http2.FrameGoAway)
+	c.message(c.begin(pb.Homeport_Commit_FullMethodName), smallCommit(), true)
+	must(c.wire.WriteTo(c.conn))
+	for {
+		switch h := must(c.ReadFrame()).Header(); {
+		case h.Type == http2.FrameData:
+			return
+		case h.Type == http2.FrameHeaders && h.Flags.Has(http2.FlagHeadersEndStream):
+			t.Fatal("the write was refused")
+		}
+	}
+}
+
+func TestAGatewayThatStopsEndsALongPollWithAPage(t *testing.T) {
+	backend := &script{serve: func(request *pb.Request, reply func(*pb.Response)) {
+		if request.Wait() == 0 {
+			reply(&pb.Response{Body: &pb.Response_Changes{Changes: &pb.ChangesResponse{Next: "next"}}})
+		}
+	}}
+	s, _ := startGateway(t, scriptedUpstream{script: backend}, true)
+	go func() {
+		await(func() bool { return backend.submitted.Load() > 0 })
+		s.Drain(0)
+	}()
+	defer s.Shutdown(t.Context())
+	answer := serveHTTP(s, httptest.NewRequest(http.MethodGet, "/v1/changes?wait=30s", nil))
+	if answer.Code != http.StatusOK {
+		t.Errorf("it got %s", answer.Body)
 	}
 }

@@ -2,8 +2,10 @@ package api
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -255,5 +257,19 @@ func TestAQuotaAccountsUnfinishedFramesWaitTheirTurn(t *testing.T) {
 		if evicted := s.connections.Evicted(); evicted > 0 {
 			t.Errorf("the node read so much from the token %q that it had to close %d connections", hoarder, evicted)
 		}
+	}
+}
+
+func TestAGoClientThatNeverShowsATokenIsClosed(t *testing.T) {
+	t.Parallel()
+	s, _ := start(t, &script{})
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go s.ServeGRPCOn(listener)
+	caller := must(net.Dial("tcp", listener.Addr().String()))
+	defer caller.Close()
+	must(io.WriteString(caller, frames.Preface))
+	must(0, caller.SetReadDeadline(time.Now().Add(time.Minute)))
+	if _, err := io.Copy(io.Discard, caller); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the connection was left open")
 	}
 }

@@ -18,7 +18,7 @@ func (s *Server) Unready() *pb.Error {
 	switch {
 	case s.config.Keys.Expired(): // Its open connections still work, but the next that breaks cannot be made again.
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this process's certificate or its authority has expired; renew it")
-	case !s.config.Backend.Ready() || s.config.Backend.Avoided() || s.draining.Err() != nil:
+	case !s.config.Backend.Ready() || s.config.Backend.Avoided() || s.withdrawn.Load() || s.draining.Err() != nil:
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE,
 			"this node or its region is catching up, or the node is stopping; use another")
 	}

@@ -22,7 +22,7 @@ func (s *Server) newHTTP() *http.Server {
 	routes := rest.Handler(overHTTP{s}, s.metricsHandler(), console.Handler(s.config.RemoteURLs))
 	return conn.Gated(&http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if s.revocationOf(conn.HTTPConnectionOf(r.Context()).Raw) != nil {
+			if s.withdrawn.Load() || s.revocationOf(conn.HTTPConnectionOf(r.Context()).Raw) != nil {
 				w.Header().Set("Connection", "close")
 			}
 			if r.URL.Path == "/healthz" {

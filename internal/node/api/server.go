@@ -124,10 +124,17 @@ type Server struct {
 	}
 	grpc *grpc.Server
 
-	draining context.Context // ends when Drain or Shutdown starts
-	drain    context.CancelFunc
-	stopped  context.Context // ends when Shutdown will wait no longer
-	stop     context.CancelFunc
+	// frames counts the connections that gRPC has passed to serveFrames.
+	frames sync.WaitGroup
+
+	withdrawn   atomic.Bool     // Withdraw has been called
+	goingAway   context.Context // ends when callers of gRPC are to be sent GOAWAY
+	goAway      context.CancelFunc
+	grpcStopped context.Context // ends when they have all gone
+	draining    context.Context // ends when Drain or Shutdown starts
+	drain       context.CancelFunc
+	stopped     context.Context // ends when Shutdown will wait no longer
+	stop        context.CancelFunc
 
 	awaitedBytes atomic.Int64 // see prefetch.go
 
@@ -164,6 +171,7 @@ func New(config Config) *Server {
 	s.writers = newActiveStreams(unitWriteGap, processors)
 	s.thaw.Start(s.draining)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
+	s.stopGRPCOnGoAway()
 	s.front = lean.New(s.http, "/v1/tenants/")
 	s.registerQuotas(config.Registry)
 	return s
@@ -179,7 +187,7 @@ func (s *Server) ServeHTTPOn(listener net.Listener) error {
 
 // ServeGRPCOn serves gRPC on a plain TCP listener until Shutdown.
 func (s *Server) ServeGRPCOn(listener net.Listener) error {
-	if err := s.grpc.Serve(s.connections.Listen(listener)); !errors.Is(err, grpc.ErrServerStopped) {
+	if err := s.grpc.Serve(lendingListener{s.connections.Listen(listener)}); !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
 	return nil
@@ -192,15 +200,22 @@ func (s *Server) Shutdown(ctx context.Context) {
 	defer s.stop()
 	defer context.AfterFunc(ctx, s.stop)()
 	defer context.AfterFunc(ctx, s.grpc.Stop)()
-	drained := make(chan struct{})
-	go func() {
-		s.grpc.GracefulStop()
-		close(drained)
-	}()
+	s.goAway()
 	if s.front.Shutdown(ctx) != nil {
 		_ = s.http.Close() // Its error would be that of closing the listener again.
 	}
-	<-drained
+	<-s.grpcStopped.Done()
+	s.frames.Wait()
+}
+
+func (s *Server) stopGRPCOnGoAway() {
+	var noteStopped context.CancelFunc
+	s.grpcStopped, noteStopped = context.WithCancel(context.Background())
+	s.goingAway, s.goAway = context.WithCancel(context.Background())
+	context.AfterFunc(s.goingAway, func() {
+		s.grpc.GracefulStop()
+		noteStopped()
+	})
 }
 
 // Traffic counts the requests that entered at this node. The process's own figures are left zero.

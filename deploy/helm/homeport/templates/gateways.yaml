@@ -28,7 +28,7 @@ spec:
     metadata:
       labels: {{- $labels | nindent 8 }}
     spec:
-      terminationGracePeriodSeconds: 50
+      terminationGracePeriodSeconds: 55
       {{- include "homeport.pod" (list . .Values.gateways) | nindent 6 }}
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone

@@ -34,6 +34,7 @@ type Connection struct {
 	closed   chan struct{}
 	// handled is set while an HTTP handler has the turn. net/http then keeps a read open to see whether the caller leaves.
 	handled atomic.Bool
+	isHTTP  atomic.Bool
 	wasRead bool // belongs to whoever reads
 	// secured is set once a byte has come out of TLS, and undecrypted is what has been read since the last one did.
 	secured     atomic.Bool

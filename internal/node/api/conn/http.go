@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -66,12 +67,18 @@ func (t *Table) ListenHTTP(inner net.Listener, security *tls.Config) net.Listene
 	return httpListener{t.Listen(inner), security}
 }
 
+// HasHTTP reports whether any connection to a port of HTTP is open.
+func (t *Table) HasHTTP() bool {
+	return slices.ContainsFunc(t.All(), func(c *Connection) bool { return c.isHTTP.Load() })
+}
+
 func (l httpListener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	c := &HTTPConnection{Conn: accepted, Raw: accepted.(*Connection)}
+	c.Raw.isHTTP.Store(true)
 	if l.security != nil {
 		c.Conn = c.Raw.Decrypted(tls.Server(accepted, l.security)) // The first read shakes hands, within the time for the headers.
 	}
