@@ -93,6 +93,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Charging callers](decisions/charging-callers.md): attacks on a node; shares of memory and time; telling a burst from an overload (*partly superseded*)
 - [One gate](decisions/one-gate.md): slots beneath the protocols, and one account in place of a list of prices (*partly superseded*)
 - [Strangers and the node's own time](decisions/strangers-and-the-nodes-own-time.md): an honest connection was closed for a delay that was the node's; a lobby, stalls in place of a clock, and new connections at a gateway
+- [Withdrawing a gateway](decisions/withdrawing-a-gateway.md): a planned stop that fails no request of a stock client
 - [A flood queues behind itself](decisions/a-flood-queues-behind-itself.md): a window between nodes, writes that are given up for silence and not for slowness, and the test that failed twice
 - [What decoding and waiting may cost](decisions/decoding-and-waiting.md): a request is measured before it is decoded; closing a connection freed nothing; idle strangers; floods of creations (*partly superseded*)
 - [Waiting in front of Raft](decisions/admission.md): a lease lost to an overload; fairness between tenants; short pauses (*partly superseded*)
@@ -701,6 +702,9 @@ what that cost, which test shows it and who found it.
 - [1270. A commit resolved a namesake's write through a stranded commit](bugs/1270-a-commit-resolved-a-namesakes-write-through-another.md)
 - [1271. An upgrade frees a resolved write](bugs/1271-an-upgrade-frees-a-resolved-write.md)
 - [1306. A restore skipped a tenant on a guess](bugs/1306-a-restore-skipped-a-tenant-on-a-guess.md)
+- [1315. An admin's answers were charged to nobody](bugs/1315-an-admins-answers-were-charged-to-nobody.md)
+- [1316. A gateway's planned stop failed writes](bugs/1316-a-gateways-stop-failed-writes.md)
+- [1317. Streams of the feed blocked their channel](bugs/1317-streams-blocked-their-channel.md)
 - [1330. No build with Go 1.27](bugs/1330-no-build-with-go-1-27.md)
 - [1332. The example shop hung on a new item after a takeover](bugs/1332-the-shop-hung-on-a-new-item-after-a-takeover.md)
 - [1336. A removal failed at a node that had just died](bugs/1336-a-removal-failed-at-a-dead-node.md)
