@@ -290,14 +290,14 @@ func TestCallsThatLastLeaveRoomOnTheirConnection(t *testing.T) {
 	const followers = 600
 	for name, follow := range map[string]func(context.Context, pb.HomeportClient) error{
 		"streams": func(ctx context.Context, c pb.HomeportClient) error {
-			stream, err := c.Changes(ctx, &pb.ChangesRequest{Tenant: "acme"})
+			stream, err := c.Changes(ctx, &pb.ChangesRequest{Tenant: new("acme")})
 			if err == nil {
 				_, err = stream.Recv()
 			}
 			return err
 		},
 		"long polls": func(ctx context.Context, c pb.HomeportClient) error {
-			_, err := c.ReadChanges(ctx, &pb.ChangesRequest{Tenant: "acme", WaitMs: 30_000})
+			_, err := c.ReadChanges(ctx, &pb.ChangesRequest{Tenant: new("acme"), WaitMs: 30_000})
 			return err
 		},
 	} {
