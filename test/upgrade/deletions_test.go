@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/releases"
 )
 
 func TestADeletionThatIsRepeatedAcrossTheUpgradeSparesTheNextTenant(t *testing.T) {
 	t.Parallel()
 	const acme = "/v1/tenants/acme"
-	s := startSite(t, second, second.build(t), harness.PlainBinary(t), nil)
+	s := startSite(t, releases.Second, releases.Second.Build(t), harness.PlainBinary(t), nil)
 	deleteAt := func(node string) {
 		var operation struct{ ID, State string }
 		s.Must(json.Unmarshal([]byte(s.insist(node, "DELETE", acme, "", "Idempotency-Key", "once").Body), &operation))

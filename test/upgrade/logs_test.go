@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/test/releases"
 )
 
 var stories = flag.String("stories", "Replay|Epoch|PutBack|FormerDisks|OldDisksDeletes|NeitherResolves",
@@ -23,28 +24,30 @@ const forgingStories = "ReseedForgetsTheDictionaries|WhatADocumentTakes|Compress
 // A start applies the Raft log again from the last checkpoint, which is at another place on each replica. A command
 // that now had another outcome would undo an acknowledged write, and make the replicas differ.
 func TestEarlierReleasesLogsApplyAsTheyDid(t *testing.T) {
-	t.Run(first.name, func(t *testing.T) { first.testItsLogs(t, "./internal/core", "-skip", forgingStories) })
-	t.Run(second.name, func(t *testing.T) { second.testItsLogs(t, "./test/stories/...") })
-	t.Run(third.name, func(t *testing.T) { third.testItsLogs(t, "./test/stories/...") })
+	t.Run(releases.First.Name, func(t *testing.T) {
+		testItsLogs(t, releases.First, "./internal/core", "-skip", forgingStories)
+	})
+	t.Run(releases.Second.Name, func(t *testing.T) { testItsLogs(t, releases.Second, "./test/stories/...") })
+	t.Run(releases.Third.Name, func(t *testing.T) { testItsLogs(t, releases.Third, "./test/stories/...") })
 }
 
 // testItsLogs takes the arguments with which `go test` finds the release's stories.
-func (e earlier) testItsLogs(t *testing.T, itsStories ...string) {
+func testItsLogs(t *testing.T, e releases.Release, itsStories ...string) {
 	const shard = "internal/core/shard"
-	old, logs := e.checkOut(t), "LOGS="+t.TempDir()
-	runIn(t, "testdata", "cp", "reapply_test.go", filepath.Join(old, shard))
+	old, logs := e.CheckOut(t), "LOGS="+t.TempDir()
+	releases.RunIn(t, "testdata", "cp", "reapply_test.go", filepath.Join(old, shard))
 	reapply := func(dir string, flags ...string) (lines []string) {
-		words := append([]string{"env", logs, fmt.Sprint("NARROW=", e == first),
+		words := append([]string{"env", logs, fmt.Sprint("NARROW=", e == releases.First),
 			"go", "test", "./" + shard, "-count=1", "-v", "-run=^TestReapply$"}, flags...)
-		return regexp.MustCompile(`(?m)^LOG .*`).FindAllString(runIn(t, dir, words...), -1)
+		return regexp.MustCompile(`(?m)^LOG .*`).FindAllString(releases.RunIn(t, dir, words...), -1)
 	}
 
-	recording := e.checkOut(t)
-	runIn(t, "testdata", "cp", "record.go", filepath.Join(recording, shard))
+	recording := e.CheckOut(t)
+	releases.RunIn(t, "testdata", "cp", "record.go", filepath.Join(recording, shard))
 	apply := filepath.Join(recording, shard, "apply.go")
 	rewrite(t, apply, apply, `^(func \(s \*Shard\)) Apply\(`, "$1 applyUnrecorded(")
 	record := []string{"env", logs, "go", "test", "-trimpath", "-count=1", "-timeout=0", "-run", *stories}
-	runIn(t, recording, append(record, itsStories...)...)
+	releases.RunIn(t, recording, append(record, itsStories...)...)
 
 	was := reapply(old, "-trimpath")
 	is := reapply("../..", "-vet=off", overlay(t, shard+"/reapply_test.go", "testdata/reapply_test.go"))

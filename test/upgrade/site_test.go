@@ -13,13 +13,14 @@ import (
 
 	"tidewell.dev/homeport/internal/system/shm"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/releases"
 )
 
 // site is a cluster that an earlier release has founded, and what its clients have been told.
 type site struct {
 	*harness.Cluster
 	t       *testing.T
-	founder earlier
+	founder releases.Release
 	// old and current are binaries, and installed is the copy of one that runs everything.
 	old, current, installed string
 	// targets are all its processes, in the order in which the changelog stops them.
@@ -32,7 +33,7 @@ type site struct {
 	rebooted, epochsMayRise bool
 }
 
-func startSite(t *testing.T, founder earlier, old, current string, flags []string) *site {
+func startSite(t *testing.T, founder releases.Release, old, current string, flags []string) *site {
 	port := harness.Ports(t)
 	s := &site{t: t, founder: founder, old: old, current: current, installed: filepath.Join(t.TempDir(), "homeport")}
 	s.targets = []string{"witness", "east", "west"}

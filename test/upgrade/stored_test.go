@@ -13,18 +13,19 @@ import (
 	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/releases"
 )
 
 func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 	t.Parallel()
-	for _, e := range earlierReleases {
-		t.Run(e.name, e.testWhatItStored)
+	for _, e := range releases.All {
+		t.Run(e.Name, func(t *testing.T) { testWhatItStored(t, e) })
 	}
 }
 
-func (e earlier) testWhatItStored(t *testing.T) {
+func testWhatItStored(t *testing.T, e releases.Release) {
 	t.Parallel()
-	old, current := e.build(t), harness.PlainBinary(t)
+	old, current := e.Build(t), harness.PlainBinary(t)
 	type step = func(*site)
 	for name, story := range map[string]struct {
 		flags           string
@@ -42,7 +43,7 @@ func (e earlier) testWhatItStored(t *testing.T) {
 		"dated takeover, killed":       {"--no-witness", (*site).takeOverByDate, (*site).killAndSwitch},
 		"dated and rejoined, rebooted": {"--no-witness", (*site).takeOverByDateAndRejoin, (*site).rebootAndSwitch},
 	} {
-		if e == third && name == "new, one node first" {
+		if e == releases.Third && name == "new, one node first" {
 			continue // It rolls, as upgrade_test.go shows.
 		}
 		t.Run(name, func(t *testing.T) {
@@ -91,7 +92,7 @@ func (s *site) raiseEpochs() {
 	s.Must(s.WaitServing(s.t.Context()))
 	before := s.tenant("west-0", "of-east").Epoch
 	step := uint64(generation.Step)
-	if s.founder == first {
+	if s.founder == releases.First {
 		step = 1e12
 	}
 	s.powerOff("east")
@@ -180,7 +181,7 @@ func (s *site) switchAfter(end func(target string) error) {
 
 // doubtsItsStop reports whether a stop of the whole cluster raises the epochs and lists a possible loss. It does once a
 // release with histories has run.
-func (s *site) doubtsItsStop() bool { return s.founder != first }
+func (s *site) doubtsItsStop() bool { return s.founder != releases.First }
 
 func (s *site) stopAndSwitch() { s.switchAfter(s.Stop) }
 

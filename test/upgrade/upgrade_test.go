@@ -1,18 +1,20 @@
 package upgrade
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/releases"
 )
 
 // gated has a request for each feature of this tree's newest level, which must be refused until the upgrade is finished,
@@ -46,19 +48,13 @@ func (b binary) version() string { return b.Release + "+" + b.Commit }
 
 type cluster struct {
 	*harness.Cluster
-	t *testing.T
-	// installed is the link through which processes are started.
-	installed string
+	t         *testing.T
+	installed releases.Link
 	// gatewaysInService is locked while a gateway restarts, as a machine's programs are stopped before its gateway is.
 	gatewaysInService sync.RWMutex
 }
 
-func (c *cluster) install(b binary) {
-	_ = os.Remove(c.installed)
-	if err := os.Symlink(b.path, c.installed); err != nil {
-		c.t.Fatal(err)
-	}
-}
+func (c *cluster) install(b binary) { c.installed.Install(c.t, b.path) }
 
 // roll restarts processes on a binary, one at a time, as docs/deploy.md says to.
 func (c *cluster) roll(l *load, b binary, names ...string) {
@@ -109,14 +105,14 @@ func (c *cluster) expect(level release.Level, running ...binary) {
 }
 
 func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T) {
-	old, current := describe(t, third.build(t)), describe(t, harness.PlainBinary(t))
+	old, current := describe(t, releases.Previous.Build(t)), describe(t, harness.PlainBinary(t))
 	oldLevel, newLevel := old.FeatureLevels[1], current.FeatureLevels[1]
-	c := &cluster{t: t, installed: filepath.Join(t.TempDir(), "homeport")}
-	c.install(old)
-	c.Cluster = harness.Start(t, local.Options{Binary: c.installed, Gateways: true})
+	c := &cluster{t: t, installed: releases.NewLink(t, old.path)}
+	c.Cluster = harness.Start(t, local.Options{Binary: string(c.installed), Gateways: true})
 	c.Must(c.Do("east-0", "PUT", "/v1/tenants/spare", `{"home": "east"}`).OK())
 	l := c.startLoad()
 	c.expect(oldLevel, old)
+	expectNoAlarm := c.watchForAlarms()
 
 	t.Log("a whole region, one node of the other, the witness and a gateway are upgraded")
 	some := []string{"gateway-east", "east-0", "east-1", "witness", "east-2", "west-0"}
@@ -155,6 +151,10 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 	l.awaitProgress()
 	c.roll(l, current, "witness", "gateway-east", "gateway-west")
 	l.expectEveryWrite(c.Client())
+	expectNoAlarm()
+	if takeovers, err := c.Client().Takeovers(t.Context()); err != nil || len(takeovers) > 0 {
+		t.Errorf("the takeovers are %v: %v", takeovers, err)
+	}
 
 	if newLevel > oldLevel {
 		c.expectNoWayBack(old)
@@ -181,4 +181,28 @@ func (c *cluster) expectNoWayBack(old binary) {
 		}
 		return nil
 	})
+}
+
+// watchForAlarms asks every node for its status, again and again, until the function that it returns is called.
+func (c *cluster) watchForAlarms() (expectNone func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var watching sync.WaitGroup
+	for _, node := range nodes {
+		watching.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+				var status struct{ Alarms []string }
+				answer := c.Do(node, "GET", "/v1/status", "")
+				if answer.OK() == nil && answer.JSON(&status) == nil && len(status.Alarms) > 0 {
+					c.t.Errorf("%s raised %q", node, status.Alarms)
+					return
+				}
+			}
+		})
+	}
+	expectNone = func() {
+		cancel()
+		watching.Wait()
+	}
+	c.t.Cleanup(expectNone)
+	return expectNone
 }
