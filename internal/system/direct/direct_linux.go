@@ -45,6 +45,12 @@ func (fs *fileSystem) OpenReadWrite(name string) (vfs.File, error) {
 	if err != nil || !strings.HasSuffix(name, ".log") {
 		return ordinary, err
 	}
+	var stat unix.Statx_t
+	// A kernel that does not tell leaves zeros. It has no disk whose sectors are larger than a page.
+	_ = unix.Statx(unix.AT_FDCWD, name, 0, unix.STATX_DIOALIGN, &stat)
+	if !takesBlocks(&stat) {
+		return ordinary, nil
+	}
 	direct, err := os.OpenFile(name, os.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0)
 	if errors.Is(err, unix.EINVAL) {
 		return ordinary, nil // not on this file system
@@ -52,6 +58,11 @@ func (fs *fileSystem) OpenReadWrite(name string) (vfs.File, error) {
 		return nil, errors.Join(err, ordinary.Close())
 	}
 	return &file{File: ordinary, fs: fs, direct: direct}, nil
+}
+
+// takesBlocks reports whether direct writes to a file may be aligned to no more than blockBytes.
+func takesBlocks(stat *unix.Statx_t) bool {
+	return max(stat.Dio_offset_align, stat.Dio_mem_align) <= blockBytes
 }
 
 // file is read through the kernel's cache, which drops the pages that are written past it.

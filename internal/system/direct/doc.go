@@ -8,5 +8,6 @@
 //   - What WriteAt has written is durable when it returns.
 //   - It keeps all before its offset, but fills the rest of its last 4 KiB block with zeros.
 //
-// Where the kernel or the file system cannot do this, files are the ordinary kind. So callers still sync.
+// Where the kernel or the file system cannot do this, or the disk has larger sectors, files are the ordinary kind. So
+// callers still sync.
 package direct
