@@ -70,6 +70,11 @@ var copyMutants = []mutant{
 		[]edit{{"region/directory/credential_lease.go", "ends, st.grantor.replaced, ", "ends, "}},
 		catcher{"test/stories/copies", "TestARevocationWaitsOutTheOriginalOfANodeThatWasCopied"},
 	},
+	{
+		"copies: take lag from successors, while the former machines still write",
+		[]edit{{"shard/mirror/lag_probes.go", "if s.peerSpeaksAlone() {", "if true {"}},
+		catcher{"test/stories/mirroring", "TestLagCoversWhatFormerMachinesStillWrite"},
+	},
 }
 
 func init() { mutants = append(mutants, copyMutants...) }

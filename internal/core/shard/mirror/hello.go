@@ -74,7 +74,8 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	if !h.IsReply || news {
 		from.greet(s.hello(true))
 	}
-	s.lagProbes.receive(sent.decode(h.Delivered))
+	s.peerFounding = h.Founding
+	s.hearLagProbe(sent.decode(h.Delivered))
 	s.hearLosses(h, sent)
 	s.mergeLosses() // before any entry that follows a loss is taken, so that a log's readers are told of it
 	s.hearInboxKey(peerShard.InboxKey)

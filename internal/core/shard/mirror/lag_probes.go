@@ -66,6 +66,17 @@ func (k *lagProbes) lag(now machine.Instant) time.Duration {
 	return k.received.lag(k.shard.ShardState().Inbox, now)
 }
 
+// hearLagProbe takes one from the peer shard, if that speaks for all of its region. While former machines of that
+// region may still have a lease, they can acknowledge writes which the peer shard's log will never have.
+func (s *stream) hearLagProbe(m lagProbe) {
+	if s.peerSpeaksAlone() {
+		s.lagProbes.receive(m)
+	}
+}
+
+// peerSpeaksAlone reports whether no founding of the other region can hold a lease but the peer shard's.
+func (s *stream) peerSpeaksAlone() bool { return s.mirror.lease.PredecessorsExpired(s.peerFounding) }
+
 // probeOutbox makes a lag probe like those that the peer shard makes of this stream's heartbeats.
 //
 // A lag probe is dated when its maker last knew that it led, and not now. A leader that has been replaced

@@ -207,7 +207,7 @@ func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 		s.noteOutageEnd()
 		if b.LedAt != 0 {
 			probe := sent.decode(&mirrorpb.LagProbe{Incarnation: b.OutboxIncarnation, End: b.OutboxEnd, At: b.LedAt})
-			s.lagProbes.receive(probe)
+			s.hearLagProbe(probe)
 			s.peerLedAt = probe.at
 		}
 		s.hearGap(b.Gap)

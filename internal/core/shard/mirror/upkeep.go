@@ -41,6 +41,8 @@ type upkeep struct {
 	peerLedAt machine.Instant
 	// metFounding is the founding of the other region whose peer shard was last found to be no rival, or zero.
 	metFounding uint64
+	// peerFounding is the founding that the peer shard last said it speaks for.
+	peerFounding uint64
 	// metAt is no later than the peer shard said so.
 	metAt machine.Instant
 	// restartEpochBumps is the standing's, which this leader first saw at restartSeen.
@@ -91,7 +93,7 @@ func (s *stream) tend(standing lease.Standing) {
 	if s.heardWithin(aloneAfter) {
 		s.lagProbes.words.peerGivenUp = heardWord{}
 	}
-	if s.awaitsFounding(standing) && s.m.Now().Sub(s.greeted) >= helloPeriod {
+	if (s.awaitsFounding(standing) || !s.peerSpeaksAlone()) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet() // only a hello names the founding
 	}
 	if s.setItemsAside() {
