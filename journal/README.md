@@ -705,6 +705,9 @@ what that cost, which test shows it and who found it.
 - [1315. An admin's answers were charged to nobody](bugs/1315-an-admins-answers-were-charged-to-nobody.md)
 - [1316. A gateway's planned stop failed writes](bugs/1316-a-gateways-stop-failed-writes.md)
 - [1317. Streams of the feed blocked their channel](bugs/1317-streams-blocked-their-channel.md)
+- [1335. Large sectors stopped every start](bugs/1335-large-sectors-stopped-every-start.md)
+- [1560. Lag left out what former machines wrote](bugs/1560-lag-left-out-what-former-machines-wrote.md)
+- [1561. Every start raised `link_down`](bugs/1561-every-start-raised-link-down.md)
 - [1330. No build with Go 1.27](bugs/1330-no-build-with-go-1-27.md)
 - [1332. The example shop hung on a new item after a takeover](bugs/1332-the-shop-hung-on-a-new-item-after-a-takeover.md)
 - [1336. A removal failed at a node that had just died](bugs/1336-a-removal-failed-at-a-dead-node.md)

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/test/harness"
@@ -50,6 +52,8 @@ type cluster struct {
 	*harness.Cluster
 	t         *testing.T
 	installed releases.Link
+	// upgraded has the names of the processes that run this tree's release.
+	upgraded sync.Map
 	// gatewaysInService is locked while a gateway restarts, as a machine's programs are stopped before its gateway is.
 	gatewaysInService sync.RWMutex
 }
@@ -62,7 +66,12 @@ func (c *cluster) roll(l *load, b binary, names ...string) {
 	c.install(b)
 	for _, name := range names {
 		c.Must(c.WaitServing(c.t.Context()))
-		c.restart(name)
+		c.upgraded.Delete(name)
+		c.restart(name, func() {
+			if b.Release == release.Name {
+				c.upgraded.Store(name, true)
+			}
+		})
 		if metrics := c.Do(name, "GET", "/metrics", "").Body; !strings.Contains(metrics, `version="`+b.version()+`"`) {
 			c.t.Fatalf("the metrics of %s do not say that it runs %s", name, b.version())
 		}
@@ -70,12 +79,13 @@ func (c *cluster) roll(l *load, b binary, names ...string) {
 	}
 }
 
-func (c *cluster) restart(name string) {
+func (c *cluster) restart(name string, meanwhile func()) {
 	if strings.HasPrefix(name, "gateway") {
 		c.gatewaysInService.Lock()
 		defer c.gatewaysInService.Unlock()
 	}
 	c.Must(c.Stop(name))
+	meanwhile()
 	c.Must(c.Start(name))
 	harness.Eventually(c.t, name+" is ready", func() error { return c.Do(name, "GET", "/readyz", "").OK() })
 }
@@ -191,9 +201,17 @@ func (c *cluster) watchForAlarms() (expectNone func()) {
 		watching.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 				var status struct{ Alarms []string }
+				_, wasNew := c.upgraded.Load(node)
 				answer := c.Do(node, "GET", "/v1/status", "")
-				if answer.OK() == nil && answer.JSON(&status) == nil && len(status.Alarms) > 0 {
-					c.t.Errorf("%s raised %q", node, status.Alarms)
+				_, isNew := c.upgraded.Load(node)
+				if answer.OK() != nil || answer.JSON(&status) != nil {
+					continue
+				}
+				if !wasNew || !isNew {
+					status.Alarms = slices.DeleteFunc(status.Alarms, isRaisedByAnyStart)
+				}
+				if len(status.Alarms) > 0 {
+					c.t.Errorf("%s raised %q in %s", node, status.Alarms, answer.Body)
 					return
 				}
 			}
@@ -205,4 +223,10 @@ func (c *cluster) watchForAlarms() (expectNone func()) {
 	}
 	c.t.Cleanup(expectNone)
 	return expectNone
+}
+
+// isRaisedByAnyStart reports whether a node of release 0.3.0 can raise an alarm for a moment at any planned restart.
+func isRaisedByAnyStart(said string) bool {
+	passing := []alarm.Code{alarm.LinkDown, alarm.NoLeader, alarm.WitnessDown, alarm.WitnessRefuses}
+	return slices.ContainsFunc(passing, func(code alarm.Code) bool { return code.In([]string{said}) })
 }

@@ -1,11 +1,14 @@
 package mirroring
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/machine/sim"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
@@ -180,4 +183,49 @@ func TestALeaderThatIsCutOffAsItHandsOverBringsNoNews(t *testing.T) {
 	}
 	Equal(c, "the new leader's write", c.DoAt(others[0], Put("east", "a", "2", "")).GetCommit().GetSeq(), 2)
 	behindSince(c, West, c.Now(), 2*time.Second)
+}
+
+// West follows the successors' log, while the former machines still have their lease and acknowledge writes.
+func TestLagCoversWhatFormerMachinesStillWrite(t *testing.T) {
+	c := NewClusterWithATenantEach(t)
+	c.AwaitWitness()
+	former := slices.Clone(c.Nodes[East][:2])
+	c.Sever()
+	c.ReplaceAtTheSameAddressesOn(SuccessorsDisks["empty"], former, &[]*Node{{Machine: c.Witness}})
+	route := c.Route
+	c.Route = func(from *sim.Machine, to machine.Peer) []*sim.Machine {
+		isFormer := from == former[0].Machine || from == former[1].Machine
+		if to.Site == machine.Witness && from.Self().Site == machine.Site(East) && !isFormer {
+			return nil
+		}
+		return route(from, to)
+	}
+	c.Run(15 * time.Second)
+	c.Heal()
+	var firstUncrossed time.Duration
+	for end := c.Now() + 30*time.Second; c.Now() < end; c.Run(100 * time.Millisecond) {
+		asked := c.Now()
+		lag := time.Duration(link(c, c.Next(West)).LagSeconds * float64(time.Second))
+		if c.DoAt(former[0], Put("acme", "x", "1", "")).GetError() != nil {
+			continue
+		}
+		if firstUncrossed != 0 && asked-lag > firstUncrossed {
+			t.Fatalf("West said %v at %v, and lacks a write of %v by machines that still write", lag, asked, firstUncrossed)
+		}
+		firstUncrossed = cmp.Or(firstUncrossed, c.Now())
+	}
+	if firstUncrossed == 0 {
+		t.Fatal("the former machines never wrote")
+	}
+}
+
+func TestANodeThatHasJustStartedDoesNotCallTheLinkDown(t *testing.T) {
+	c := NewCluster(t)
+	n := c.Nodes[East][1]
+	n.Crash()
+	c.StartNode(East, n, n.Disk)
+	status := c.DoAt(n, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus()
+	if !status.GetLink().GetUp() || len(status.GetAlarms()) > 0 {
+		t.Fatalf("its first status is %v", status)
+	}
 }

@@ -25,10 +25,12 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -47,6 +49,9 @@ type Config struct {
 	// DisksNeverRestored is the standing word of vouch-after.
 	DisksNeverRestored bool
 }
+
+// witnessRestartTime is ample for a witness to be started again, and for both regions to register its new boot.
+const witnessRestartTime = 5 * time.Second
 
 // Service is one node's part in the right to write. It implements Holder.
 type Service struct {
@@ -77,6 +82,9 @@ type Service struct {
 }
 
 type view struct {
+	// witnessUpAt is when the witness was last known to be up, or zero.
+	witnessUpAt machine.Instant
+
 	share share
 	link  link
 }
@@ -128,6 +136,8 @@ func (s *Service) Standing() Standing {
 		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(), RestartEpochBumps: min(v.share.restartEpochBumps, failoverTerm.GetEpochBumps()),
 		NamesakeMayRun: bulletin.GetNamesakeMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
 
+		WitnessStaysDown:   witness == "down" && s.m.Now().Sub(max(s.started, v.witnessUpAt)) >= witnessRestartTime,
+		LinkUntried:        v.link.probed == 0 && s.m.Now().Sub(s.started) < limits.LinkTimeout,
 		MayAbandonLog:      v.share.mayAbandonLog(),
 		MayLackOutage:      bulletin.GetMayLackOutage(),
 		WitnessKeepsNoFile: bulletin.GetWitnessKeepsNoFile(),
@@ -158,6 +168,9 @@ func (s *Service) publish() {
 	}
 	if s.view.share.inEffectAt == 0 && s.view.share.bulletin.GetOldLeaseExpired() {
 		s.view.share.inEffectAt = now
+	}
+	if s.view.share.bulletin.GetWitnessUp() {
+		s.view.witnessUpAt = now
 	}
 	v := s.view
 	if was := s.published.Swap(&v); was != nil && was.share.expires != 0 && was.share.expires <= now && now < v.share.expires {

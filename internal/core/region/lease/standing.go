@@ -54,12 +54,16 @@ type Standing struct {
 	Absent bool
 	// LinkUp says that the other region answered a probe that this node sent in the last 1.6 seconds.
 	LinkUp bool
+	// LinkUntried says that this process has just started, and that its first probe may still be answered.
+	LinkUntried bool
 	// RemoteDirectoryUp says that the other region's directory answers this one's, as it must to hold a lease.
 	RemoteDirectoryUp bool
 	// LinkCut says that the other region is silent, and that this one does not expect to take it over.
 	LinkCut bool
 	// Witness is "up", "down" or "none".
 	Witness string
+	// WitnessStaysDown says that it has been "down" for longer than its planned restart takes.
+	WitnessStaysDown bool
 	// WitnessAnswers says that it can be reached. It is "down" even so until both directories have registered its boot, and while it does not serve this one.
 	WitnessAnswers bool
 	// WitnessKeepsNoFile says that it has no folder, and so forgets the retired histories when it restarts.
