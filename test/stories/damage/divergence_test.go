@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -117,6 +118,11 @@ func misinformAfterAnOutage(c *Cluster, missed func()) {
 	missed()
 	misinform(c, "right", "wrong", odd)
 	c.RestartNode(East, odd)
+	found := c.RunUntil(time.Minute, func() bool {
+		return slices.ContainsFunc(slices.Collect(odd.Core.Replicas), (*shard.Shard).Differs)
+	})
+	Equal(c, "that it is found to differ", found, true)
+	c.Sent = nil // The commands that file its writes have the text too, and would make it differ a second time.
 	c.Run(time.Minute)
 	c.Converge()
 }
