@@ -125,6 +125,7 @@ func (r *run) config(p *process) core.Config {
 		Watermark:   p.watermark[:], TenantCacheBytes: r.tenantCacheOf(p), NameIsNew: p.boots == 1,
 		Traffic: func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },
 	}
+	c.NewestLevel = r.newestLevelOf(p)
 	if r.damaging {
 		c.MemoryBytes = damagedMemoryBytes
 	}

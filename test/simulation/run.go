@@ -84,6 +84,9 @@ type run struct {
 	leasePlan *rand.Rand
 
 	*cluster
+	// upgrade is nil in a cluster that was founded on this release.
+	upgrade *upgrade
+
 	network *network
 	clients *clients
 	history *history.History
@@ -133,7 +136,12 @@ func drawRun(seed uint64, logs slog.Handler) *run {
 
 // Run simulates the cluster of one seed. What its nodes log goes to logs.
 func Run(seed uint64, logs slog.Handler) Result {
+	upgrading := seed >= firstUpgradeSeed
+	seed %= firstUpgradeSeed
 	r := drawRun(seed, logs)
+	if upgrading {
+		r.upgrade = &upgrade{installed: map[string]bool{}}
+	}
 	copies := func() { r.sufferCopies(rand.New(rand.NewPCG(seed, 81))) }
 	if kindOf(seed) >= firstLoneRiftSeed {
 		return r.through(r.sufferCopiesAlone)
@@ -188,7 +196,7 @@ func (r *run) through(ordeals ...func()) (result Result) {
 	for _, ordeal := range ordeals {
 		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.checkPurged, r.reconcile)
 		parts = append(parts, r.checkReplicas, r.checkTables, r.checkCredentials, r.drainFeed, r.observe, judge)
-		parts = append(parts, r.forgetUpsets)
+		parts = append(parts, r.checkOneLevel, r.forgetUpsets)
 	}
 	for _, part := range parts {
 		if part(); len(r.errs) > 0 {
@@ -286,6 +294,7 @@ func (r *run) suffer() {
 func (r *run) overlapFaults(operator temper) {
 	r.planFaults()
 	r.planChores()
+	r.planUpgrade(rand.New(rand.NewPCG(r.seed, 1400)))
 	r.planShardMoves(rand.New(rand.NewPCG(r.seed, 911)))
 	r.planRevocations(rand.New(rand.NewPCG(r.seed, 30)))
 	r.planBadLinks(rand.New(rand.NewPCG(r.seed, 2)))

@@ -109,6 +109,17 @@ func TestSeedsWithCells(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithAnUpgrade(t *testing.T) {
+	const everyTraffic = firstFeedSeed + firstBulkSeed + firstStockSeed + firstAlikeSeed
+	var list []uint64
+	for i := range max(*seeds/20, 1) {
+		for _, kind := range []uint64{0, everyTraffic, everyTraffic + 500_000_000, everyTraffic + firstStorySeed} {
+			list = append(list, firstUpgradeSeed+kind+*from+i)
+		}
+	}
+	runAll(t, list)
+}
+
 func TestSeedsWithDeletions(t *testing.T) {
 	var list []uint64
 	for i := range max(*seeds/20, 1) {
