@@ -13,6 +13,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 
 - [Why Raft for each shard](decisions/why-raft-for-each-shard.md): consensus inside a region and none across the link, in many small groups
 - [One command to recover](decisions/one-command-to-recover.md): how `homeport recover` plans its words, and where `homeport init` is enforced
+- [A level in the shard's state](decisions/a-level-in-the-shards-state.md): how replicas change their rules at one entry, in a rolling upgrade
 - [A new format for the fixes](decisions/a-new-format-for-the-fixes.md): why folders of disk format 10 are refused, and not converted
 - [Why a witness with no disk](decisions/why-a-witness-with-no-disk.md): a third site that only breaks ties, and why forgetting is its safest state
 - [Mirroring a log](decisions/log-mirroring.md): order, loop prevention and lag, with the receiver as the only judge (*partly superseded*)
@@ -56,6 +57,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [A shard that cannot be repaired](decisions/a-shard-that-cannot-be-repaired.md): putting three damaged replicas together, to hand their writes to the other region
 - [Tables and kinds, each declared once](decisions/tables-and-kinds.md): making the compiler ask for every part of a new kind of entry
 - [Packages out of `replica` and `shard`](decisions/packages-out-of-replica-and-shard.md): the log, the keys and salvage moved, and why conflicts and replays did not
+- [The quick moves of the layout](decisions/the-quick-moves.md): four packages divided, with the same simulated runs
 - [Entries that leave a log](decisions/entries-that-leave-a-log.md): one rule for keeping them, and a way from a damaged Raft log to the ledger
 - [Which directory a node obeys](decisions/which-directory-a-node-obeys.md)
 - [Replicas compare checksums](decisions/replicas-compare-checksums.md)

@@ -46,4 +46,4 @@ story once from 2ce888c, which knows nothing of levels. The quota was refused un
 
 - A field of a gRPC request that a node or a gateway does not know is ignored, as the API has always said. So programs must wait for the gateways too before they use a new field. The cluster cannot check that, since gateways are not members.
 - A new cluster skips the two steps. For the moment until its nodes have recorded the level, an older binary would open their folders.
-- The simulator's random runs do not mix levels. The stories in `directory/level_test.go` do.
+- [The level in a shard](a-level-in-the-shards-state.md) came later, with the first upgrade that rolled.
