@@ -63,6 +63,7 @@ func noteUndo(undo map[string]workload.Event, e workload.Event) {
 
 // announce records that an event happens now, and returns its index.
 func (r *run) announce(e workload.Event) int {
+	r.allowEvent(e)
 	e.AtS = r.now().Seconds()
 	r.say("event %5.1f s  %v", e.AtS, e)
 	r.mu.Lock()

@@ -14,7 +14,7 @@
 // A run goes through the files in this order: load.go puts the data in place; plan.go and pacer.go
 // choose each operation; read.go, write.go and sending.go carry it out and tell package oracle its
 // answer; recorder.go times it for package results; and audit.go reads everything back. Meanwhile
-// events.go makes the faults, and watch.go, lag.go and meter.go observe the cluster.
+// events.go makes the faults, and watch.go, alarms.go, lag.go and meter.go observe the cluster.
 package bench
 
 import (
@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
 	"tidewell.dev/homeport/internal/system/clock"
@@ -52,6 +53,8 @@ type Config struct {
 	// Inflict carries out the events of links and processes, unless they are left to someone else.
 	Inflict        func(workload.Event) error
 	ExternalFaults bool
+	// OtherFaults are those that somebody else makes, beyond the outages that ExternalFaults allows.
+	OtherFaults cause.Faults
 	// Meter returns the CPU time that all the servers have used, and the memory of the largest.
 	Meter func(context.Context) (cpuSeconds float64, memoryBytes uint64)
 	// This generator is number Part, from 0, of Parts.
@@ -70,6 +73,7 @@ type run struct {
 	zero    time.Time // the start of the first phase
 
 	recorder *recorder
+	alarms   cause.Watch
 	statuses [pb.West + 1]atomic.Pointer[pb.StatusResponse] // nil while a region does not answer
 	// fresh hands new acknowledgements to whichever lag probe is idle.
 	fresh      chan freshWrite
@@ -101,6 +105,9 @@ func Run(ctx context.Context, c Config) (*results.Raw, error) {
 		return nil, err
 	}
 	plans := r.plan()
+	if r.Part == 0 {
+		r.expectAlarms(ctx)
+	}
 	if err := r.setClock(); err != nil {
 		return nil, err
 	}
@@ -124,6 +131,7 @@ func Run(ctx context.Context, c Config) (*results.Raw, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	raw := r.raw
+	raw.Verdict.UnexplainedAlarms = r.alarms.Unexplained()
 	raw.Seconds = r.recorder.close()
 	return &raw, nil
 }

@@ -18,7 +18,7 @@ const (
 // Each question is put to every node. Part 0 times the faults by the answers, so it asks often. The others together
 // ask no more than three such parts would, or a run with many parts would measure its own questions.
 func (r *run) watch(ctx context.Context, region pb.Region) {
-	request := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
+	request := statusRequest()
 	first := min(r.now()+r.watchGap()*time.Duration(r.Part)/time.Duration(r.Parts), r.Workload.Length())
 	for due := first; r.sleepUntil(ctx, due); due = r.nextWatch(due) {
 		status := r.ask(ctx, region, statusTimeout, request).Response.GetStatus()
@@ -28,6 +28,7 @@ func (r *run) watch(ctx context.Context, region pb.Region) {
 		r.statuses[region].Store(status)
 		if r.Part == 0 {
 			r.keep(region, status)
+			r.seeAlarms(region, status)
 		}
 	}
 }

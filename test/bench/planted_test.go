@@ -149,3 +149,25 @@ func TestPlantedWrongAnswersAreCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAlarmThatNoFaultExplainsFailsTheRun(t *testing.T) {
+	t.Parallel()
+	config := connect(t, harness.Start(t, local.Options{}), `{"name": "alarmed", "tenants": 1, "records_per_tenant": 5,
+		"phases": [{"seconds": 2, "writes_per_s": 20, "reads_per_s": 20, "events": [{"at_s": 0, "do": "cut"}]}]}`)
+	var written atomic.Bool
+	config.Target = liar{lie{answer: func(r *pb.Request, result *client.Result) {
+		if r.GetCommit() != nil {
+			written.Store(true)
+		}
+		if status := result.Response.GetStatus(); status != nil && written.Load() {
+			status.Alarms = append(status.Alarms, "link_down: planted", "possible_loss: planted")
+		}
+	}}, config.Target}
+	raw, err := bench.Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := raw.Verdict.Err(); err == nil || !strings.HasSuffix(err.Error(), "possible_loss: planted") {
+		t.Errorf("the verdict is %v, and the unexplained alarms are %q", err, raw.Verdict.UnexplainedAlarms)
+	}
+}

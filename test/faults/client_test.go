@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
@@ -18,6 +19,7 @@ import (
 func TestTheGoClientReadsItsWritesAfterOldDisks(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, local.Options{ManualFailover: true})
+	c.WatchAlarms(cause.Outages | cause.LostDisks)
 	homeport, ctx := c.Client(), t.Context()
 	put := func(document string) (saved *pb.CommitResponse) {
 		harness.Eventually(t, "East saves "+document, func() (err error) {

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/test/harness"
 )
@@ -43,9 +44,11 @@ func document(key string) string { return scrambled(key, 80) }
 
 func recordPath(key string) string { return "/v1/tenants/acme/records/" + key }
 
-func startShelf(t *testing.T) *shelf {
+// startShelf is for a test whose faults are outages, damage, and any others that it names.
+func startShelf(t *testing.T, others cause.Faults) *shelf {
 	t.Parallel()
 	s := &shelf{harness.Start(t, local.Options{Shards: 1, Memory: "256MiB", ManualFailover: true}), t}
+	s.WatchAlarms(cause.Outages | cause.Damage | others)
 	s.Must(s.Do("east-0", http.MethodPut, "/v1/tenants/acme", `{"home":"east"}`).OK())
 	return s
 }
@@ -163,7 +166,7 @@ func (s *shelf) reports(node, metric string) {
 }
 
 func TestThreeReplicasWithThreeFlippedBitsLoseNothingInACut(t *testing.T) {
-	s := startShelf(t)
+	s := startShelf(t, 0)
 	s.Must(s.Cut())
 	s.stock(eastNodes...)
 	resume := s.pauseAtRest(eastNodes)
@@ -178,7 +181,7 @@ func TestThreeReplicasWithThreeFlippedBitsLoseNothingInACut(t *testing.T) {
 }
 
 func TestThreeLogsWithThreeFlippedBitsLoseNothing(t *testing.T) {
-	s := startShelf(t)
+	s := startShelf(t, 0)
 	s.Must(s.Cut())
 	for _, key := range shelved {
 		s.put(key, document(key))
@@ -199,7 +202,7 @@ func TestThreeLogsWithThreeFlippedBitsLoseNothing(t *testing.T) {
 
 // Every node loses a manifest and every file of its index, but not their mirrors. West has nothing to make up for it.
 func TestAnIndexThatIsDamagedOnEveryNodeLosesNothing(t *testing.T) {
-	s := startShelf(t)
+	s := startShelf(t, 0)
 	s.Must(s.Kill("west")) // A cut would only delay what had been sent.
 	s.stock(eastNodes...)
 	s.Must(s.Kill("east"))
@@ -214,7 +217,7 @@ func TestAnIndexThatIsDamagedOnEveryNodeLosesNothing(t *testing.T) {
 
 // A folder in a segment's place opens, and then fails every read.
 func TestSegmentsThatTheDiskWillNotReadAreFetchedFromTheOtherRegion(t *testing.T) {
-	s := startShelf(t)
+	s := startShelf(t, 0)
 	s.stock(eastNodes...)
 	s.put("last", document("last"), "Homeport-Durability", "both")
 	s.Must(s.Kill("east"))
@@ -235,7 +238,7 @@ func TestSegmentsThatTheDiskWillNotReadAreFetchedFromTheOtherRegion(t *testing.T
 }
 
 func TestARecordThatIsDamagedEverywhereIsRefusedUntilItIsReplaced(t *testing.T) {
-	s := startShelf(t)
+	s := startShelf(t, 0)
 	everyNode := slices.Concat(eastNodes, westNodes)
 	s.stock(everyNode...)
 	resume := s.pauseAtRest(everyNode)
@@ -280,7 +283,7 @@ func (s *shelf) loseManifestsAndFooters() {
 
 // This follows docs/runbooks/damaged-data.md. Every node of East loses both copies of the shard's manifest, and the footers that would do in their place.
 func TestAShardThatDamageHasStoppedIsReseededOnceItsFilesAreMovedAside(t *testing.T) {
-	s := startShelf(t)
+	s := startShelf(t, 0)
 	s.stock(eastNodes...)
 	s.put("last", document("last"), "Homeport-Durability", "both")
 	s.Must(s.Kill("east"))
@@ -312,7 +315,7 @@ func TestAShardThatDamageHasStoppedIsReseededOnceItsFilesAreMovedAside(t *testin
 
 // No replica of East can read the shard's index, and West has lost its disks.
 func TestAShardThatNeitherRegionCanMendGivesItsRecordsToTheLedgerAtAWord(t *testing.T) {
-	s := startShelf(t)
+	s := startShelf(t, cause.LostDisks|cause.Word)
 	s.stock(eastNodes...)
 	s.Must(errors.Join(s.Kill("east"), s.Kill("west")))
 	s.loseManifestsAndFooters()

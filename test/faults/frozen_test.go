@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
@@ -22,6 +23,7 @@ func TestAFrozenNodeDropsWritesWhoseCallersGaveUp(t *testing.T) {
 func abandonAWriteAt(t *testing.T, node string) {
 	t.Parallel()
 	c := harness.Start(t, local.Options{})
+	c.WatchAlarms(cause.NodeDown)
 	const tenant, record = "/v1/tenants/acme", "/v1/tenants/acme/records/order"
 	c.Must(c.Do("west-0", http.MethodPut, tenant, `{"home": "west"}`).OK())
 	c.Must(c.Pause(node))
@@ -44,6 +46,7 @@ func abandonAWriteAt(t *testing.T, node string) {
 func TestAFrozenNodeDropsWritesThatWaitedInAStream(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, local.Options{})
+	c.WatchAlarms(cause.RegionDown)
 	c.Must(c.Do("west-0", http.MethodPut, "/v1/tenants/acme", `{"home": "west"}`).OK())
 	inEast := c.Client().In(east)
 	write := func(key string) client.Result {

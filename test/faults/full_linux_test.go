@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
@@ -36,6 +37,7 @@ func TestAFillingDisk(t *testing.T) {
 	r := startOnSmallDisks(t)
 	before := r.write(east, eastShop)
 
+	r.Alarms.Allow(cause.FullDisk)
 	full := r.Fault("fill", "east")
 	for _, path := range r.ballast("east") {
 		r.cluster.Must(fill(path, spare))
@@ -87,6 +89,7 @@ func TestAShardThatDoesNotFitTwiceIsSent(t *testing.T) {
 
 	restart = r.rollBack(victim)
 	r.mountSmallDisk(victim)
+	r.Alarms.Allow(cause.FullDisk)
 	r.cluster.Must(fill(r.ballast(victim)[0], spare))
 	restart()
 	r.ready(victim)
@@ -105,6 +108,7 @@ func TestDeletesEmptyAFullDisk(t *testing.T) {
 	r.writeNoise(records)
 	r.settled()
 
+	r.Alarms.Allow(cause.FullDisk)
 	full := r.Fault("fill", "east")
 	for _, path := range r.ballast("east") {
 		r.cluster.Must(fill(path, spare))
@@ -132,7 +136,7 @@ func TestANodeGoesOnFromItsReserve(t *testing.T) {
 	const victim = "east-0" // to which leadership returns
 	r.status(east, "is led by "+victim, func(s *pb.StatusResponse) bool { return leaderIn(s) == victim })
 	before := r.write(east, eastShop)
-	r.crash("fill", victim, r.fillUntilStopped(victim))()
+	r.crash("fill", victim, cause.FullDisk, r.fillUntilStopped, nil)()
 
 	r.ready(victim)
 	r.eventually(victim+" serves a read", func() error {
@@ -168,7 +172,7 @@ func TestARegionWaitsForRoom(t *testing.T) {
 	for _, node := range r.nodes("east") {
 		r.cluster.Must(os.Remove(filepath.Join(r.cluster.Node(node).Data, "RESERVE")))
 	}
-	restart := r.crash("fill", "east", r.fillUntilStopped("east"))
+	restart := r.crash("fill", "east", cause.FullDisk, r.fillUntilStopped, nil)
 	for range 2 {
 		r.cluster.Must(r.cluster.Start("east"))
 		r.stoppedForRoom(r.nodes("east")...)

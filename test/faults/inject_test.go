@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/system/shm"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/history"
@@ -13,8 +14,10 @@ import (
 // Each fault returns what undoes it; finish calls whatever has not been called. A target is a node,
 // a region or "witness". All of these are safe from any goroutine.
 
-func (r *run) fault(kind, target string, done error, undo ...func() error) func() {
-	r.check(done)
+// fault makes one with do, once the alarms that it explains are allowed.
+func (r *run) fault(kind, target string, explains cause.Faults, do func() error, undo ...func() error) func() {
+	r.Alarms.Begin(target, explains)
+	r.check(do())
 	r.t.Logf("%7.3fs %s %s", r.Now().Seconds(), kind, target)
 	end := r.Fault(kind, target)
 	once := sync.OnceFunc(func() {
@@ -23,6 +26,7 @@ func (r *run) fault(kind, target string, done error, undo ...func() error) func(
 		for _, step := range undo {
 			r.check(step())
 		}
+		r.Alarms.End(target)
 	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -46,38 +50,59 @@ func (r *run) nodes(target string) []string {
 	return names
 }
 
-func (r *run) crash(kind, target string, done error) (restart func()) {
-	for _, node := range r.nodes(target) {
-		r.Fault(history.Crash, node)()
+// outageOf returns what it is to a cluster that a target stops.
+func outageOf(target string) cause.Faults {
+	switch target {
+	case "witness":
+		return cause.WitnessAway
+	case "east", "west":
+		return cause.RegionDown
 	}
-	return r.fault(kind, target, done, func() error { return r.cluster.Start(target) })
+	return cause.NodeDown
+}
+
+// lossOf returns what it is that a target loses its disks.
+func lossOf(target string) cause.Faults {
+	if outageOf(target) == cause.RegionDown {
+		return cause.LostDisks
+	}
+	return cause.LostDisk
+}
+
+// crash ends the target's processes with stop, and then has spoil, if there is one, work on each node's disk.
+func (r *run) crash(kind, target string, also cause.Faults, stop, spoil func(string) error) (restart func()) {
+	return r.fault(kind, target, outageOf(target)|also, func() error {
+		err := stop(target)
+		if spoil != nil {
+			r.each(target, spoil)
+		}
+		for _, node := range r.nodes(target) {
+			r.Fault(history.Crash, node)()
+		}
+		return err
+	}, func() error { return r.cluster.Start(target) })
 }
 
 func (r *run) kill(target string) (restart func()) {
-	return r.crash("kill", target, r.cluster.Kill(target))
+	return r.crash("kill", target, 0, r.cluster.Kill, nil)
 }
 
 // powerOff is kill for machines that reboot, and so cannot prove that their disks are current.
 func (r *run) powerOff(target string) (restart func()) {
-	r.check(r.cluster.Kill(target))
-	r.each(target, func(node string) error { return shm.Forget(r.cluster.Node(node).Data) })
-	return r.crash("power_off", target, nil)
+	forget := func(node string) error { return shm.Forget(r.cluster.Node(node).Data) }
+	return r.crash("power_off", target, cause.Blackout, r.cluster.Kill, forget)
 }
 
 // wipe kills the target and empties its disks.
 func (r *run) wipe(target string) (restart func()) {
-	r.check(r.cluster.Kill(target))
-	r.each(target, r.cluster.Wipe)
-	return r.crash("wipe", target, nil)
+	return r.crash("wipe", target, lossOf(target), r.cluster.Kill, r.cluster.Wipe)
 }
 
 func (r *run) saveDisks(target string) { r.each(target, r.cluster.SaveDisk) }
 
 // rollBack kills the target and gives it the disks that were saved.
 func (r *run) rollBack(target string) (restart func()) {
-	r.check(r.cluster.Kill(target))
-	r.each(target, r.cluster.RestoreDisk)
-	return r.crash("roll_back", target, nil)
+	return r.crash("roll_back", target, lossOf(target), r.cluster.Kill, r.cluster.RestoreDisk)
 }
 
 func (r *run) each(target string, do func(node string) error) {
@@ -87,7 +112,8 @@ func (r *run) each(target string, do func(node string) error) {
 }
 
 func (r *run) pause(target string) (resume func()) {
-	return r.fault("pause", target, r.cluster.Pause(target), func() error { return r.cluster.Resume(target) })
+	pause := func() error { return r.cluster.Pause(target) }
+	return r.fault("pause", target, outageOf(target), pause, func() error { return r.cluster.Resume(target) })
 }
 
 func (r *run) unblock(from, to string) func() error {
@@ -96,11 +122,19 @@ func (r *run) unblock(from, to string) func() error {
 
 // block silences one direction.
 func (r *run) block(from, to string) (heal func()) {
-	return r.fault("block", from+" to "+to, r.cluster.Block(from, to), r.unblock(from, to))
+	explains := cause.Cut
+	switch {
+	case from == "witness" || to == "witness":
+		explains = cause.WitnessAway
+	case from[0] == to[0]: // inside a region
+		explains = cause.NodeDown
+	}
+	block := func() error { return r.cluster.Block(from, to) }
+	return r.fault("block", from+" to "+to, explains, block, r.unblock(from, to))
 }
 
 func (r *run) cut() (heal func()) {
-	return r.fault(history.Cut, "", r.cluster.Cut(), r.unblock("east", "west"), r.unblock("west", "east"))
+	return r.fault(history.Cut, "", cause.Cut, r.cluster.Cut, r.unblock("east", "west"), r.unblock("west", "east"))
 }
 
 // isolate cuts a region from the other and from the witness.

@@ -35,7 +35,7 @@ func TestARollingRestart(t *testing.T) {
 	r.everyNodeReady()
 
 	for _, node := range r.nodes("east") {
-		restart := r.crash("stop", node, r.cluster.Stop(node))
+		restart := r.crash("stop", node, 0, r.cluster.Stop, nil)
 		r.writesAll(east, allTenants(east)...)
 		missed = r.write(east, eastShop)
 		restart()

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
@@ -20,6 +21,12 @@ func mustRecover(t *testing.T, c *harness.Cluster, flags ...string) string {
 	}
 	t.Log(said)
 	return said
+}
+
+func (r *run) mustRecover() string {
+	r.t.Helper()
+	r.Alarms.Allow(cause.Word)
+	return mustRecover(r.t, r.cluster)
 }
 
 // waits returns once the region lists a wait, with an alarm that names the command.
@@ -54,7 +61,7 @@ func TestOneCommandRecoversBothRegionsFromAPowerLoss(t *testing.T) {
 			r.cluster.Must(r.cluster.Start("east-1"))
 			r.waits(east, pb.WaitVotersMissing)
 			r.refusedByAll(west, r.newWrite(westShop))
-			mustRecover(t, r.cluster)
+			r.mustRecover()
 			r.writesAtOnce(east, allTenants(east)...)
 			r.writesAtOnce(west, allTenants(west)...)
 			r.finishUnharmed()
@@ -73,7 +80,7 @@ func TestOneCommandRecoversFromTheDeathOfTheSurvivor(t *testing.T) {
 	r.waits(east, pb.WaitRegionUnconfirmed)
 	r.refusedByAll(east, r.newWrite(eastShop))
 	r.Fault(history.Rivals, "west") // East is to take over without having rejoined West's takeover.
-	if said := mustRecover(t, r.cluster); !strings.Contains(said, "west is down") || strings.Contains(said, "the witness is") {
+	if said := r.mustRecover(); !strings.Contains(said, "west is down") || strings.Contains(said, "the witness is") {
 		t.Errorf("it must assume that West is down, and nothing of the witness:\n%s", said)
 	}
 	r.writesAtOnce(east, slices.Concat(allTenants(east), allTenants(west))...)

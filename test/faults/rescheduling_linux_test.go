@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/internal/system/shm"
 	"tidewell.dev/homeport/test/harness"
@@ -45,6 +46,7 @@ func testRescheduling(t *testing.T, survivor, copies bool) {
 		Binary: *otherBinary, NoWitness: !survivor, Partitionable: true,
 		Settings: []string{"proxy=" + network.listen(t, false)},
 	})
+	c.WatchAlarms(cause.Outages | cause.Copies | cause.Word)
 	c.Must(c.Do("east-0", http.MethodPut, "/v1/tenants/acme", `{"home": "east"}`).OK())
 	harness.Eventually(t, "West forwards a write", func() error { return writeAcme(c, "west-0").OK() })
 	if survivor {

@@ -56,7 +56,7 @@ func TestReseedARegionThatLostItsDisks(t *testing.T) {
 			restart()
 			if c.options.NoWitness {
 				r.waits(east, pb.WaitPredecessorMayRun)
-				mustRecover(t, r.cluster)
+				r.mustRecover()
 			}
 			r.must(east, read(eastShop, "note", safe.Token))
 			r.settled()
@@ -283,7 +283,7 @@ func TestTheSurvivorLosesItsDisks(t *testing.T) {
 	whole := together(r.loseDisks(west), r.Fault(history.FalseWord, ""))
 	together(r.wipe("west"), restartEast)()
 	r.waits(west, pb.WaitBothForgot)
-	mustRecover(t, r.cluster)
+	r.mustRecover()
 	r.must(west, read(westShop, "note", safe.Token))
 	r.settled()
 	whole()

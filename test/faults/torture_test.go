@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/history"
@@ -93,6 +94,7 @@ func tortureRound(t *testing.T, mode string, seed uint64) {
 		running.Wait()
 		t.Logf("that the faults may call for an operator is %v", r.mayNeedWord())
 		if r.mayNeedWord() {
+			r.Alarms.Allow(cause.Word)
 			attend(t, r.cluster)
 		}
 		if report := r.finish(); report.Lost > 0 {

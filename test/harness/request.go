@@ -23,7 +23,11 @@ type Answer struct {
 // Do sends one request to a node as the admin. Headers are names and values in turn. It is safe
 // from any goroutine.
 func (c *Cluster) Do(node, method, path, body string, headers ...string) Answer {
-	ctx, cancel := context.WithTimeout(context.Background(), 40*time.Second)
+	return c.do(context.Background(), node, method, path, body, headers...)
+}
+
+func (c *Cluster) do(ctx context.Context, node, method, path, body string, headers ...string) Answer {
+	ctx, cancel := context.WithTimeout(ctx, 40*time.Second)
 	defer cancel()
 	n, err := c.find(node)
 	if err != nil {

@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
 )
 
 func TestEveryFounderIsExchangedForANewMachine(t *testing.T) {
-	r := start(t, local.Options{})
+	r := startFor(t, local.Options{}, cause.Blackout)
 	founders := []string{"east-0", "east-1", "east-2"}
 	if err := r.change("drain", founders[0], ""); client.Code(err) != pb.Code_CODE_CONFLICT {
 		t.Fatalf("draining one of three nodes: %v", err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
@@ -32,10 +33,15 @@ type region struct {
 	orders   [buyers]atomic.Uint64 // acknowledged
 }
 
-func start(t *testing.T, o local.Options) *region {
+// start is for a test that stops and wipes single nodes.
+func start(t *testing.T, o local.Options) *region { return startFor(t, o, 0) }
+
+// startFor is for a test that makes more faults than those.
+func startFor(t *testing.T, o local.Options, more cause.Faults) *region {
 	t.Parallel()
 	o.Shards = shards
 	r := &region{Cluster: harness.Start(t, o), t: t}
+	r.WatchAlarms(cause.NodeDown | cause.LostDisk | more)
 	r.client = r.Client()
 	r.east, r.west = r.client.In(pb.East), r.client.In(pb.West)
 	t.Cleanup(r.stop)

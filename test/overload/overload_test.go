@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -66,6 +67,7 @@ func TestAFloodDuringACutIsShedAndCostsNoLease(t *testing.T) {
 	harness.Binary(t) // while every core may build it
 	harness.Flood(t, harness.BookAhead(t, 6, 2)[1])
 	c := harness.Start(t, local.Options{Shards: 48})
+	c.WatchAlarms(cause.Cut)
 	cl, ctx := c.Client(), t.Context()
 	east, west := cl.In(pb.East), cl.In(pb.West)
 	for i := range tenants {

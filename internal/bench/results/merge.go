@@ -36,6 +36,7 @@ func (v *Verdict) add(other Verdict) {
 	v.Stranded += other.Stranded
 	v.Unjudged += other.Unjudged
 	v.Evidence = append(v.Evidence, other.Evidence...)
+	v.UnexplainedAlarms = append(v.UnexplainedAlarms, other.UnexplainedAlarms...)
 }
 
 func (s *Second) add(other *Second) {

@@ -58,6 +58,8 @@ type Verdict struct {
 	Unjudged uint64 `json:"unjudged_records"`
 	// Evidence describes the first few wrong answers and lost writes.
 	Evidence []string `json:"evidence,omitempty"`
+	// UnexplainedAlarms has the first alarm of each kind that no fault of the run explains.
+	UnexplainedAlarms []string `json:"unexplained_alarms,omitempty"`
 }
 
 // Second is one second of a phase, or the fraction that ends it.
@@ -164,6 +166,8 @@ func (v Verdict) Err() error {
 		return fmt.Errorf("%d answers were wrong and %d writes were lost", v.WrongAnswers, v.LostWrites)
 	case !v.Converged:
 		return errors.New("the regions did not converge")
+	case len(v.UnexplainedAlarms) > 0:
+		return fmt.Errorf("no fault of the run explains an alarm of %s", v.UnexplainedAlarms[0])
 	}
 	return nil
 }

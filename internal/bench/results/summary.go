@@ -31,6 +31,9 @@ func (r *Report) Summarize(w io.Writer) {
 	for _, line := range r.Evidence {
 		fmt.Fprintln(w, "WRONG:", line)
 	}
+	for _, line := range r.UnexplainedAlarms {
+		fmt.Fprintln(w, "UNEXPLAINED ALARM:", line)
+	}
 	fmt.Fprintf(w, "Wrong answers %d, lost writes %d, stranded %d, converged %v.\n", r.WrongAnswers, r.LostWrites,
 		r.Stranded, r.Converged)
 	if r.Unjudged > 0 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/bench"
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
@@ -24,6 +25,7 @@ type benchFlags struct {
 	cluster, workload, part, startAt, via string
 	scale                                 float64
 	externalFaults, loadOnly              bool
+	otherFaults                           cause.Faults
 	timeout                               time.Duration
 	output                                benchOutput
 }
@@ -37,8 +39,9 @@ func BenchCommand() *cobra.Command {
 		Use:   "bench --cluster FILE --workload FILE",
 		Short: "Run a workload against a cluster, and check every answer",
 		Long: `Bench loads whatever of a workload's data is missing, runs its phases open-loop, and then reads
-back everything that it wrote. It exits non-zero if an answer was wrong, a write was lost, or the
-regions ended up different. docs/benchmark.md describes the workloads and the figures.`,
+back everything that it wrote. It exits non-zero if an answer was wrong, a write was lost, the
+regions ended up different, or there was an alarm that no fault of the run explains.
+docs/benchmark.md describes the workloads and the figures.`,
 		Example: `  homeport bench --cluster .homeport/cluster.json --workload benchmarks/workloads/peak.json --scale 0.1
 
   # On each of four machines, with i from 0 to 3 and one time T for all:
@@ -55,6 +58,7 @@ regions ended up different. docs/benchmark.md describes the workloads and the fi
 	// This lets a workload with faults run on real machines. Off, since bench makes them itself in a local cluster.
 	// Turn it on when your own script cuts and kills. Gain not measured; no journal entry.
 	flags.BoolVar(&f.externalFaults, "external-faults", false, "leave the events of links and processes to someone else")
+	addOtherFaults(flags, &f.otherFaults)
 	flags.StringVar(&f.via, "via", "nodes", "how buyers send: nodes (the Go client), gateways (the Go client, through those in the cluster.json) or http (plain HTTP, through them)")
 	// This lets several generators all load before any starts. Off, since one alone need not wait. Give it before a run
 	// with --start-at. Gain not measured; no journal entry.
@@ -111,7 +115,7 @@ func shareMachine(rate float64) {
 }
 
 func (f *benchFlags) config() (bench.Config, error) {
-	c := bench.Config{Timeout: f.timeout}
+	c := bench.Config{Timeout: f.timeout, OtherFaults: f.otherFaults}
 	w, err := workload.Read(f.workload)
 	if err != nil {
 		return c, err

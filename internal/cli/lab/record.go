@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/cli/session"
 	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/system/userfile"
@@ -23,6 +24,7 @@ type recording struct {
 	duration, recovery time.Duration
 	lostDisks          []string
 	falseWord          bool
+	otherFaults        cause.Faults
 }
 
 func RecordCommand() *cobra.Command {
@@ -34,6 +36,9 @@ func RecordCommand() *cobra.Command {
 and reads over HTTP, through every node. Meanwhile, kill, freeze and cut off whatever you like.
 When the time is up it waits for the cluster to recover, reads the logs, the ledger and the records
 of both regions, saves the history, and judges it as "homeport check" does.
+
+It also fails on an alarm that such faults do not explain. Name any others with --other-faults,
+such as "blackout" if both regions will be down at once, or "word" if you will run "homeport recover".
 
 Only this machine's clock is used. Nothing else may write to the cluster while it comes to rest.`,
 		Example: `  homeport record history.jsonl --cluster cluster.json --for 5m
@@ -55,6 +60,7 @@ Only this machine's clock is used. Nothing else may write to the cluster while i
 	// This lets a run with two writers be judged on the other promises. Off, since it would hide a real second writer.
 	// Give it only if you will give that false word. Gain not measured; no journal entry.
 	flags.BoolVar(&r.falseWord, "false-word", false, "you will confirm a live region down, so P2 is not promised")
+	addOtherFaults(flags, &r.otherFaults)
 	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	return command
 }
@@ -110,6 +116,8 @@ func (r *recording) newRecorder(ctx context.Context) (*recorder.Recorder, error)
 	if err != nil {
 		return nil, err
 	}
+	rec.InheritAlarms()
+	rec.Alarms.Allow(cause.Unannounced(layout.Witness == nil) | r.otherFaults)
 	r.load.Seed = uint64(time.Now().UnixMilli())
 	r.load.Prefix = fmt.Sprintf("audit-%x", r.load.Seed)
 	for _, region := range r.lostDisks {
@@ -117,6 +125,7 @@ func (r *recording) newRecorder(ctx context.Context) (*recorder.Recorder, error)
 			return nil, fmt.Errorf("--lost-disks: %w", err)
 		}
 		rec.Fault(history.LostDisks, region)
+		rec.Alarms.Allow(cause.Word) // which ends the waits that follow
 	}
 	if r.falseWord {
 		rec.Fault(history.FalseWord, "")

@@ -46,6 +46,7 @@ func (r *Recorder) Run(ctx context.Context, load Load) (stop func(), err error) 
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	for _, region := range regions {
 		b.running.Go(func() { b.offer(ctx, region, time.Second*burst*2/time.Duration(load.Rate)) })
+		b.running.Go(func() { r.watchAlarms(ctx, region) })
 	}
 	return func() { cancel(); b.running.Wait() }, nil
 }

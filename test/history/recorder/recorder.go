@@ -14,9 +14,11 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/clusterfile"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/history"
@@ -33,6 +35,10 @@ const (
 
 // Recorder is safe for concurrent use.
 type Recorder struct {
+	// Alarms judges every status that the recorder is given. Tell it of the faults, beyond lost disks and false words.
+	Alarms     cause.Watch
+	inheriting atomic.Bool
+
 	layout *clusterfile.Layout
 	client *http.Client
 	began  time.Time
@@ -65,6 +71,7 @@ func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
 
 // Fault records that a fault begins now. Calling end records that it ends.
 func (r *Recorder) Fault(kind, target string) (end func()) {
+	r.Alarms.Allow(causes[kind])
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	fault := &history.Fault{Start: r.Now(), Kind: kind, Target: target}
@@ -89,11 +96,12 @@ func (r *Recorder) History() *history.History {
 	return h
 }
 
-// Surprises returns the first few answers that the HTTP contract does not allow, or nil.
+// Surprises returns the first few answers that the HTTP contract does not allow, and the alarms that no fault
+// explains, or nil.
 func (r *Recorder) Surprises() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return errors.Join(r.surprises...)
+	return errors.Join(errors.Join(r.surprises...), r.Alarms.Err())
 }
 
 // Ask sends a request to some node of a region that takes a connection, and records the call.
@@ -152,6 +160,7 @@ const notSent = "not sent: no connection could be made"
 // send makes one attempt, and does not record it.
 func (r *Recorder) send(region pb.Region, node clusterfile.Node, request *pb.Request) *history.Call {
 	route := routeOf(request)
+	r.allowOrder(request)
 	call := &history.Call{Start: r.Now(), Region: region, Node: node.Name, Request: request}
 	r.mu.Lock()
 	if _, waiting := r.silent[node.Name]; !waiting {
@@ -166,6 +175,7 @@ func (r *Recorder) send(region pb.Region, node clusterfile.Node, request *pb.Req
 		call.Response = pb.Errorf(pb.Code_CODE_UNAVAILABLE, notSent).Response()
 	} else if err == nil {
 		call.Response, surprise = answerOf(route, answer, body)
+		r.seeAlarms(call)
 	}
 
 	r.mu.Lock()
