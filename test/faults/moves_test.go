@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/history"
 )
 
 func TestMovesThereAndBackAtOnce(t *testing.T) {
@@ -84,31 +85,59 @@ func TestAMoveOutlivesEveryNode(t *testing.T) {
 	r.finishUnharmed()
 }
 
-// interruptedMove has East give its tenants away just as the link fails. The cut must come while the move
-// of eastShop is on the link, so it follows as soon as East shows that move, and may take several tries.
+// interruptedMove has East give its tenants away just as the link fails, so that West never hears of eastShop's move.
 func (r *run) interruptedMove() {
 	r.t.Helper()
-	owner := func(region pb.Region) pb.Region {
-		request := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: eastShop}}}
-		return r.Ask(region, request).Response.GetTenant().GetOwner()
-	}
+	r.Alarms.Allow(cause.Cut)
 	r.eventually("a move is accepted and goes unheard", func() error {
-		operation := r.must(east, move(west, allTenants(east)...)).GetOperation()
-		for end := time.Now().Add(harness.Timeout); owner(east) != west && time.Now().Before(end); {
-			time.Sleep(time.Millisecond)
-		}
+		r.oneWay(east)
+		ordered := make(chan *history.Call, 1)
+		go func() { ordered <- r.Ask(east, move(west, allTenants(east)...)) }()
+		r.takeTurnsUntilGiven()
 		heal := r.cut()
 		r.linkDown(west)
-		if owner(west) == east {
+		operation := (<-ordered).Response.GetOperation()
+		if r.ownerIn(east) == west && r.ownerIn(west) == east {
 			return nil
 		}
 		heal()
 		r.settled()
-		r.ended(east, operation)
+		if operation != nil {
+			r.ended(east, operation)
+		}
 		r.operate(west, move(east, allTenants(east)...))
-		return errors.New("the move crossed before the cut")
+		return errors.New("the cut did not catch the move")
 	})
 	r.status(east, "names tenants in transit", func(s *pb.StatusResponse) bool { return slices.Contains(s.TenantsInTransitNames, eastShop) })
+}
+
+// takeTurnsUntilGiven opens each direction of the link in turn, until East has given eastShop away. A shard gives a
+// tenant away only on a fresh answer from West. Answers arrive only while East's own direction is shut, so the move is
+// held there for as long as the test likes.
+func (r *run) takeTurnsUntilGiven() {
+	const mostTurns, askFor, hearFor = 10, 120 * time.Millisecond, 300 * time.Millisecond
+	for range mostTurns {
+		r.oneWay(east)
+		time.Sleep(askFor)
+		r.oneWay(west)
+		for end := time.Now().Add(hearFor); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+			if r.ownerIn(east) == west {
+				return
+			}
+		}
+	}
+}
+
+// oneWay has the link carry only what one region sends. It holds what the other sends.
+func (r *run) oneWay(from pb.Region) {
+	r.cluster.Must(r.cluster.Block(from.Other().Name(), from.Name()))
+	r.cluster.Must(r.cluster.Unblock(from.Name(), from.Other().Name()))
+}
+
+// ownerIn returns the owner of eastShop, as a region knows it.
+func (r *run) ownerIn(region pb.Region) pb.Region {
+	request := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: eastShop}}}
+	return r.Ask(region, request).Response.GetTenant().GetOwner()
 }
 
 func TestTheWitnessFinishesAMoveThatACutCaught(t *testing.T) {
