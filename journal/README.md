@@ -138,6 +138,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Checking a history](decisions/checking-histories.md): judging answers when writes can be taken back
 - [Copies of running nodes, and an operator who says only what is true](decisions/copies-and-a-truthful-operator.md): what the simulator could not see, and what it found once it could
 - [Cores for each test's cluster](decisions/cores-for-each-cluster.md): why tests on real processes failed by chance
+- [An alarm needs a cause](decisions/alarms-need-a-cause.md): which faults explain which alarms, in every check on real processes
 - [Checking every answer](decisions/checking-every-answer.md): the load generator's oracle, at 325,000 a second
 - [Reads between rivals](decisions/reads-between-rivals.md): when one region may answer for the other
 - [Taking things out](decisions/taking-things-out.md): Pebble, interfaces with one implementation and a cached clock went; what the router's queues are worth

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/bench"
 	"tidewell.dev/homeport/internal/clusterfile"
 )
@@ -38,7 +39,7 @@ func withCluster(ctx context.Context, threads int, use func(*cluster) error) (er
 	if err := start(dir, threads); err != nil {
 		return err
 	}
-	c := &cluster{dir: dir, config: bench.Config{Timeout: 5 * time.Minute, Progress: io.Discard}}
+	c := &cluster{dir: dir, config: bench.Config{Timeout: 5 * time.Minute, Progress: io.Discard, OtherFaults: cause.Overload}}
 	disconnect, err := c.connect(filepath.Join(dir, "cluster.json"))
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"strings"
 
 	"tidewell.dev/homeport/internal/alarm/cause"
@@ -33,6 +32,9 @@ func (r *run) expectAlarms(ctx context.Context) {
 		r.alarms.Inherit(alarms)
 	}
 	r.alarms.Allow(r.OtherFaults)
+	if r.TwoSites {
+		r.alarms.Allow(cause.NoWitness)
+	}
 	if r.ExternalFaults {
 		r.alarms.Allow(cause.Unannounced(r.TwoSites))
 		for _, e := range r.Workload.Schedule() {
@@ -66,7 +68,9 @@ func (r *run) allowEvent(e workload.Event) {
 const theLink = "link"
 
 func (r *run) seeAlarms(region pb.Region, status *pb.StatusResponse) {
-	r.alarms.See(fmt.Sprintf("%s at %.2f s", region.Name(), r.now().Seconds()), status.GetAlarms())
+	if status != nil {
+		r.alarms.See(region.Name(), r.now(), status.Alarms)
+	}
 }
 
 func statusRequest() *pb.Request {

@@ -160,7 +160,7 @@ func TestAnAlarmThatNoFaultExplainsFailsTheRun(t *testing.T) {
 			written.Store(true)
 		}
 		if status := result.Response.GetStatus(); status != nil && written.Load() {
-			status.Alarms = append(status.Alarms, "link_down: planted", "possible_loss: planted")
+			status.Alarms = append(status.Alarms, "tenants_in_transit: planted", "possible_loss: planted")
 		}
 	}}, config.Target}
 	raw, err := bench.Run(t.Context(), config)

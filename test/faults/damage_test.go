@@ -47,8 +47,10 @@ func recordPath(key string) string { return "/v1/tenants/acme/records/" + key }
 // startShelf is for a test whose faults are outages, damage, and any others that it names.
 func startShelf(t *testing.T, others cause.Faults) *shelf {
 	t.Parallel()
+	harness.Binary(t)
+	harness.BookAhead(t, 6) // For a value that is lost, all six nodes search every byte of their logs at once.
 	s := &shelf{harness.Start(t, local.Options{Shards: 1, Memory: "256MiB", ManualFailover: true}), t}
-	s.WatchAlarms(cause.Outages | cause.Damage | others)
+	s.WatchAlarms(cause.Outages | cause.Blackout | cause.Damage | others)
 	s.Must(s.Do("east-0", http.MethodPut, "/v1/tenants/acme", `{"home":"east"}`).OK())
 	return s
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -139,6 +140,7 @@ func TestADamagedFileIsHealed(t *testing.T) {
 			})
 			r.traffic(east, west)
 			restart := r.kill(node)
+			r.Alarms.Allow(cause.Damage)
 			damaged := r.damage(files(dir, pattern))
 			restart()
 

@@ -71,6 +71,9 @@ func lossOf(target string) cause.Faults {
 
 // crash ends the target's processes with stop, and then has spoil, if there is one, work on each node's disk.
 func (r *run) crash(kind, target string, also cause.Faults, stop, spoil func(string) error) (restart func()) {
+	if target == "witness" {
+		also |= cause.NoWitness
+	}
 	return r.fault(kind, target, outageOf(target)|also, func() error {
 		err := stop(target)
 		if spoil != nil {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"tidewell.dev/homeport/internal/alarm/cause"
 	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -58,6 +59,9 @@ func startWith(t *testing.T, options local.Options, load recorder.Load) *run {
 	r.Recorder, err = recorder.New(r.layout)
 	r.cluster.Must(err)
 	t.Cleanup(r.keepEvidence)
+	if options.NoWitness {
+		r.Alarms.Allow(cause.NoWitness)
+	}
 
 	r.create(eastShop, east)
 	r.create(westShop, west)

@@ -71,6 +71,7 @@ func tortureRound(t *testing.T, mode string, seed uint64) {
 		}
 		load := recorder.Load{Seed: seed, Reconcile: true, Stock: seed >= firstStockSeed}
 		r := &torture{run: startWith(t, options, load), twoSites: options.NoWitness}
+		r.Alarms.Allow(cause.Outages | cause.Blackout) // The lanes may add up to those in any round.
 		r.restarts = map[pb.Region]*restarts{east: {}, west: {}}
 		defer func() {
 			if t.Failed() {

@@ -17,7 +17,7 @@ func (r *run) replace(nodes ...string) {
 	r.t.Helper()
 	for _, node := range nodes {
 		r.everyNodeReady()
-		restart := r.crash("stop", node, r.cluster.Stop(node))
+		restart := r.crash("stop", node, 0, r.cluster.Stop, nil)
 		restart()
 		r.ready(node)
 	}

@@ -2,7 +2,6 @@ package harness
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -29,9 +28,13 @@ func (c *Cluster) WatchAlarms(faults cause.Faults) {
 			nodes := layout.Nodes()
 			node := nodes[turn%len(nodes)].Name
 			asking.Go(func() {
-				var status struct{ Alarms []string }
-				_ = c.do(ctx, node, http.MethodGet, "/v1/status", "").JSON(&status) // The node may be down.
-				watch.See(fmt.Sprintf("%s at %.2f s", node, time.Since(began).Seconds()), status.Alarms)
+				var status struct {
+					Region string
+					Alarms []string
+				}
+				if answer := c.do(ctx, node, http.MethodGet, "/v1/status", ""); answer.OK() == nil && answer.JSON(&status) == nil {
+					watch.See(status.Region, time.Since(began), status.Alarms)
+				}
 			})
 		}
 	})

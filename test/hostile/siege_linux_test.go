@@ -111,7 +111,8 @@ func (s *siege) fillCaches(t *testing.T) {
 		"phases": [{"name": "fill", "seconds": 10, "writes_per_s": 100, "reads_per_s": 60000, "tenant_zipf": 0, "key_zipf": 0}]}`
 	path := filepath.Join(t.TempDir(), "fill.json")
 	s.Must(os.WriteFile(path, []byte(workload), 0o600))
-	bench := exec.CommandContext(t.Context(), harness.PlainBinary(t), "bench", "--cluster", filepath.Join(s.Dir, "cluster.json"), "--workload", path)
+	bench := exec.CommandContext(t.Context(), harness.PlainBinary(t), "bench", "--cluster", filepath.Join(s.Dir, "cluster.json"),
+		"--workload", path, "--other-faults", "overload")
 	if output, err := bench.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}

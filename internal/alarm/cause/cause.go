@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewell.dev/homeport/internal/alarm"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -23,6 +24,8 @@ const (
 	Cut
 	// WitnessAway says that the witness is killed, frozen or out of reach.
 	WitnessAway
+	// NoWitness says that no one process of the witness runs throughout: there is none, or it is restarted.
+	NoWitness
 	// RegionDown says that a region, or most of it, is down or cut off from all else, or is failed over by an order.
 	RegionDown
 	// Blackout says that both regions are down at once, or that a region's machines reboot.
@@ -43,6 +46,8 @@ const (
 	Copies
 	// Mismatch says that nodes have different settings or releases.
 	Mismatch
+	// Overload says that the nodes are given more work than their machines can do.
+	Overload
 )
 
 // Outages are the faults that destroy nothing, and need no operator.
@@ -52,7 +57,7 @@ const Outages = NodeDown | Cut | WitnessAway | RegionDown
 // an operator's word.
 func Unannounced(twoSites bool) Faults {
 	if twoSites {
-		return Outages | LostDisk | Word
+		return Outages | LostDisk | NoWitness | Word
 	}
 	return Outages | LostDisk
 }
@@ -63,7 +68,7 @@ const (
 	// away are the faults that leave a region alone for a time.
 	away = RegionDown | forgetting | Word | FalseWord
 	// silence are the faults that keep some node from answering.
-	silence = away | NodeDown | LostDisk | Damage | FullDisk | Mismatch
+	silence = away | NodeDown | LostDisk | Damage | FullDisk | Mismatch | Overload
 )
 
 // explainedBy has the faults of which any one explains an alarm. Nothing explains an alarm that has no row.
@@ -72,8 +77,8 @@ var explainedBy = map[alarm.Code]Faults{
 	alarm.LinkStalled:           silence | Cut,
 	alarm.TenantsInTransit:      silence | Cut,
 	alarm.DirectoryHeld:         silence | Cut,
-	alarm.WitnessDown:           silence | WitnessAway,
-	alarm.WitnessRefuses:        silence | WitnessAway,
+	alarm.WitnessDown:           silence | WitnessAway | NoWitness,
+	alarm.WitnessRefuses:        silence | WitnessAway | NoWitness,
 	alarm.AwaitingConfirmation:  silence,
 	alarm.NoLeader:              silence,
 	alarm.NoSecondReplica:       silence,
@@ -92,7 +97,7 @@ var explainedBy = map[alarm.Code]Faults{
 	alarm.RivalMachines:         forgetting,
 	alarm.DirectoryIgnored:      LostDisks | Copies,
 	alarm.ShardsEmpty:           LostDisks,
-	alarm.OnlyCopy:              LostDisks | Copies | Damage,
+	alarm.OnlyCopy:              forgetting | Damage,
 	alarm.WordUnverified:        Word | FalseWord,
 	alarm.WritersOverlapped:     FalseWord,
 	alarm.DuplicateNode:         Copies,
@@ -127,10 +132,24 @@ var explainedBy = map[alarm.Code]Faults{
 	pb.WaitDamaged:           Damage,
 }
 
+// fleeting are the alarms that say only that some process has just now not answered. A planned change of leader raises
+// them for a moment, and so does a pause of the machine that runs the cluster. They need a fault only if they last.
+var fleeting = []alarm.Code{
+	alarm.NoLeader, alarm.NoSecondReplica, alarm.NoGrant, alarm.NodesApart,
+	alarm.LinkDown, alarm.LinkStalled, alarm.WitnessDown,
+}
+
+// A fleeting alarm lasts once it has been in every status of its region for so long, and in so many of them.
+const (
+	lastingTime     = 3 * time.Second
+	lastingStatuses = 5
+)
+
 var byName = map[string]Faults{
 	"node-down":    NodeDown,
 	"cut":          Cut,
 	"witness-away": WitnessAway,
+	"no-witness":   NoWitness,
 	"region-down":  RegionDown,
 	"blackout":     Blackout,
 	"lost-disk":    LostDisk,
@@ -141,6 +160,7 @@ var byName = map[string]Faults{
 	"full-disk":    FullDisk,
 	"copies":       Copies,
 	"mismatch":     Mismatch,
+	"overload":     Overload,
 }
 
 // Names returns the names of the faults, in the order of the alphabet.

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewell.dev/homeport/internal/alarm"
 )
@@ -45,8 +47,15 @@ func TestWhatIsExplained(t *testing.T) {
 		"two nodes in turn": {func(w *Watch) {
 			w.Begin("east-0", NodeDown)
 			w.End("east-0")
+			time.Sleep(time.Minute)
 			w.Begin("east-1", NodeDown)
 		}, "taken_over: east", false},
+		"a node that has only just returned": {func(w *Watch) {
+			w.Begin("east-0", NodeDown)
+			w.End("east-0")
+			w.Begin("east-1", NodeDown)
+		}, "taken_over: east", true},
+		"a region's restart on two sites": {func(w *Watch) { w.Allow(NoWitness | RegionDown) }, "possible_loss: 1", true},
 		"a stale return": {func(w *Watch) {
 			w.Begin("link", Cut)
 			w.Begin("east", RegionDown)
@@ -57,8 +66,10 @@ func TestWhatIsExplained(t *testing.T) {
 		}, "possible_loss: writes", true},
 	} {
 		var w Watch
-		c.faults(&w)
-		w.See("west", []string{c.alarm, c.alarm})
+		synctest.Test(t, func(*testing.T) { c.faults(&w) })
+		for second := range time.Duration(10) {
+			w.See("west", second*time.Second, []string{c.alarm, c.alarm})
+		}
 		if got := w.Unexplained(); (len(got) == 0) != c.explained || len(got) > 1 {
 			t.Errorf("%s: unexplained are %q", name, got)
 		}
@@ -67,10 +78,26 @@ func TestWhatIsExplained(t *testing.T) {
 
 func TestALaterFaultExplainsNothing(t *testing.T) {
 	var w Watch
-	w.See("west", []string{"link_down: east cannot be reached"})
-	w.Allow(Cut)
+	w.See("west", 0, []string{"taken_over: east was"})
+	w.Allow(RegionDown)
 	if w.Err() == nil {
-		t.Error("a cut explained an alarm from before it")
+		t.Error("a fault explained an alarm from before it")
+	}
+}
+
+func TestAFleetingAlarmNeedsAFaultOnlyIfItLasts(t *testing.T) {
+	for statuses, lasts := range map[string]bool{"!!!!.!!!!": false, "!      !": false, "..!!!!!": true} {
+		var w Watch
+		for second, status := range statuses { // one a second, with the alarm, without it, or not answered
+			at := time.Duration(second) * time.Second
+			w.See("east", at, nil)
+			if status != ' ' {
+				w.See("west", at, map[rune][]string{'!': {"no_leader: 1 of 8"}}[status])
+			}
+		}
+		if (w.Err() != nil) != lasts {
+			t.Errorf("%q: %v", statuses, w.Err())
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package recorder
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"tidewell.dev/homeport/internal/alarm/cause"
@@ -48,11 +47,11 @@ func (r *Recorder) allowOrder(request *pb.Request) {
 }
 
 func (r *Recorder) seeAlarms(call *history.Call) {
-	switch alarms := call.Response.GetStatus().GetAlarms(); {
-	case len(alarms) == 0:
+	switch status := call.Response.GetStatus(); {
+	case status == nil:
 	case r.inheriting.Load():
-		r.Alarms.Inherit(alarms)
+		r.Alarms.Inherit(status.Alarms)
 	default:
-		r.Alarms.See(fmt.Sprintf("%s at %.2f s", call.Node, call.End.Seconds()), alarms)
+		r.Alarms.See(call.Region.Name(), call.End, status.Alarms)
 	}
 }
