@@ -85,7 +85,7 @@ const (
 	StrandedConflict_STRANDED_CONFLICT_WRITTEN StrandedConflict = 1
 	// That cannot be ruled out.
 	StrandedConflict_STRANDED_CONFLICT_UNKNOWN StrandedConflict = 2
-	// It builds on an earlier item that has not been made again. Replaying that ends this conflict.
+	// It builds on an earlier item that has not been made again, and is judged again once that has.
 	StrandedConflict_STRANDED_CONFLICT_EARLIER StrandedConflict = 3
 	// A different write has since used its idempotency key.
 	StrandedConflict_STRANDED_CONFLICT_KEY StrandedConflict = 4
@@ -93,7 +93,8 @@ const (
 	StrandedConflict_STRANDED_CONFLICT_TENANT StrandedConflict = 5
 	// It would take its tenant past its quota. Force does not override that.
 	StrandedConflict_STRANDED_CONFLICT_QUOTA StrandedConflict = 6
-	// What it asked cannot be worked out on its records as they are: a check, an `if`, a min or a max fails, say. Force does not override that.
+	// Force would be refused once the earlier items are made: a check, an `if`, a min or a max fails, say, or any
+	// condition of a commit that has an add.
 	StrandedConflict_STRANDED_CONFLICT_GUARD StrandedConflict = 7
 )
 
@@ -357,6 +358,8 @@ type StrandedWrite struct {
 	Conflict StrandedConflict `protobuf:"varint,14,opt,name=conflict,proto3,enum=homeport.v1.StrandedConflict" json:"conflict,omitempty"`
 	// The record that the conflict is about, if it is about one.
 	ConflictKey string `protobuf:"bytes,15,opt,name=conflict_key,json=conflictKey,proto3" json:"conflict_key,omitempty"`
+	// Why a forced replay of an open write would be refused now, in words. It is empty if force would make the write.
+	ForceRefusal string `protobuf:"bytes,24,opt,name=force_refusal,json=forceRefusal,proto3" json:"force_refusal,omitempty"`
 	// "write", or "creation" for that of a tenant, which has seq zero and no ops.
 	Kind string `protobuf:"bytes,16,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Of a creation.
@@ -520,6 +523,13 @@ func (x *StrandedWrite) GetConflictKey() string {
 	return ""
 }
 
+func (x *StrandedWrite) GetForceRefusal() string {
+	if x != nil {
+		return x.ForceRefusal
+	}
+	return ""
+}
+
 func (x *StrandedWrite) GetKind() string {
 	if x != nil {
 		return x.Kind
@@ -611,7 +621,7 @@ type StrandedOp struct {
 	Before  []byte                 `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
 	Value   []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	Current []byte                 `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
-	// The conditions that the client set, if the outcome is unknown. A replay does not check them.
+	// The conditions that the client set, if the outcome is unknown. A replay checks them only if the write has an add.
 	IfMatch  string `protobuf:"bytes,5,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
 	IfAbsent bool   `protobuf:"varint,6,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// Which of "before", "value" and "current" are the document null. In JSON those would look absent.
@@ -843,7 +853,7 @@ type ResolveRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Discard bool                   `protobuf:"varint,2,opt,name=discard,proto3" json:"discard,omitempty"`
-	// Replay even over records that have changed since.
+	// Replay even over records that have changed since. It passes no guard, and no condition of a write that has an add.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// Answer with the item, but not its ops.
 	Brief bool `protobuf:"varint,4,opt,name=brief,proto3" json:"brief,omitempty"`
@@ -5064,7 +5074,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06_shard\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xb9\a\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xde\a\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -5082,7 +5092,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x10resolved_unix_ms\x18\f \x01(\x03R\x0eresolvedUnixMs\x12%\n" +
 	"\x0ebefore_unknown\x18\r \x01(\bR\rbeforeUnknown\x129\n" +
 	"\bconflict\x18\x0e \x01(\x0e2\x1d.homeport.v1.StrandedConflictR\bconflict\x12!\n" +
-	"\fconflict_key\x18\x0f \x01(\tR\vconflictKey\x12\x12\n" +
+	"\fconflict_key\x18\x0f \x01(\tR\vconflictKey\x12#\n" +
+	"\rforce_refusal\x18\x18 \x01(\tR\fforceRefusal\x12\x12\n" +
 	"\x04kind\x18\x10 \x01(\tR\x04kind\x12'\n" +
 	"\x04home\x18\x11 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12%\n" +
 	"\x0ebefore_omitted\x18\x12 \x01(\bR\rbeforeOmitted\x12'\n" +

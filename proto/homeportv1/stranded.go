@@ -36,33 +36,38 @@ func (c StrandedConflict) Name() string {
 	return strings.ToLower(strings.TrimPrefix(c.String(), "STRANDED_CONFLICT_"))
 }
 
+// AdviceToForce ends the explanation of each conflict that force overrides.
+const AdviceToForce = "; look at its records, then discard it or force the replay"
+
 // Explain says what the conflict is, and what an operator can do about it. The record is the item's ConflictKey.
 func (c StrandedConflict) Explain(record string) string {
-	const choice = "; look at its records, then discard it or force the replay"
 	switch {
 	case c == StrandedConflict_STRANDED_CONFLICT_WRITTEN:
-		return fmt.Sprintf("record %q has been written since, so it is no longer what this write found", record) + choice
+		return fmt.Sprintf("record %q has been written since, so it is no longer what this write found", record) +
+			AdviceToForce
 	case c == StrandedConflict_STRANDED_CONFLICT_TENANT:
 		return "it may be of another tenant than the one that has the name now; look at it, then discard it, " +
 			"or force its tenant's creation if the ledger has that, and else this write"
 	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER && record == "":
-		return "its tenant's creation was stranded too; replay that first, which GET /v1/stranded?kind=creation lists"
+		return "it needs an earlier item, such as its tenant's creation, which GET /v1/stranded?kind=creation lists; " +
+			"replay that first"
 	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER:
-		return fmt.Sprintf("it builds on an earlier stranded write to record %q; replay that first, or force this replay", record)
+		return fmt.Sprintf("it builds on an earlier stranded write to record %q; decide on that first", record)
 	case c == StrandedConflict_STRANDED_CONFLICT_KEY:
-		return "its idempotency key has since been used for a different write" + choice
+		return "its idempotency key has since been used for a different write" + AdviceToForce
 	case c == StrandedConflict_STRANDED_CONFLICT_QUOTA:
 		return "it would take its tenant past its quota, even by force; delete some records, or ask an admin to raise the quota"
 	case c == StrandedConflict_STRANDED_CONFLICT_GUARD && record == "":
-		return "it resolves a write that is no longer open, or a commit has resolved it; even force cannot make both, " +
-			"so discard it"
+		return "even force cannot make it, as when it resolves a write that is closed, or a commit has resolved it; " +
+			"discard it"
 	case c == StrandedConflict_STRANDED_CONFLICT_GUARD:
-		return fmt.Sprintf("record %q no longer allows what it asked, even by force; replay the earlier items first, "+
-			"or else change the record or discard this", record)
+		return fmt.Sprintf("record %q will not allow what it asked, even by force and after the earlier items; "+
+			"change the record, or discard this", record)
 	case record != "":
-		return fmt.Sprintf("record %q may have been changed or deleted since, and a replay would undo that", record) + choice
+		return fmt.Sprintf("record %q may have been changed or deleted since, and a replay would undo that", record) +
+			AdviceToForce
 	default:
-		return "what this write overwrote was lost with a region's disks" + choice
+		return "what this write overwrote was lost with a region's disks" + AdviceToForce
 	}
 }
 

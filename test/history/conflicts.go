@@ -24,12 +24,33 @@ func (t *tenant) checkReplay(w, replay *write) {
 			continue
 		}
 		before, _ := w.line.at(op.Key, w.seq-1)
-		if v, sure := t.trunk.at(op.Key, replay.seq-1); sure && !bytes.Equal(v.value, op.Before) && !bytes.Equal(v.value, before.value) {
+		v, sure := t.trunk.at(op.Key, replay.seq-1)
+		changed := !bytes.Equal(v.value, op.Before) && !bytes.Equal(v.value, before.value)
+		if sure && changed && !t.mayBeRetriedOutOfOrder(w, op.Key, replay.seq-1) {
 			t.violate(ruleResolution, "a replay without force overwrote a change to "+op.Key, w, replay, v)
 		} else if later := t.laterWrite(w, op.Key, replay.seq-1); later != nil {
 			t.violate(ruleResolution, "a replay without force undid a later write to "+op.Key, w, replay, later)
 		}
 	}
+}
+
+// mayBeRetriedOutOfOrder reports whether, up to a position of the trunk, the stranded write that w found in a record
+// may have been made again, and only earlier writes of w's branch have since been made again over it.
+func (t *tenant) mayBeRetriedOutOfOrder(w *write, key string, seq uint64) bool {
+	found, _ := w.line.at(key, w.seq-1)
+	for found.seq() > w.line.fork {
+		last, _ := t.trunk.at(key, seq)
+		switch {
+		case last.seq() <= w.line.fork:
+			return false
+		case t.mayRemakeAny(last.write, []*write{found.write}):
+			return true
+		case !t.mayRemakeAny(last.write, w.line.writes[:found.seq()-w.line.fork-1]):
+			return false
+		}
+		seq = last.seq() - 1
+	}
+	return false
 }
 
 // laterWrite returns the last write to a record up to a position of the trunk, if a replay of w there
@@ -182,7 +203,8 @@ func (t *tenant) checkConflict(w *write) {
 		later := t.laterWrite(w, op.Key, t.trunk.end())
 		if later != nil && hidesWrites(w.item) {
 			t.violate(ruleConflict, "an item does not say that "+op.Key+" has been written since", w.item, later)
-		} else if says == 0 && !bytes.Equal(op.Before, op.Current) {
+		} else if says == 0 && !bytes.Equal(op.Before, op.Current) &&
+			!t.mayBeRetriedOutOfOrder(w, op.Key, t.trunk.end()) {
 			t.violate(ruleConflict, "an item has no conflict, though "+op.Key+" is not as it found it", w.item)
 		}
 	}
@@ -218,15 +240,22 @@ func (t *tenant) mayConflict(w *write, conflict pb.StrandedConflict, key string)
 		return !sure || last.seq() > w.line.fork && !t.replacesNothingLater(last.write, w)
 	case pb.StrandedConflict_STRANDED_CONFLICT_EARLIER:
 		found, _ := w.line.at(key, w.seq-1)
-		return found.seq() > w.line.fork || key == "" && t.hasCreation(pb.StrandedState_STRANDED_STATE_OPEN)
+		return found.seq() > w.line.fork || isStock(key) && t.followsOpenItem(w) ||
+			key == "" && t.hasCreation(pb.StrandedState_STRANDED_STATE_OPEN)
 	case pb.StrandedConflict_STRANDED_CONFLICT_TENANT:
 		return t.hasCreation(pb.StrandedState_STRANDED_STATE_DISCARDED)
 	case pb.StrandedConflict_STRANDED_CONFLICT_UNKNOWN:
 		return t.rivalMayFollow(0)
-	case pb.StrandedConflict_STRANDED_CONFLICT_GUARD: // That of a record is judged in stock.go.
+	case pb.StrandedConflict_STRANDED_CONFLICT_GUARD: // That of a record is judged in guards.go.
 		return key != "" || t.mayBeExcluded(w.item)
 	case pb.StrandedConflict_STRANDED_CONFLICT_KEY:
 		return slices.ContainsFunc(t.intents, func(in *intent) bool { return in != w.intent && in.key == w.item.IdempotencyKey })
 	}
 	return true
+}
+
+// followsOpenItem reports whether the ledger lists an open item before that of a stranded write.
+func (t *tenant) followsOpenItem(w *write) bool {
+	isOpen := func(item *pb.StrandedWrite) bool { return item.State == pb.StrandedState_STRANDED_STATE_OPEN }
+	return slices.IndexFunc(t.ledger, isOpen) < slices.Index(t.ledger, w.item)
 }

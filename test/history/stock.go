@@ -30,6 +30,7 @@ func (t *tenant) checkStock() {
 			delete(k.sent, contentOf(opsOf(item)))
 		}
 	}
+	outlooks := k.outlooks()
 	for _, w := range t.writes {
 		if k.asked(w) == nil {
 			continue
@@ -39,11 +40,12 @@ func (t *tenant) checkStock() {
 		if t.doubtful(w.line) {
 			continue
 		}
+		k.checkGuards(w)
 		for _, key := range stockKeys(k.asked(w)) {
 			k.checkOutcome(w, key)
 		}
 		if w.item != nil {
-			k.checkItem(w)
+			k.checkItem(w, outlooks[w])
 		}
 	}
 }
@@ -82,9 +84,7 @@ func (k stockKeeper) checkOutcome(w *write, key string) {
 		return
 	}
 	want := workOut(k.asked(w), key, before.value)
-	if len(want.failed) > 0 {
-		k.violate(ruleCondition, "a write was applied though a guard on "+key+" fails", describeOps(k.asked(w)), w,
-			before)
+	if len(want.failed) > 0 { // See checkGuards.
 		return
 	}
 	if after, sure := w.line.at(key, w.seq); sure && !reflect.DeepEqual(decode(after.value), want.document) {
@@ -142,17 +142,21 @@ func (k stockKeeper) clashingWrites(w *write, key string, upTo uint64) (anyAtAll
 	return anyAtAll || k.trunk.holeIn(w.line.fork, upTo), nil
 }
 
-func (k stockKeeper) checkItem(w *write) {
+func (k stockKeeper) checkItem(w *write, o outlook) {
 	if slices.ContainsFunc(k.asked(w), (*pb.Op).WorkedOut) && !sameMessages(w.item.Asked, k.asked(w)) {
 		k.violate(ruleLedger, "an item does not have what was asked", w.item, describeOps(k.asked(w)))
 	}
+	written := false
 	for _, key := range stockKeys(k.asked(w)) {
 		switch w.item.State {
 		case pb.StrandedState_STRANDED_STATE_OPEN:
-			k.checkVerdict(w, key)
+			written = k.checkVerdict(w, key, o) || written
 		case pb.StrandedState_STRANDED_STATE_REPLAYED:
 			k.checkReplayed(w, key)
 		}
+	}
+	if w.item.State == pb.StrandedState_STRANDED_STATE_OPEN {
+		k.checkForecast(w, o, written)
 	}
 }
 
@@ -168,31 +172,22 @@ func (k stockKeeper) checkReplayed(w *write, key string) {
 	}
 }
 
-// checkVerdict judges what the final ledger says that a replay would meet in a record.
-func (k stockKeeper) checkVerdict(w *write, key string) {
-	says, ofRecord := w.item.Conflict, w.item.ConflictKey == key
-	guard := says == pb.StrandedConflict_STRANDED_CONFLICT_GUARD
+// checkVerdict judges what the final ledger says has happened to a record, and reports whether a later write surely
+// clashes with the item. A guard that fails comes before that, and checkForecast judges it.
+func (k stockKeeper) checkVerdict(w *write, key string, o outlook) (written bool) {
+	says := w.item.Conflict
 	clashing, later := k.clashingWrites(w, key, k.trunk.end())
-	// No replay of an excluded item is made, even by force, so that conflict comes before any of a record.
-	excluded := guard && w.item.ConflictKey == "" && k.mayBeExcluded(w.item)
-	if later != nil && !excluded && (guard || hidesWrites(w.item)) {
+	waits := says == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && o.now != pass
+	if later != nil && hidesWrites(w.item) && !waits {
 		k.violate(ruleConflict, "an item does not say that "+key+" has been written since", w.item, later)
 	}
-	now, sure := k.trunk.at(key, k.trunk.end())
-	fails := len(workOut(k.asked(w), key, now.value).failed) > 0
-	if sure && fails && says == 0 {
-		k.violate(ruleConflict, "an item has no conflict, though a guard on "+key+" fails", w.item, now)
-	}
-	// A replay has its original's conflict too.
-	if !ofRecord || !sure || k.disksLostSince(0) || len(k.itemsLike(w)) > 1 {
-		return
-	}
-	checksETag := func(op *pb.Op) bool { return op.Key == key && op.Check && k.mayFail(op, now) }
-	if guard && !fails && !slices.ContainsFunc(k.asked(w), checksETag) {
-		k.violate(ruleConflict, "an item says that a guard on "+key+" fails, and none does", w.item, now)
-	}
-	// The winner among rivals kept no account of its fields before it took over.
-	if says == pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN && !clashing && !k.rivalMayFollow(0) {
+	// A replay has its original's conflict too. The winner among rivals kept no account of its fields before it took
+	// over.
+	_, sure := k.trunk.at(key, k.trunk.end())
+	judged := w.item.ConflictKey == key && sure && !k.disksLostSince(0) &&
+		len(k.itemsLike(w)) == 1 && !k.rivalMayFollow(0)
+	if judged && says == pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN && !clashing {
 		k.violate(ruleConflict, "an item says that "+key+" has been written, and no write clashes with it", w.item)
 	}
+	return later != nil
 }

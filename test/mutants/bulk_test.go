@@ -68,13 +68,13 @@ var bulkMutants = []mutant{
 		catcher{"test/stories/deletions", "TestNoCommitResolvesAWriteOfItsTenantsNamesake"},
 	},
 	{
-		"let a resolved write keep its tenant's namesake from its key",
-		[]edit{{"shard/resolves.go", "c.ownAmong(namesakes)", "namesakes"}},
-		catcher{"internal/core/shard", "TestAResolvedWriteKeepsNoOtherTenantFromItsKey"},
+		"let a deleted tenant's resolved write keep its namesake from its key",
+		[]edit{{"shard/resolves.go", " && !s.doomedUnder(name, now.storedRow(name))(displaced)", ` && name != ""`}},
+		catcher{"internal/core/shard", "TestAResolvedWriteOfADeletedTenantKeepsNoOtherFromItsKey"},
 	},
 	{
 		"try a creation with nobody to own the uncreated tenants",
-		[]edit{{"shard/summary.go", "if !uncreated.Exists() {", "if false {"}},
+		[]edit{{"shard/rehearsal.go", "if !uncreated.Exists() {", "if false {"}},
 		catcher{"test/stories/ledger", "TestASummaryTriesALostCreationInAShardThatWasNeverTakenOver"},
 	},
 	{

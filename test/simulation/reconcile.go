@@ -19,18 +19,30 @@ func (r *run) reconcile() {
 		r.reconcileInBulk()
 		return
 	}
-	list := &pb.ListStrandedRequest{State: pb.StrandedState_STRANDED_STATE_OPEN, Kind: pb.KindAny, Limit: 1000}
-	items := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}).Response.GetListStranded().GetItems()
-	items = slices.DeleteFunc(items, func(item *pb.StrandedWrite) bool {
+	items := slices.DeleteFunc(r.openItems(pb.East), func(item *pb.StrandedWrite) bool {
 		return slices.ContainsFunc(item.Ops, func(op *pb.StrandedOp) bool {
 			return !bytes.Equal(op.Before, op.Current) && !strings.HasPrefix(op.Key, history.StockPrefix)
 		})
 	})
+	changed := map[string]bool{} // The tenants whose items may no longer be as they were listed.
 	for _, item := range items[:min(len(items), mostReplays)] {
 		replay := &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: item.Id}}}
-		r.clients.record(r.clients.ask(pick(r.world.Rand, regions[:]...), replay))
+		call := r.clients.record(r.clients.ask(pick(r.world.Rand, regions[:]...), replay))
+		refused := call.Code() == pb.Code_CODE_PRECONDITION_FAILED
+		made := call.Response.GetResolved().GetState() == pb.StrandedState_STRANDED_STATE_REPLAYED
+		if !changed[item.Tenant] && (refused && item.Conflict == 0 || made && item.Conflict != 0) {
+			r.failf("the replay of %v was answered %v", item, call.Response)
+		}
+		changed[item.Tenant] = changed[item.Tenant] || !refused
 	}
 	if len(items) > 0 {
 		r.awaitRest("the replays")
 	}
+}
+
+// openItems returns the first page of them.
+func (r *run) openItems(region pb.Region) []*pb.StrandedWrite {
+	list := &pb.ListStrandedRequest{State: pb.StrandedState_STRANDED_STATE_OPEN, Kind: pb.KindAny, Limit: 1000}
+	call := r.clients.ask(region, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}})
+	return call.Response.GetListStranded().GetItems()
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -10,6 +11,7 @@ import (
 func (r *run) reconcileInBulk() {
 	region := pick(r.world.Rand, regions[:]...)
 	foreseen := r.summarize(region)
+	listed := r.openItems(region)
 	replay := &pb.Request{Body: &pb.Request_ReplayStranded{ReplayStranded: &pb.ReplayStrandedRequest{}}}
 	var id string
 	r.await("a bulk replay", func() error {
@@ -19,6 +21,7 @@ func (r *run) reconcileInBulk() {
 	})
 	r.await("the end of the bulk replay", r.clients.allEnded)
 	r.awaitRest("the bulk replay")
+	r.checkGuardsWereLeft(region, listed)
 	left, _ := countsOf(r.summarize(region.Other()), (*pb.StrandedSummary).GetOpen)
 	conflicts, conflicting := countsOf(foreseen, (*pb.StrandedSummary).GetConflicting)
 	if left != conflicts && len(r.errs) == 0 {
@@ -29,6 +32,18 @@ func (r *run) reconcileInBulk() {
 		o := p.core.Operation(id)
 		if o != nil && (o.Done != clean || o.Conflicting != conflicting) && len(r.errs) == 0 {
 			r.failf("the summary called %d clean and %d conflicting, and a bulk replay ended as %v", clean, conflicting, o)
+		}
+	}
+}
+
+// checkGuardsWereLeft demands that a bulk replay has made no item that had the conflict `guard` before it.
+func (r *run) checkGuardsWereLeft(region pb.Region, before []*pb.StrandedWrite) {
+	list := &pb.ListStrandedRequest{State: pb.StrandedState_STRANDED_STATE_REPLAYED, Limit: 1000}
+	call := r.clients.ask(region, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}})
+	for _, made := range call.Response.GetListStranded().GetItems() {
+		i := slices.IndexFunc(before, func(item *pb.StrandedWrite) bool { return item.Id == made.Id })
+		if i >= 0 && before[i].Conflict == pb.StrandedConflict_STRANDED_CONFLICT_GUARD {
+			r.failf("a bulk replay has made %v", before[i])
 		}
 	}
 }

@@ -56,6 +56,7 @@ type commandContext struct {
 	late            uint64 // at most how long that was on its way, in seconds
 	offered         []byte // the dictionary that a commit has brought
 	awaited         bool   // this replica proposed it, so its response is worth building
+	dry             bool   // the replay of a write stops short of making anything
 }
 
 // beginEntry forgets the entry before, which another replica may have applied in another batch.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -132,6 +133,47 @@ func TestARunOfWritesReplaysInOrderWhateverBecameOfItsRetriesAndReplays(t *testi
 	})
 }
 
+func TestTheRestOfARunReplaysInWhateverOrderItsFirstWritesWereRetried(t *testing.T) {
+	eachAttemptsStory(t, func(s *attemptsStory) {
+		for range 8 {
+			s.write()
+		}
+		s.takeOver()
+		retried := s.random.Perm(2 + s.random.IntN(5))
+		early := s.random.IntN(len(retried) + 1)
+		for _, i := range retried[:early] {
+			s.send(s.intents[i])
+		}
+		s.rejoin()
+		for _, i := range retried[early:] {
+			s.send(s.intents[i])
+		}
+		for _, item := range s.openItems() {
+			s.replay(item, false)
+			s.require(s.isInForce(s.intentOf(item)), "nobody else has written, and a replay was refused: %v", s.refusal)
+		}
+	})
+}
+
+func TestRetriesOutOfOrderHideNoNewerWrite(t *testing.T) {
+	eachAttemptsStory(t, func(s *attemptsStory) {
+		for range 6 {
+			s.write()
+		}
+		s.takeOver()
+		for _, i := range s.random.Perm(2 + s.random.IntN(3)) {
+			if s.random.IntN(3) == 0 {
+				s.write()
+			}
+			s.send(s.intents[i])
+		}
+		s.rejoin()
+		for _, item := range s.openItems() {
+			s.replay(item, false)
+		}
+	})
+}
+
 func TestNoMixOfRetriesAndReplaysHidesANewerWrite(t *testing.T) {
 	eachAttemptsStory(t, func(s *attemptsStory) {
 		retry := func() { s.send(s.intents[s.random.IntN(1+s.random.IntN(len(s.intents)))]) }
@@ -155,4 +197,19 @@ func TestNoMixOfRetriesAndReplaysHidesANewerWrite(t *testing.T) {
 			[]func(){retry, replay}[min(s.random.IntN(12), 1)]()
 		}
 	})
+}
+
+func TestRegionsAtTwoLevelsNoteTheSameOfARetry(t *testing.T) {
+	east, west := peerShardsAt(t, release.Identities)
+	write := func(l *lone, n string) { l.ask("key-"+n, putOp("a", n)) }
+	for _, n := range []string{"1", "2", "3"} {
+		write(east, n)
+	}
+	strandIn(2, east, west)
+	west.ClusterLevel = func() release.Level { return release.Newest }
+	for _, n := range []string{"2", "1", "3"} {
+		write(west, n)
+	}
+	west.deliverAll(east)
+	west.sharedTables().require(t, "in the region of the lower level", east.sharedTables())
 }

@@ -62,8 +62,8 @@ func (r *reading) logs() *ownership.ShardState { return r.view.ShardState }
 func (c *change) defaultQuota() uint64  { return c.defaultMaxBytes }
 func (r *reading) defaultQuota() uint64 { return r.shard.DefaultMaxBytes }
 
-// judge decides whether an open item may be replayed without force. Replays and the ledger's listing
-// both ask it, so what an operator is shown is what a replay does.
+// judge decides whether an open item may be replayed without force. Replays and the ledger's listing both ask it. The
+// listing then rehearses what force would meet (forecast.go).
 func (s *source) judge(item *shardpb.Item, now present) verdict {
 	if v := s.judgeRetry(item, now); v != (verdict{}) {
 		return v
@@ -128,6 +128,8 @@ type judging struct {
 	item         *shardpb.Item
 	fork         uint64
 	deletesKnown bool
+	// noting says that each region works the outcome out for itself, to keep it in an item.
+	noting bool
 }
 
 func (s *source) judging(item *shardpb.Item, watch *shardpb.Watch) judging {
@@ -172,7 +174,7 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 			return conflictEarlier
 		}
 		return noConflict
-	case stored == nil && foundNone:
+	case stored == nil && foundNone, j.foundWasRetried(op, remade):
 		return noConflict
 	default:
 		// Nothing but its own branch has written the record, so what it found was left by an earlier stranded write.

@@ -14,6 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -36,6 +37,10 @@ func (unobserved) Closed(*Shard)            {}
 const loneMemoryBytes = 1 << 20
 
 func startLone(t testing.TB, region pb.Region, memoryBytes int64) *lone {
+	return startLoneAt(t, region, memoryBytes, release.Newest)
+}
+
+func startLoneAt(t testing.TB, region pb.Region, memoryBytes int64, level release.Level) *lone {
 	l := &lone{t: t, world: sim.NewWorld(uint64(region)), disk: memfs.New()}
 	at := machine.Peer{Site: machine.Site(region), Address: "a"}
 	m := l.world.Start("a", at, 0)
@@ -44,6 +49,8 @@ func startLone(t testing.TB, region pb.Region, memoryBytes int64) *lone {
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			l.Shard = New(m, g, unobserved{}, &compression.Library{}, &TenantMemory{})
+			l.TrialBytes = 16 << 20
+			l.ClusterLevel = func() release.Level { return level }
 			return l.Shard
 		},
 	})
@@ -92,7 +99,16 @@ func (l *lone) takeOverIn(term uint64) {
 func peerShards(t *testing.T) (east, west *lone) { return peerShardsWithMemory(t, loneMemoryBytes) }
 
 func peerShardsWithMemory(t *testing.T, bytes int64) (east, west *lone) {
-	east, west = startLone(t, pb.East, bytes), startLone(t, pb.West, bytes)
+	return sharingAcme(t, startLone(t, pb.East, bytes), startLone(t, pb.West, bytes))
+}
+
+func peerShardsAt(t *testing.T, level release.Level) (east, west *lone) {
+	east = startLoneAt(t, pb.East, loneMemoryBytes, level)
+	west = startLoneAt(t, pb.West, loneMemoryBytes, level)
+	return sharingAcme(t, east, west)
+}
+
+func sharingAcme(t *testing.T, east, west *lone) (_, _ *lone) {
 	east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "acme", Home: pb.East}}})
 	if e := west.receive(east.ReadBatch(1, 1<<20)); e != nil {
 		t.Fatal(e)

@@ -118,8 +118,7 @@ func (writeKind) judge(s *source, item *shardpb.Item, now present) verdict {
 func (writeKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdict, r *shardpb.Resolve) *pb.Error {
 	name := item.Write.Tenant
 	tenant := c.current(name)
-	anothers := c.mayBeAnothersTenant(item, tenant)
-	stray := c.isStray(c.original(item), c.WatchOf(name), tenant)
+	otherTenant := c.errOtherTenant(item)
 	conflict := v.refusal(r.Request)
 	if (r.Request.Force || v.conflict == conflictGuard) && c.excludedByResolves(item, c) {
 		conflict = pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", conflictGuard.Explain(""))
@@ -133,6 +132,20 @@ func (writeKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdict, 
 		return c.errMayBeDeleted(name)
 	case conflict != nil:
 		return conflict
+	case otherTenant != nil:
+		return otherTenant
+	default:
+		return rs.replayWrite(c, item, v, r)
+	}
+}
+
+// errOtherTenant refuses a write that may not be of the tenant which has its name. It returns nil for any other.
+func (c *change) errOtherTenant(item *shardpb.Item) *pb.Error {
+	name := item.Write.Tenant
+	tenant := c.current(name)
+	anothers := c.mayBeAnothersTenant(item, tenant)
+	stray := c.isStray(c.original(item), c.WatchOf(name), tenant)
+	switch {
 	case anothers:
 		return errCreatedAgain(name, "this write cannot enter it until its stranded creation, which "+
 			"GET /v1/stranded?kind=creation lists, is replayed by force")
@@ -141,7 +154,7 @@ func (writeKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdict, 
 			"force that tenant's creation first if the ledger has it, "+
 			"or else make sure whose the write is, put its records yourself, and discard it", name)
 	default:
-		return rs.replayWrite(c, item, v, r)
+		return nil
 	}
 }
 

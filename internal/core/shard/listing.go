@@ -73,10 +73,9 @@ func (r *reading) listStranded(q *pb.ListStrandedRequest, scope *pb.TenantScope)
 	return response
 }
 
-// pageOfLedger ends a page when it is full or has been enough work, even if it is still empty. It takes an item larger
-// than a page only as its first. describeListed shows an item even if a record that it writes is lost, since the item
-// may be all that can bring that back.
-func (r *reading) describeListed(name []byte, item *shardpb.Item, lacksItems bool) *pb.StrandedWrite {
+// describeListed shows an item even if a record that it writes is lost, since the item may be all that can bring that
+// back.
+func (r *reading) describeListed(name []byte, item *shardpb.Item, lacksItems bool, f *forecaster) *pb.StrandedWrite {
 	var metLost bool
 	store := r.From
 	r.From = storage.Omitting{Reader: store, Omits: func(d *engine.Damage) bool {
@@ -88,7 +87,8 @@ func (r *reading) describeListed(name []byte, item *shardpb.Item, lacksItems boo
 	r.JudgingListed, r.MetHidden = lacksItems, false
 	described := r.describeItem(name, item, r)
 	r.JudgingListed = false
-	if r.MetHidden { // so its replay would be refused
+	metHidden := r.MetHidden
+	if metHidden { // so its replay would be refused
 		described.Conflict, described.ConflictKey = conflictUnknown, ""
 	}
 	r.describeOps(described, item)
@@ -102,21 +102,27 @@ func (r *reading) describeListed(name []byte, item *shardpb.Item, lacksItems boo
 			described.Conflict, described.ConflictKey = conflictUnknown, ""
 		}
 	}
+	if item.State == ledger.Open && !ledger.IsCreation(item) && !metHidden && !metLost && r.Err == nil {
+		f.forecast(described, name)
+	}
 	return described
 }
 
+// pageOfLedger ends a page when it is full or has been enough work, even if it is still empty. It takes an item larger
+// than a page only as its first.
 func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope, start, end []byte) *pb.ListStrandedResponse {
 	lacksItems := r.lacksItems(q.GetTenant())
 	complete := r.view.leading && r.view.LedgerComplete() && !lacksItems
 	list, room, work := &pb.ListStrandedResponse{Complete: complete}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
 	foreign := r.foreignItems(scope, q.GetTenant(), r)
 	doomed := r.doomedItems()
+	forecasts := &forecaster{reading: r}
 	r.Scan(start, end, func(key, value []byte) bool {
 		if room.full() || !work.take(len(value)) {
 			list.Next = ledger.IDSpelling.EncodeToString(r.Rest(key))
 		} else if item := r.itemAskedFor(q, value); item != nil && !foreign(item) && !doomed(item) {
 			fetched := r.Fetched
-			described := r.describeListed(r.Rest(key), item, lacksItems)
+			described := r.describeListed(r.Rest(key), item, lacksItems, forecasts)
 			unreadable := r.passOverLostDictionary()
 			if unreadable {
 				r.describeReadableOps(described, item)

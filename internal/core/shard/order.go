@@ -54,7 +54,18 @@ func (j judging) earlierInBranch(other *shardpb.Item) bool {
 }
 
 // replacedBy returns what the write that made these items again replaced, as far as this item need care.
-func (j judging) replacedBy(remade []*shardpb.Item) (seq uint64) {
+func (j judging) replacedBy(remade []*shardpb.Item) uint64 {
+	noted := j.notedAsReplaced(remade)
+	if noted > j.fork && j.passesRetries() {
+		if seq, ok := j.behindRetries(remade); ok {
+			return seq
+		}
+	}
+	return noted
+}
+
+// notedAsReplaced is replacedBy, as far as the items themselves have noted it.
+func (j judging) notedAsReplaced(remade []*shardpb.Item) uint64 {
 	remade = j.attemptsFollowed(remade)
 	if len(remade) == 0 {
 		return anyWrite
@@ -141,7 +152,7 @@ func (c *change) replacedByCommit(r *shardpb.Entry, records [][]byte) (seq uint6
 // several, that takes the retry's mark.
 func (s *source) replacedByRetry(item *shardpb.Item, replaced uint64) uint64 {
 	if mark := s.markOfRetry(item, replaced); mark != nil {
-		return s.judging(s.original(item), s.WatchOf(item.Write.Tenant)).behindAll(mark)
+		return s.notingFor(item).behindAll(mark)
 	}
 	if replaced == 0 || len(item.Write.Ops) != 1 { // A large item has its operations apart, and they are not read for this.
 		return replaced
@@ -149,7 +160,13 @@ func (s *source) replacedByRetry(item *shardpb.Item, replaced uint64) uint64 {
 	if s.wasEdit(item.Write.Tenant, replaced) { // What lay beneath that is no longer known.
 		return replaced
 	}
-	return s.judging(s.original(item), s.WatchOf(item.Write.Tenant)).behind(replaced)
+	return s.notingFor(item).behind(replaced)
+}
+
+func (s *source) notingFor(item *shardpb.Item) judging {
+	j := s.judging(s.original(item), s.WatchOf(item.Write.Tenant))
+	j.noting = true
+	return j
 }
 
 // wasEdit reports whether a write made an item again that had an add or a merge.

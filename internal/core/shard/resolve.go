@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
@@ -53,7 +54,7 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 		rs.discard(c, item, r.Actor)
 	case item.State == ledger.Open:
 		if e := rs.replay(c, item, r); e != nil {
-			return refused(e)
+			return refused(rs.plainest(c, name, r, e))
 		}
 	case item.State != ledger.Superseded && r.Request.Discard != (item.State == ledger.Discarded):
 		return refused(errAlready(item.State))
@@ -66,6 +67,27 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 		answer.Offset = c.shardState.Outbox.End // If it is a repeat, the first may still be on its way.
 	}
 	return answer
+}
+
+// plainest returns what force would be told, in place of a conflict that advises force in vain. Only the proposer
+// builds an answer, so this leaves no trace, even if it fails to read something.
+func (rs *resolver) plainest(c *change, name []byte, r *shardpb.Resolve, refusal *pb.Error) *pb.Error {
+	if !c.awaited || r.Request.Force || !strings.HasSuffix(refusal.Detail, pb.AdviceToForce) {
+		return refusal
+	}
+	kept := c.source
+	defer func() { c.source = kept }()
+	c.rehearsing = true
+	h := rehearsal{change: c, resolver: rs}
+	item, forced := h.dryReplay(name, true)
+	met := c.obstacleIn(forced, item)
+	if c.Err != nil || met.conflict == noConflict {
+		return refusal
+	}
+	if met.conflict == conflictGuard {
+		forced.Code = refusal.Code
+	}
+	return forced
 }
 
 // describeResolved answers with an item that is closed. Only the proposer builds an answer, so what that fails to read must not fail the
@@ -118,6 +140,9 @@ func NoSuchItem() *pb.Error {
 }
 
 func (rs *resolver) close(c *change, resolutions ...*shardpb.Resolution) {
+	if c.dry {
+		return
+	}
 	rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: rs.ledger.withOtherListings(c, resolutions)})
 }
 
@@ -199,7 +224,7 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 		w.Ops, w.Asked = made.ops, made.asked
 	}
 	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before)
-	if e != nil {
+	if e != nil || c.dry {
 		return e
 	}
 	replaced, under := c.replacedByReplay(item, w, before)

@@ -27,8 +27,10 @@ func (r *reading) hasDisplaced() bool { return r.shard.ahead.Load().strandedStat
 func (l *ledgerWriter) judgeResolves(c *change, r *pb.CommitRequest, fingerprint uint64) *pb.Error {
 	if c.hasDisplaced() && r.GetIdempotencyKey() != "" {
 		namesakes := c.itemsNamed(l.findNamesakes(c, keyspace.HashKey(r.Tenant, r.GetIdempotencyKey())))
-		retried := func(item *shardpb.Item) bool { return isDisplaced(item, fingerprint) && !item.Emptied }
-		if slices.ContainsFunc(c.ownAmong(namesakes), retried) {
+		retried := func(item *shardpb.Item) bool {
+			return isDisplaced(item, fingerprint) && !item.Emptied && (!c.isAnothers(item, c) || c.mayBeOwn(item, c))
+		}
+		if slices.ContainsFunc(namesakes, retried) {
 			return pb.Errorf(pb.Code_CODE_CONFLICT, "this repeats a stranded write, and a commit has taken its place; "+
 				"read the records, and use a new idempotency key if you still want the write")
 		}
@@ -62,6 +64,14 @@ func (l *ledgerWriter) judgeResolves(c *change, r *pb.CommitRequest, fingerprint
 func (s *source) resolvesAnothers(tenant string, ids []string, now present) bool {
 	_, found := s.findResolved(tenant, ids, func(item *shardpb.Item) bool { return s.isAnothers(item, now) })
 	return found
+}
+
+// mayBeOwn reports whether a displaced write that may be another tenant's may as well be the present one's. Only a
+// deletion tells the two apart. Release 0.2.0 let a commit resolve such a write, and its retry must not undo the
+// commit.
+func (s *source) mayBeOwn(displaced *shardpb.Item, now present) bool {
+	name := displaced.Write.Tenant
+	return s.refusesStrictly() && s.isAnothers(displaced, now) && !s.doomedUnder(name, now.storedRow(name))(displaced)
 }
 
 func isDisplaced(item *shardpb.Item, fingerprint uint64) bool {
@@ -131,7 +141,8 @@ func (s *source) repeatsDisplaced(item *shardpb.Item, now present) bool {
 	}
 	w := item.Write
 	return slices.ContainsFunc(s.namesakesOf(w.Tenant, replayKey(item)), func(other *shardpb.Item) bool {
-		return isDisplaced(other, w.Fingerprint) && !s.different(other, item) && s.ofOneTenant(other, item, now)
+		return isDisplaced(other, w.Fingerprint) && !s.different(other, item) &&
+			(s.ofOneTenant(other, item, now) || s.mayBeOwn(other, now) && !s.isAnothers(item, now))
 	})
 }
 

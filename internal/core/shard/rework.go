@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
@@ -14,7 +15,9 @@ import (
 // undo all that has been added since. So a replay works the commit out again, on the records as they are.
 //
 // Force overrides a conflict, and never a guard: an operator may decide whose write wins, but not that stock goes
-// below its min. The ETag of a put, a delete, an add or a merge is no guard. It makes any later write a conflict.
+// below its min. The if_match or if_absent of a change is a guard only if its commit has an add. It is often all that
+// keeps the add from counting twice, as when both regions cancel one order. In any other commit it makes a later write
+// a conflict, and force sets the same values however often they have been set.
 
 // parseAsked returns what a write was asked, as its entry has that. It leaves out the records that the entry no
 // longer writes, since their pieces have been made (pieces.go).
@@ -70,16 +73,36 @@ func (s *source) editedBy(w *shardpb.Entry) map[string]*edit.Record {
 // reworking prepares to work a loaded item out again.
 func (j judging) reworking(now present) *working {
 	w, logs := j.item.Write, now.logs()
+	commit := j.wholeAsked(w)
+	guardsAdd := j.refusesStrictly() && slices.ContainsFunc(commit.Records, adds)
 	return &working{
-		source: j.source, Commit: j.wholeAsked(w), tenant: w.Tenant, logs: logs,
+		source: j.source, Commit: commit, tenant: w.Tenant, logs: logs,
 		read: func(r *edit.Record) []byte { return j.Get(j.Record(w.Tenant, r.Key)) },
 		unmet: func(op *pb.Op, stored []byte) error {
-			if !op.Check || namesETag(op) && j.holdsRemakeOf(op.GetIfMatch(), op.Key, stored) {
+			isGuard := op.Check || guardsAdd
+			if !isGuard || namesETag(op) && j.holdsRemakeOf(op.GetIfMatch(), op.Key, stored) {
 				return nil
 			}
-			return unmet(logs, op, stored)
+			failure := unmet(logs, op, stored)
+			if failure != nil && !op.Check {
+				return errWouldAddTwice
+			}
+			return failure
 		},
 	}
+}
+
+var errWouldAddTwice = errors.New("does not meet this write's condition, " +
+	"and force does not pass that, since the write's add might count twice")
+
+// addsUnderCondition reports whether a loaded write has an add, and a change with if_match or if_absent.
+func (s *source) addsUnderCondition(w *shardpb.Entry) bool {
+	if w.Asked == nil {
+		return false
+	}
+	commit := s.parseAsked(w)
+	conditional := func(op edit.Op) bool { return !op.Check && (op.IfMatch != nil || op.IfAbsent) }
+	return slices.ContainsFunc(commit.Records, adds) && slices.ContainsFunc(commit.Ops, conditional)
 }
 
 // holdsRemakeOf reports whether a record is what a stranded write with this ETag left, made again under another.

@@ -90,14 +90,21 @@ func TestWhatAStrandedChangeConflictsWith(t *testing.T) {
 			west.takeOver()
 			west.makeEach(c.since)
 			east.rejoin(west)
-			bothSay(t, east, west, c.want)
-			item := west.ledger()[0]
+			east.wantVerdicts(c.want)
+			west.wantVerdicts(c.want)
+			item, inEast := west.ledger()[0], east.ledger()[0]
 			if refusal := west.tryReplay(item, false).GetError(); (refusal == nil) != (c.want == noConflict) {
 				t.Errorf("the replay was answered %v", refusal)
 			}
-			if refusal := west.tryReplay(item, true).GetError(); c.want == conflictGuard &&
-				len(refusal.GetFailed()) != 1 {
+			refusal, want := west.tryReplay(item, true).GetError(), c.want
+			if refusal != nil {
+				want = conflictGuard
+			}
+			if want == conflictGuard && len(refusal.GetFailed()) != 1 {
 				t.Errorf("force was answered %v", refusal)
+			}
+			if item.Conflict != want || inEast.Conflict != want {
+				t.Errorf("the conflicts were %v and %v, want %v", item.Conflict, inEast.Conflict, want)
 			}
 		})
 	}
@@ -298,7 +305,8 @@ func TestAReseedKeepsWhatWasAskedAndTheMarks(t *testing.T) {
 	east.beginSalvage(west)
 	east.salvageTo(west)
 	east.stage(west.pieces())
-	bothSay(t, east, west, noConflict, conflictWritten, noConflict)
+	east.wantVerdicts(noConflict, conflictWritten, noConflict)
+	west.wantVerdicts(noConflict, conflictWritten, noConflict)
 	if got := sums(west.tryReplay(west.ledger()[0], false).GetResolved().GetMade()); got != "7 " {
 		t.Errorf("the replay has the results %s", got)
 	}

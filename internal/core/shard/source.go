@@ -14,6 +14,8 @@ type source struct {
 	recordBytes int
 	// beforeThirdRelease says that the reads are for a command of release 0.1.0 or 0.2.0, whose rules then hold.
 	beforeThirdRelease bool
+	// rehearsing says that the reads are for no command (rehearsal.go).
+	rehearsing bool
 }
 
 func sourceOf(from keyspace.Source) source { return source{Reader: ledger.Reader{Source: from}} }

@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 
-	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -12,8 +11,8 @@ import (
 )
 
 // Whether a write is clean depends on the replays before it: they end its conflict `earlier`, use up its tenant's
-// quota, or take the stock that it asks for. So a summary has no rules of its own. It makes the steps of a bulk replay
-// (bulk_replay.go) as a trial over a snapshot, and counts what is still open afterwards.
+// quota, or take the stock that it asks for. So a summary has no rules of its own. It rehearses the steps of a bulk
+// replay (bulk_replay.go), and counts what is still open afterwards.
 
 // writesTriedPerPage ends a page after the tenant that reaches it.
 const writesTriedPerPage = 20_000
@@ -80,22 +79,16 @@ func (r *reading) tenantsWithOpenItems(start, end []byte, most int) (tenants []s
 // summarize tries a tenant's replays for as long as its memory lasts, and it can read what they need.
 func (r *reading) summarize(tenant string) *pb.StrandedSummary {
 	summary := &pb.StrandedSummary{Tenant: tenant}
-	c, ap := r.beginTrial()
+	c := r.rehearseAsOwner(tenant)
 	if c == nil {
 		return summary
 	}
-	c.edit(tenant).Owner = c.here
-	uncreated := c.edit(keyspace.Uncreated)
-	if !uncreated.Exists() { // It is stored only once it has changed.
-		*uncreated = *firstUncreated(r.shard.ID)
-	}
-	uncreated.Owner = c.here
 	summary.Open = c.openItems(tenant)
 	replay := &shardpb.ReplayClean{Step: &pb.ReplayStep{Tenant: tenant, Order: trialOrder}, Items: itemsScannedPerStep}
 	for more := true; more && c.trial.bytes < r.shard.TrialBytes; {
-		made := ap.resolver.replayClean(c, replay)
+		made := c.resolver.replayClean(c.change, replay)
 		left := c.openItems(tenant)
-		if c.Err != nil {
+		if r.failed(c) {
 			break
 		}
 		more = bytes.Compare(made.Next, replay.Step.From) > 0
@@ -104,34 +97,6 @@ func (r *reading) summarize(tenant string) *pb.StrandedSummary {
 		summary.Superseded = summary.Open - left - summary.Clean
 		summary.Conflicting = min(summary.Conflicting+made.Conflicting, left) // A replay may close an earlier item too.
 	}
-	if !isDamage(c.Err) {
-		r.Check(c.Err)
-	}
 	summary.Unjudged = summary.Open - summary.Clean - summary.Superseded - summary.Conflicting
 	return summary
-}
-
-// beginTrial returns a change that shares nothing with the shard's own but what the reading shows, and an applier for
-// it. It returns nil if the reading has failed.
-func (r *reading) beginTrial() (*change, *applier) {
-	state := &shardpb.State{}
-	if !r.Load(r.StateKey(), state) || r.Err != nil {
-		return nil, nil
-	}
-	tried := &trial{beneath: r.From}
-	c := &change{
-		source: sourceOf(keyspace.Source{
-			Keys: r.Keys, From: tried, Dictionaries: r.Dictionaries, Level: r.Level, Applying: state,
-		}),
-		workspace: &workspace{state: state, tenants: newTenantCache(r.Keys, &TenantMemory{}, 0)},
-		shard:     r.shard, trial: tried, shardState: state.ShardState, here: r.shard.region,
-
-		commandContext: commandContext{afterFirstRelease: true, defaultMaxBytes: r.defaultQuota()},
-	}
-	c.tenants.partial.Store(true)
-	ap := &applier{}
-	ap.reset()
-	ap.banks.beginBank(c)
-	c.findLogEnds()
-	return c, ap
 }

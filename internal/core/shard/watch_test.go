@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
@@ -50,6 +51,19 @@ func bothSay(t *testing.T, east, west *lone, want ...pb.StrandedConflict) {
 	}
 }
 
+// wantVerdicts is about what has happened to the records of open items, which a conflict that force cannot pass hides.
+func (l *lone) wantVerdicts(want ...pb.StrandedConflict) {
+	l.t.Helper()
+	var got []pb.StrandedConflict
+	for _, listed := range l.ledger() {
+		name, _, _ := ledger.ParseID(listed.Id)
+		l.look(func(r *reading) { got = append(got, r.judge(r.peekItem(name), r).conflict) })
+	}
+	if !slices.Equal(got, want) {
+		l.t.Fatalf("%s has the verdicts %v, want %v", l.region.Name(), got, want)
+	}
+}
+
 func TestNothingIsKeptWithoutATakeoverOrAfterItsItemsAreClosed(t *testing.T) {
 	east, west := peerShards(t)
 	east.put("a", "")
@@ -94,7 +108,8 @@ func TestTombstonesOutliveADiscardThatIsStranded(t *testing.T) {
 	west.do(UndoStep(0))
 	east.deliver(west, east.ShardState().Outbox.End)
 	bothSay(t, east, east, conflictWritten, noConflict)
-	bothSay(t, west, west, conflictWritten, noConflict, noConflict)
+	west.wantVerdicts(conflictWritten, noConflict, noConflict)
+	bothSay(t, west, west, conflictGuard, conflictGuard, noConflict) // West knows of the discards, and replays neither.
 }
 
 func TestTooManyDeletesLeaveAnAbsentRecordInDoubt(t *testing.T) {

@@ -186,6 +186,7 @@ func (r region) ledger(ctx context.Context, tenant string) (ledgerHashes, error)
 func hashItem(w *pb.StrandedWrite) [sha256.Size]byte {
 	w.Conflict = 0
 	w.ConflictKey = ""
+	w.ForceRefusal = ""
 	w.CurrentOmitted = false
 	w.CurrentDigest = ""
 	for _, op := range w.Ops {

@@ -131,7 +131,7 @@ func TestAnItemWithHugeDocumentsBlocksNothing(t *testing.T) {
 	for _, item := range items {
 		shown += fmt.Sprintf("%d %v %v %q\n", len(item.Ops[0].Value), item.BeforeOmitted, item.CurrentOmitted, item.Conflict.Name())
 	}
-	Equal(c, "the ledger", shown, `1 false true "written"
+	Equal(c, "the ledger", shown, `1 false true "guard"
 1 true true ""
 1048576 false false ""
 1048576 false false ""

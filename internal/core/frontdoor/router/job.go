@@ -78,6 +78,8 @@ type job struct {
 	out, uncertain bool
 	// Of a write that needs the other region, and met a cut: whether its idempotency key was looked for, and found.
 	lookedForRepeat, repeats bool
+	// screening is what lets it be proposed before an upgrade is finished (screening.go).
+	screening *shard.Screening
 	// inquired says that a read's mark was strange, and has been asked after.
 	inquired bool
 	// queued says that it has had to wait behind other writes, here, at a node that it was passed to, or on its way to the owner.

@@ -82,6 +82,8 @@ func (w *writer) write(j *job) {
 	switch owner, epoch, cached := s.Owner(tenant); {
 	case !cached:
 		w.jobs.fetchTenant(j, s, tenant)
+	case (owner == w.region || tenant == "") && j.screening == nil && s.NeedsScreening(request):
+		w.screen(j, s)
 	case request.GetReplayStep() != nil && (owner == w.region || tenant == ""):
 		w.admitReplayStep(j, s)
 	case owner == w.region || epoch != 0 && request.GetCreateTenant() != nil:
@@ -247,10 +249,15 @@ func (w *writer) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 		ended(result)
 		w.applied(j, s, result)
 	}
-	if j.compressed != nil {
+	screening := j.screening
+	j.screening = nil // Another attempt is screened afresh.
+	switch {
+	case j.compressed != nil:
 		j.compressed.Scope = j.GetRequest().GetScope()
 		s.ProposeCommit(j.compressed, done)
-	} else {
+	case screening != nil:
+		s.ProposeScreened(w.command(j), *screening, done)
+	default:
 		s.Propose(w.command(j), done)
 	}
 }

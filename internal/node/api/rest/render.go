@@ -25,6 +25,7 @@ var (
 	// omittedIfEmpty are fields that only some answers have.
 	omittedIfEmpty = set("Done.provisional", "Tenant.history", "CommitResponse.etag", "Credential.tenant", "DigestResponse.by_tenant",
 		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms", "StrandedWrite.before_unknown",
+		"StrandedWrite.force_refusal",
 		"StrandedWrite.conflict_key", "StrandedWrite.home", "StrandedWrite.before_omitted", "StrandedWrite.current_omitted",
 		"StrandedWrite.current_digest", "StrandedWrite.emptied", "StrandedWrite.made", "StrandedOp.null_documents",
 		"StrandedWrite.outcome_unknown", "StrandedWrite.incomplete", "StrandedWrite.may_be_in_force", "StrandedOp.if_match", "StrandedOp.if_absent",

@@ -193,7 +193,7 @@ func listStranded(in *input) *pb.Request {
 }
 
 type replay struct {
-	Force     flag   `json:"force,omitempty" doc:"Replay even over records that have changed since."`
+	Force     flag   `json:"force,omitempty" doc:"Replay even over records that have changed since. It passes no guard."`
 	IfCurrent digest `json:"if_current,omitempty" doc:"The item's current_digest. Replay only if its records still hold the documents that came with that, even by force."`
 }
 

@@ -1,0 +1,138 @@
+package history
+
+import (
+	"encoding/json"
+	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// outcome is what the guards of a commit come to on some records of stock.
+type outcome int
+
+const (
+	unsure outcome = iota
+	pass
+	fail
+)
+
+// outlook is what force would meet in an open item: now, and once the earlier items have been forced.
+type outlook struct {
+	now, inTurn outcome
+	// first says that no earlier item is open on stock.
+	first bool
+}
+
+// stockAt returns a record, and whether that is known.
+type stockAt func(key string) (version, bool)
+
+func hasAdd(ops []*pb.Op) bool {
+	return slices.ContainsFunc(ops, func(op *pb.Op) bool { return op.Add != nil })
+}
+
+// judgeGuards takes each condition of a commit with an add for a guard, and otherwise only those of checks.
+func (k stockKeeper) judgeGuards(ops []*pb.Op, at stockAt) outcome {
+	result := pass
+	for _, op := range ops {
+		if !onStock(op) {
+			continue
+		}
+		v, sure := at(op.Key)
+		switch {
+		case !sure:
+			result = unsure
+		case len(workOut(ops, op.Key, v.value).failed) > 0:
+			return fail
+		case !op.Check && !hasAdd(ops):
+		case k.mayNameRemade(op, v):
+			result = unsure
+		case !k.mayHold(op, v):
+			return fail
+		case k.mayFail(op, v):
+			result = unsure
+		}
+	}
+	return result
+}
+
+// mayNameRemade reports whether an ETag may be that of a stranded write, which a record has as made again.
+func (k stockKeeper) mayNameRemade(op *pb.Op, v version) bool {
+	if op.GetIfMatch() == "" || op.GetIfMatch() == "*" || len(v.value) == 0 {
+		return false
+	}
+	named := k.etags[op.GetIfMatch()]
+	return named == nil || named.fate != survived && v.write.mayRepeat(named)
+}
+
+// checkGuards holds for a replay as for any write, forced or not.
+func (k stockKeeper) checkGuards(w *write) {
+	before := func(key string) (version, bool) { return w.line.at(key, w.seq-1) }
+	if k.judgeGuards(k.asked(w), before) == fail {
+		k.violate(ruleCondition, "a write was applied though a guard fails", describeOps(k.asked(w)), w)
+	}
+}
+
+// outlooks forces the open items in order, on a model of the stock.
+func (k stockKeeper) outlooks() map[*write]outlook {
+	now := func(key string) (version, bool) { return k.trunk.at(key, k.trunk.end()) }
+	forced := map[string]version{}
+	inTurn := func(key string) (version, bool) {
+		if v, found := forced[key]; found {
+			return v, true
+		}
+		return now(key)
+	}
+	outlooks := map[*write]outlook{}
+	first := len(k.requests) == 0
+	known := first && !k.partlyKnown() && !k.hasCreation(pb.StrandedState_STRANDED_STATE_OPEN)
+	for _, item := range k.ledger {
+		hasStock := slices.ContainsFunc(slices.Concat(opsOf(item), item.Asked), onStock)
+		if item.State != pb.StrandedState_STRANDED_STATE_OPEN || !hasStock {
+			continue
+		}
+		w := k.tokens[item.Token]
+		if w == nil || k.asked(w) == nil {
+			first, known = false, false
+			continue
+		}
+		o := outlook{now: k.judgeGuards(k.asked(w), now), first: first}
+		if known {
+			o.inTurn = k.judgeGuards(k.asked(w), inTurn)
+		}
+		outlooks[w], first = o, false
+		alone := len(k.itemsLike(w)) == 1 && len(item.Resolves) == 0 && !k.mayBeExcluded(item)
+		known = o.inTurn != unsure && alone && item.Conflict != pb.StrandedConflict_STRANDED_CONFLICT_TENANT
+		if known && o.inTurn == pass {
+			k.force(w, inTurn, forced)
+		}
+	}
+	return outlooks
+}
+
+func (k stockKeeper) force(w *write, at stockAt, forced map[string]version) {
+	for _, key := range stockKeys(k.asked(w)) {
+		changes := func(op *pb.Op) bool { return op.Key == key && !op.Check }
+		if slices.ContainsFunc(k.asked(w), changes) {
+			before, _ := at(key)
+			document, _ := json.Marshal(workOut(k.asked(w), key, before.value).document) // It came from JSON.
+			forced[key] = version{write: w, value: document}
+		}
+	}
+}
+
+// checkForecast demands that an open item says `guard` just if force would be refused in its turn. One that needs no
+// force, now or in a bulk replay, does not say so. If it is surely written, it needs force.
+func (k stockKeeper) checkForecast(w *write, o outlook, surelyWritten bool) {
+	switch says, key := w.item.Conflict, w.item.ConflictKey; {
+	case says == pb.StrandedConflict_STRANDED_CONFLICT_GUARD:
+		if key != "" && (o.inTurn == pass || o.first && o.now == pass) {
+			k.violate(ruleConflict, "an item says that a guard on "+key+" fails, and none does in its turn", w.item)
+		}
+	case says == pb.StrandedConflict_STRANDED_CONFLICT_TENANT, k.partlyKnown() && says != 0:
+	case says == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && key == "": // Its tenant may not exist.
+	case o.inTurn == fail && (o.first || surelyWritten && len(w.item.Resolves) == 0):
+		k.violate(ruleConflict, "an item does not say that force would be refused in its turn", w.item)
+	case o.now == fail && (o.first || says != pb.StrandedConflict_STRANDED_CONFLICT_EARLIER):
+		k.violate(ruleConflict, "an item does not say that a guard fails", w.item)
+	}
+}

@@ -1,0 +1,48 @@
+package mutants
+
+var (
+	randomLedgers = catcher{"internal/core/shard", "TestRandomLedgersSayWhatTheirReplaysWillDo"}
+	twoCancels    = catcher{ledgerStories, "TestABulkReplayRestocksOnceThoughTwoTakeoversStrandedACancellation"}
+)
+
+func inShard(test string) catcher { return catcher{"internal/core/shard", test} }
+
+// forecastMutants are in what force may do, and in what an item's conflict says of that.
+var forecastMutants = []mutant{
+	oneEdit("force an add beneath a condition that fails",
+		"shard/rework.go", "op.Check || guardsAdd", "op.Check || guardsAdd && false", randomLedgers),
+	oneEdit("refuse such an add in replicas before an upgrade is finished",
+		"shard/screening.go", "s.rehearsing || s.Allows(release.Rolling)", "true",
+		inShard("TestBeforeAnUpgradeIsFinishedReplicasPassSuchConditions")),
+	oneEdit("propose a forced replay that was not screened",
+		"shard/screening.go", " || request.GetResolve() != nil && !request.GetResolve().Discard", "",
+		catcher{ledgerStories, "TestAnOrderThatBothRegionsCancelledIsRestockedOnce"}),
+	oneEdit("let a client write between a screening and its replay",
+		"shard/screening.go", "pb.NilIfEmpty(found.digest)", "nil",
+		inShard("TestAWriteBetweenAScreeningAndItsReplayIsNotPassed")),
+	oneEdit("let a step go on past what was screened",
+		"shard/screening.go", "step.Items = min(step.Items, found.items)", "", twoCancels),
+	oneEdit("judge a guard without the earlier items",
+		"shard/forecast.go", "q.replay(item, q.force && !ledger.IsCreation(item))", "item", randomLedgers),
+	oneEdit("say guard of an item that a bulk replay would make",
+		"shard/forecast.go", "f.failed(f.unforced.rehearsal) || refusal == nil", "refusal == nil && false",
+		inShard("TestAConflictSaysWhatForceWouldMeetInItsTurn")),
+	oneEdit("list only the verdict",
+		"shard/listing.go", "f.forecast(described, name)", "", stockSeeds),
+	oneEdit("look behind a retry for only the last write that it replaced",
+		"shard/retries_out_of_order.go", "range mark.Bases {", "range []uint64{noted} {",
+		inShard("TestRetriesOutOfOrderHideNoNewerWrite")),
+	oneEdit("look behind no retry",
+		"shard/order.go", "noted > j.fork && j.passesRetries()", "false",
+		inShard("TestTheRestOfARunReplaysInWhateverOrderItsFirstWritesWereRetried")),
+	oneEdit("let each region note what lay behind a retry by its own feature level",
+		"shard/order.go", "j.noting = true", "", inShard("TestRegionsAtTwoLevelsNoteTheSameOfARetry")),
+	oneEdit("free the retry of a write that an earlier release resolved",
+		"shard/resolves.go", " || c.mayBeOwn(item, c)", "",
+		inShard("TestAWriteThatTheSecondReleaseResolvedIsNotMadeBesideTheCommit")),
+	oneEdit("replay the stranded retry of such a write",
+		"shard/resolves.go", " || s.mayBeOwn(other, now) && !s.isAnothers(item, now)", "",
+		inShard("TestNorIsItsStrandedRetryReplayed")),
+}
+
+func init() { mutants = append(mutants, forecastMutants...) }
