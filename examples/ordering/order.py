@@ -18,7 +18,8 @@ Meanwhile, in another terminal:
 
 An order is one commit, which says what to take from the stock and not what the stock becomes. So buyers never race,
 and the replay of a stranded order takes its goods from the stock as it is by then. If they have been sold meanwhile,
-the order stays in the ledger, for the merchant to decide on.
+the order stays in the ledger with the conflict `guard`, for the merchant to decide on. So does the cancellation of an
+order that the other coast has cancelled too. Even --force makes neither, so no goods are sold or put back twice.
 """
 
 import argparse

@@ -157,14 +157,18 @@ func offersNoForceThatCannotWork(m *mock) {
 	add.MayBeInForce, add.Asked = true, []*pb.Op{{Key: "order", Add: &pb.Add{By: 1}}}
 	unseen := order(6)
 	unseen.CurrentOmitted, unseen.CurrentDigest = true, ""
+	waits := order(7)
+	waits.Conflict, waits.ForceRefusal = pb.StrandedConflict_STRANDED_CONFLICT_EARLIER, `record "order" does not exist`
+	waits.ConflictKey = "order"
 	m.visitLedger(
 		conflict(1, pb.StrandedConflict_STRANDED_CONFLICT_QUOTA),
 		conflict(2, pb.StrandedConflict_STRANDED_CONFLICT_GUARD),
 		conflict(3, pb.StrandedConflict_STRANDED_CONFLICT_TENANT),
 		conflict(4, pb.StrandedConflict_STRANDED_CONFLICT_EARLIER),
-		add, unseen)
+		add, unseen, waits)
 	for i, why := range []string{
 		"past its quota", "no longer allowed", "is gone", "creation was stranded too", "count twice", "cannot show",
+		"needs an earlier item, even by force",
 	} {
 		m.see(card(i+1), why, "Discard…")
 		m.seeNo(card(i+1), "Replay")

@@ -16,21 +16,27 @@ func strandedReplayCommand() *cobra.Command {
 		Use:   "replay [ID...]",
 		Short: "Make stranded writes again, each once",
 		Long: `Replays the named writes, or the open ones that the flags choose, each tenant's in order. One whose
-records have been written since is left open, unless --force lets it overwrite them. It is safe to
-interrupt and to repeat: a write that a run leaves behind is forced over a later one only if it is named alone.
-So is a creation on another tenant of its name.
+records have been written since is left open. With --force its puts and deletes overwrite them, and its adds
+and merges are worked out on what they hold now. Force passes no guard: no check, if, min or max, and no
+condition of a write that has an add.
+
+It is safe to interrupt and to repeat: a write that a run leaves behind is forced over a later one only if it
+is named alone. So is a creation on another tenant of its name.
 
 With an admin's token, --all or --tenant alone has the servers do the work, and they go on if you interrupt.`,
 		Example: "  homeport stranded replay --tenant acme\n  homeport stranded replay --all --yes\n  homeport stranded replay ID --force",
 	}
 	// This replays a write that has a conflict. Off, since it can undo a client's later write. Give it for an item
 	// whose records you have compared. Gain not measured. See journal/decisions/a-replay-undoes-nothing.md.
-	force := command.Flags().Bool("force", false, "overwrite records that have changed since")
+	force := command.Flags().Bool("force", false, "replay over records that have changed since, unless a guard fails")
 	return resolveCommand(command, func() (reconcile.Action, string) {
 		if *force {
-			return reconcile.ForceReplay, "replay %s, overwriting whatever their records hold now"
+			return reconcile.ForceReplay, "replay %s, whatever has been written since.\n" +
+				"Puts and deletes overwrite their records. " +
+				"Adds and merges are worked out again on what those hold now.\n" +
+				"A write whose guard fails is left open"
 		}
-		return reconcile.Replay, "replay %s, leaving open those whose records have changed since"
+		return reconcile.Replay, "replay %s, leaving open those whose records have changed since, or whose guards fail"
 	})
 }
 

@@ -28,20 +28,29 @@ export const askedByKey = item => Map.groupBy(item.asked ?? [], asked => asked[v
 /** Whether a replay works these operations out on the record as it is. If not, it replaces the record. */
 export const onlyEdit = (asked = []) => asked.length > 0 && !asked.some(each => 'put' in each || 'delete' in each);
 
+const hasAdd = item => item.asked?.some(asked => 'add' in asked);
+
 /** Whether a record is not as the write found it, or may not be. */
 export const changedSince = (op, item) => op.current !== op.before || op.key === item.conflict_key;
 
 /** Says why an open item cannot be replayed here, even by force, if that is so. */
 export function obstacle(item) {
-  const { conflict, conflict_key: key } = item;
+  const { conflict, conflict_key: key, force_refusal: refusal } = item;
   if (isCreation(item) || !conflict) return undefined;
-  if (conflict === 'earlier' && !key) return 'Its tenant’s creation was stranded too: decide on that first.';
+  if (conflict === 'earlier' && !key) {
+    return 'It needs an earlier item, as when its tenant’s creation was stranded too: decide on that first.';
+  }
   if (conflict === 'tenant') return 'The tenant that it was written to is gone, or its name may now be another’s.';
-  if (item.may_be_in_force && item.asked?.some(asked => 'add' in asked)) {
+  if (item.may_be_in_force && hasAdd(item)) {
     return 'Its add could count twice, so it is never replayed.';
   }
   if (conflict === 'quota') return 'It would take the tenant past its quota, even by force.';
-  if (conflict === 'guard') return 'What it asked is no longer allowed, even by force.';
+  if (conflict === 'guard') {
+    const why = refusal ? `: ${refusal}` : ', once the earlier items are made';
+    return `What it asked is no longer allowed, even by force${why}.`;
+  }
+  if (refusal && conflict === 'earlier') return `It needs an earlier item, even by force: ${refusal}.`;
+  if (refusal) return `Even force would be refused just now: ${refusal}.`;
   if (item.current_omitted) {
     return 'Changed since, or may have been. This page cannot show what a force would overwrite: '
       + `read the records, and then use \`homeport stranded replay ${item.id} --force\`.`;
@@ -73,6 +82,7 @@ export const cautions = item => [
   item.outcome_unknown && 'It was rescued from a damaged log, and its client may have been refused.',
   item.may_be_in_force && 'The tenant may have this write already, so replaying it may undo later ones.',
   item.incomplete && 'It was made up from its records after damage, and may be only a part of the write.',
-  item.ops.some(op => op.if_match || op.if_absent) && 'Its client set a condition, which a replay does not check.',
+  item.ops.some(op => op.if_match || op.if_absent) && !hasAdd(item)
+    && 'Its client set a condition, which a replay does not check.',
   item.resolves && `Its replay supersedes ${plural(item.resolves.length, 'other stranded write')}.`,
 ].filter(Boolean);

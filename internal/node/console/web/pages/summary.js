@@ -40,7 +40,7 @@ export function replayAll(tenant, refresh) {
     verb: 'Replay all',
     body: () => [
       counted && [h('p', counted.value ? prospects(counted.value) : 'Counting them…'), trouble(counted.problem)],
-      h('p', 'They are made again in their order. One whose records have changed since is left open.'),
+      h('p', 'They are made again in their order. One whose records have changed, or whose guard fails, is left open.'),
     ],
     act() {
       open.addEventListener('abort', refresh);
