@@ -38,6 +38,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [One write, one fate](decisions/one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
 - [Safe writes](decisions/safe-writes.md): one rule for the feed, for callers, and for creations and quotas
 - [The change feed](decisions/the-change-feed.md): a cursor of two offsets a shard, and resets that wait for the logs
+- [The ledger says what will happen](decisions/the-ledger-says-what-will-happen.md): a conflict comes from a rehearsal, and force passes no condition of an add
 - [Reconciling in bulk](decisions/reconciling-in-bulk.md): steps that judge as one replay does, and a summary by trial
 - [A cheaper replay](decisions/a-cheaper-replay.md): what a step remembers and prefetches, and what is left in filing
 - [Deleting a tenant](decisions/deleting-a-tenant.md): an order that nothing undoes, a tombstone that can be, and a purge that waits for both regions
@@ -704,6 +705,8 @@ what that cost, which test shows it and who found it.
 - [1261. A tenant's snapshots ended its neighbours'](bugs/1261-a-tenants-snapshots-ended-its-neighbours.md)
 - [1270. A commit resolved a namesake's write through a stranded commit](bugs/1270-a-commit-resolved-a-namesakes-write-through-another.md)
 - [1271. An upgrade frees a resolved write](bugs/1271-an-upgrade-frees-a-resolved-write.md)
+- [1303. A replay restocked twice](bugs/1303-a-replay-restocked-twice.md), also without force (1500)
+- [1304. A conflict misled a reconciler](bugs/1304-a-conflict-misled-a-reconciler.md)
 - [1306. A restore skipped a tenant on a guess](bugs/1306-a-restore-skipped-a-tenant-on-a-guess.md)
 - [1315. An admin's answers were charged to nobody](bugs/1315-an-admins-answers-were-charged-to-nobody.md)
 - [1316. A gateway's planned stop failed writes](bugs/1316-a-gateways-stop-failed-writes.md)

@@ -10,6 +10,6 @@
 
 **Not chosen.** Looking for the retry in the other tenant covers only a retry that comes first. Refusing a later one would keep a tenant from its own idempotency key.
 
-**Test.** `TestNoCommitResolvesAWriteOfItsTenantsNamesake`. `TestAResolvedWriteKeepsNoOtherTenantFromItsKey` applies such a commit of release 0.2.0.
+**Test.** `TestNoCommitResolvesAWriteOfItsTenantsNamesake`. [Bug 1271](1271-an-upgrade-frees-a-resolved-write.md) is about such a commit of release 0.2.0.
 
 **Found by** the simulation, made by a model.
