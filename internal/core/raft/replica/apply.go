@@ -252,7 +252,7 @@ func (j *applyJob) finish() {
 	g.applier.reportApplied()
 	if g.lead != nil {
 		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
-		g.lead.noticed = max(0, g.lead.noticed-j.noticed)
+		g.expectMade(-min(j.noticed, g.lead.toBeMade-g.lead.need.Made))
 		g.lead.stopwatch.apply(g.host.m, j)
 	}
 	began := g.host.m.Now()

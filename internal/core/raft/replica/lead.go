@@ -26,7 +26,7 @@ type leadership struct {
 
 	proposals []byte          // this round's, as one entry's data
 	need      Need            // of those
-	noticed   int             // the documents, in bytes, that earlier ones may yet make
+	toBeMade  int             // the documents, in bytes, that those and the noticed ones before them may yet make
 	hurriedAt machine.Instant // when an ordinary proposal last joined a round
 	unapplied int             // bytes
 	stopwatch stopwatch
@@ -94,6 +94,7 @@ func (rep *replicator) endLeadership() {
 		rep.pipeline.failBarriers()
 		rep.checker.failComparisons()
 		rep.snapshotter.endOutgoing()
+		rep.expectMade(-rep.lead.toBeMade)
 		rep.lead, rep.readBacks = nil, nil
 	}
 }

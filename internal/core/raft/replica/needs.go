@@ -46,12 +46,9 @@ func storedBytes(entries ...*raftpb.Entry) (n int) {
 	return n
 }
 
-// toBeMade returns the most bytes of documents that this node's unapplied proposals may work out.
-func (h *Host) toBeMade() (bytes int64) {
-	for _, g := range h.sorted {
-		if g.lead != nil {
-			bytes += int64(g.lead.need.Made + g.lead.noticed)
-		}
-	}
-	return bytes
+// expectMade changes the bytes of documents that the group's unapplied proposals may work out, and the host's sum of
+// them. Every write reads that sum, so it must not have to look at every group.
+func (g *Group) expectMade(bytes int) {
+	g.lead.toBeMade += bytes
+	g.host.toBeMade += int64(bytes)
 }

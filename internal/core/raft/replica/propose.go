@@ -86,6 +86,7 @@ func (g *Group) gather(need Need, parts ...[]byte) error {
 	}
 	l.unapplied += len(l.proposals) - before
 	l.need = l.need.plus(need)
+	g.expectMade(need.Made)
 	g.wake()
 	g.host.proposedBytes.Add(int64(size))
 	return nil
@@ -99,7 +100,8 @@ func (pl *pipeline) submitProposals() {
 	// Raft copies the data. It refuses only if it has just lost the lead, which Status will show.
 	if l.need.Memory >= leastNoticed {
 		_ = pl.node.Propose(l.need.notice())
-		l.noticed += l.need.Made
+	} else {
+		pl.expectMade(-l.need.Made) // Too little to follow further.
 	}
 	_ = pl.node.Propose(l.proposals)
 	l.need = Need{}

@@ -192,7 +192,7 @@ func (g *Group) Space() Space {
 	h := g.host
 	pressure := h.pressure.Load()
 	space := Space{Node: h.name, Full: pressure.DiskFull, Measured: pressure.MeasuredRoom(), Room: h.Room()}
-	toBeMade := DiskCopies * h.toBeMade()
+	toBeMade := DiskCopies * h.toBeMade
 	space.Room.Writes -= toBeMade
 	space.Kept = int64(leastFreeBytes(pressure.DiskTotal))
 	space.Exhausted = pressure.exhausted()
