@@ -88,6 +88,7 @@ func (s *Space) uncount(l *memtable) {
 	if !l.uncounted {
 		l.uncounted = true
 		s.store.unsaved.Add(-int64(l.committed.size))
+		s.store.saved.Add(int64(l.committed.size))
 		s.store.savedExtra.Add(int64(l.committed.extra))
 	}
 }

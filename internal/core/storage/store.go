@@ -12,7 +12,7 @@ type Store struct {
 	engine *segments.Store
 	seed   uint64
 
-	unsaved, extra, savedExtra atomic.Int64
+	unsaved, saved, extra, savedExtra atomic.Int64
 }
 
 // NewStore takes an open engine that nothing else writes. The seed is random, so that nobody can
@@ -35,6 +35,9 @@ func (s *Store) Engine() *segments.Store { return s.engine }
 
 // Unsaved returns about how many bytes of memory all the spaces' memtables take.
 func (s *Store) Unsaved() int { return int(s.unsaved.Load()) }
+
+// Saved returns how many bytes have left Unsaved since the start.
+func (s *Store) Saved() int64 { return s.saved.Load() }
 
 // Extra returns about how many bytes more than their memory all changes since the start take on the disk, and how many
 // of those are saved. A small value takes several times its memory there.

@@ -143,6 +143,8 @@ type Host struct {
 	pressure      atomic.Pointer[Pressure]
 	proposedBytes atomic.Int64 // since the node started
 	toBeMade      int64        // the sum of its leaderships'
+	// reservedRoom is what ReserveRoom was last given.
+	reservedRoom atomic.Int64
 	// receivedBytes counts the chunks of snapshots that have been written, and the writes of SetAsideIfRoom.
 	receivedBytes atomic.Int64
 	steppedBytes  int64 // of the entries that followers have taken in this turn, and have yet to log

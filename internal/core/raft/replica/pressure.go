@@ -24,6 +24,8 @@ type Pressure struct {
 	DiskFree, DiskTotal uint64
 	// ReserveBytes is the part of DiskFree that only a restart can use.
 	ReserveBytes uint64
+	// RejoinBytes is the part that ReserveRoom keeps from clients. Only Host.Pressure sets it.
+	RejoinBytes uint64
 
 	accepted accepted // just before the disk was measured
 }
@@ -37,11 +39,15 @@ func (h *Host) Pressure() Pressure {
 	// Memory fills too fast to be looked at once a second. At twice its share, checkpoints are as far behind as can be.
 	share := unsavedShare(h.config.MemoryBytes)
 	p.Debt += max(0, h.store.Unsaved()-share) * greatestDebt / share
+	p.RejoinBytes = uint64(h.reservedRoom.Load())
 	return p
 }
 
 // StoredBytes returns what this node's replica of a group took on the disk about a second ago.
 func (h *Host) StoredBytes(id GroupID) uint64 { return h.liveBytes[id.space()] }
+
+// StoredBytes is the host's, for this group.
+func (g *Group) StoredBytes() uint64 { return g.host.StoredBytes(g.id) }
 
 func (h *Host) probeDisk() {
 	h.store.Engine().CheckSomeHits()

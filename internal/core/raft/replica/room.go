@@ -27,6 +27,8 @@ type accepted struct {
 	logged  int64 // bytes since the node started. A proposal counts when it is made, and again in the log.
 	// unapplied is the bytes of the entries that had been logged and not applied. Only a measurement has it.
 	unapplied int64
+	// saved is what checkpoints have saved since the node started.
+	saved int64
 	// compacted is what compactions have written since then. What they free shows at the next measurement.
 	compacted int64
 	// lastCompacted is what they wrote between the last two measurements. Only a measurement has it.
@@ -43,7 +45,7 @@ type accepted struct {
 func (h *Host) accepted() accepted {
 	now := accepted{
 		unsaved: int64(h.store.Unsaved()), logged: h.proposedBytes.Load() + h.logs.AppendedBytes(),
-		compacted: h.store.Engine().CompactedBytes(),
+		saved: h.store.Saved(), compacted: h.store.Engine().CompactedBytes(),
 	}
 	now.received = h.receivedBytes.Load()
 	now.extra, now.savedExtra = h.store.Extra()
@@ -103,16 +105,25 @@ func (p Pressure) roomWithout(owed int64) Room {
 // measurement.
 func (h *Host) Room() Room {
 	p := h.pressure.Load()
-	return p.roomWithout(h.owed(p))
+	room, reserved := p.roomWithout(h.owed(p)), h.reservedRoom.Load()
+	room.Writes -= reserved
+	room.Deletes -= reserved
+	return room
 }
+
+// ReserveRoom keeps so many bytes of the disk from clients' writes and deletes, in place of what it kept before.
+func (h *Host) ReserveRoom(bytes int64) { h.reservedRoom.Store(bytes) }
 
 // owed returns how much of the room that was measured has been taken or promised since. Safe from any goroutine.
 func (h *Host) owed(p *Pressure) int64 {
 	now := h.accepted()
 	logged := now.logged - p.accepted.logged
-	// A small proposal can leave much to save, such as the undo of a delete.
-	toSave := max(p.accepted.unsaved+DiskCopies*(p.accepted.unapplied+logged), now.unsaved+logged)
-	return toSave + now.extra - p.accepted.savedExtra + now.compacted - p.accepted.compacted + now.received - p.accepted.received
+	was := &p.accepted
+	foreseen := was.unsaved + DiskCopies*(was.unapplied+logged)
+	// A small proposal can leave much to save, such as the undo of a delete or a step of a rejoin.
+	seen := logged + now.unsaved + now.saved - was.saved
+	toSave := max(foreseen, seen) + now.extra - was.savedExtra
+	return toSave + now.compacted - was.compacted + now.received - was.received
 }
 
 // spareForCompaction returns how many more bytes a compaction may write. It may take the floor, since nothing else can
@@ -176,15 +187,18 @@ type Space struct {
 	// Kept is the end of the room for writes. It is kept for small tenants, and for the other region's backlog to pass
 	// through.
 	Kept int64
+	// Reserved is what ReserveRoom keeps on this node. It is no part of Room, nor of Measured.Writes.
+	Reserved int64
 }
 
 // Short reports whether no more than what is kept is left for writes.
 func (s Space) Short() bool { return s.Room.Writes < s.Kept }
 
 // shortOfRoom is Space.Short for this node's own disk.
-func (h *Host) shortOfRoom() bool {
-	return h.Room().Writes < int64(leastFreeBytes(h.pressure.Load().DiskTotal))
-}
+func (h *Host) shortOfRoom() bool { return h.Room().Writes < h.KeptRoom() }
+
+// KeptRoom is Space.Kept.
+func (h *Host) KeptRoom() int64 { return int64(leastFreeBytes(h.pressure.Load().DiskTotal)) }
 
 // Space is that of the leader's own disk, or of its roomiest follower's if that has less. A follower whose disk is full
 // falls behind. The group can spare one, but not its majority.
@@ -194,7 +208,9 @@ func (g *Group) Space() Space {
 	space := Space{Node: h.name, Full: pressure.DiskFull, Measured: pressure.MeasuredRoom(), Room: h.Room()}
 	toBeMade := DiskCopies * h.toBeMade
 	space.Room.Writes -= toBeMade
-	space.Kept = int64(leastFreeBytes(pressure.DiskTotal))
+	space.Kept = h.KeptRoom()
+	space.Reserved = h.reservedRoom.Load()
+	space.Measured.Writes -= space.Reserved
 	space.Exhausted = pressure.exhausted()
 	var roomiest *peer
 	full := true
