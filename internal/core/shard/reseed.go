@@ -68,6 +68,7 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 			entries, salvage.Incomplete = r.lostEntries(origin, first, min(through, first+UndoStepEntries-1), proposals), true
 		}
 		undos := r.undoReader(s.region)
+		compact := r.view.salvagesCompactly && origin == s.region && len(lost) == 0
 		for i, raw := range entries {
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.Check(e.UnmarshalVTUnsafe(raw))
@@ -75,19 +76,25 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 				e = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}
 			}
 			r.identifySalvaged(p, e)
+			referable := p.Offset // An undo may still refer to the entries from here on.
+			if compact {
+				referable = max(r.view.common+1, log.SpanAt(p.Offset).First)
+			}
 			if e.Undo == nil && origin == s.region && r.HasSeq(e) && !salvage.Incomplete {
-				e.Undo = r.forLedger(e.Tenant, undos.undoOf(p.Offset, e, p.Offset))
+				e.Undo = r.forLedger(e.Tenant, undos.undoOf(p.Offset, e, referable))
 			}
 			// A rejoin undoes the newest first. If it broke off, a write may refer to one that it never came to file.
 			switch stamp(e, p); {
 			case r.hasReferred(e):
 			case origin == s.region:
-				e.Undo = undos.follow(e.Undo, e, p.Offset)
+				e.Undo = undos.follow(e.Undo, e, referable)
 			default:
 				e.Undo = nil
 			}
 			r.Check(checkEntry(e))
-			r.loosen(e)
+			if !compact {
+				r.loosen(e)
+			}
 			dictionaryInHole := r.view.Damaged && r.Err != nil && !isDamage(r.Err) && !errors.Is(r.Err, keyspace.ErrUnknownKind)
 			if dictionaryInHole {
 				e, r.Err, salvage.Incomplete = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}, nil, true
@@ -98,6 +105,15 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 			}
 		}
 	})
+}
+
+// salvagesCompactly reports whether a salvage may leave the entries as a rejoin would: compressed with their
+// dictionaries, and referring to each other's documents. That takes a third of the room in the ledger, and no more is
+// reserved for it (backlog.go). It may if neither shard has lost anything, as when the survivor only abandoned its log.
+func salvagesCompactly(state *shardpb.State) bool {
+	a := state.ShardState
+	return a.Phase >= ownership.Phase_PHASE_SALVAGING && state.Loss == nil && !a.Damaged && !a.Halted &&
+		state.Common >= max(a.UndoFloor, a.Outbox.Trimmed, a.SalvagedAt, a.IrreversibleAt)
 }
 
 // hasReferred reports whether the ledger has every write that an entry's undo refers to.

@@ -31,6 +31,9 @@ type view struct {
 	sending sendersKeys
 	// delivered is how far the replicas know that the other region has the outbox.
 	delivered uint64
+	// common is the offset of the outbox after which a salvage begins.
+	common            uint64
+	salvagesCompactly bool
 	// interruptions rises whenever the records stop being fit to show. A read counts only if there
 	// was none while it ran, so nobody sees a tenant half undone or half replaced.
 	interruptions uint64
@@ -91,6 +94,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		v.purges, v.hasDeletions = s.purges, state.HasDeletions
 		v.level = levelOf(state)
 		v.doubts = doubtsOfNonOwner(state)
+		v.common, v.salvagesCompactly = state.Common, salvagesCompactly(state)
 		v.losses, v.idempotencyGeneration = state.Losses, state.IdempotencyGeneration
 	} else {
 		v.ShardState = &ownership.ShardState{
