@@ -47,6 +47,8 @@ const (
 	OnlyCopy              Code = "only_copy"
 	FilesKept             Code = "files_kept"
 	DiskFull              Code = "disk_full"
+	BacklogFilling        Code = "backlog_filling"
+	RejoinBlocked         Code = "rejoin_blocked"
 	LogOverBudget         Code = "log_over_budget"
 	NoRoomToRebuild       Code = "no_room_to_rebuild"
 	SettingsDiffer        Code = "settings_differ"

@@ -159,6 +159,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	}
 	link.CallRoll, link.Rescuing = host.CallRoll, host.Rescuing
 	link.Keeping = host.Keeping
+	link.Disk = host
 	driver := failover.New(m, d, l, r)
 	r.Start(host, driver)
 	core := &Core{region: m.Self().Site.Region(), host: host, directory: d, lease: l, router: r, driver: driver}

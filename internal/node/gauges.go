@@ -179,6 +179,8 @@ func (s sink) node(v *core.Vitals) {
 		step := max(v.Pressure.DiskTotal>>10, 1) // Anybody may scrape, and must not see what one write took.
 		s.gauge("homeport_disk_free_bytes", "Room on the data folder's disk, to a thousandth of its size.",
 			float64(v.Pressure.DiskFree/step*step))
+		s.gauge("homeport_disk_rejoin_bytes", "The part of that room which is kept for a rejoin, in the same steps.",
+			float64(v.Pressure.RejoinBytes/step*step))
 		s.gauge("homeport_disk_size_bytes", "Size of the data folder's disk.", float64(v.Pressure.DiskTotal))
 	}
 }

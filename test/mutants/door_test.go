@@ -149,7 +149,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: let the log for a deposed region fill the survivor's disks",
-		[]edit{{"shard/mirror/budget.go", "space.Kept > 0", "space.Kept < 0"}},
+		[]edit{{"shard/mirror/budget.go", "mr.space(); known {", "mr.space(); known && false {"}},
 		catcher{"test/stories/mirroring", "TestASurvivorOutlastsAnOutageOfAnyLength"},
 	},
 	{

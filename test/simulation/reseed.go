@@ -91,7 +91,7 @@ func (r *run) mostOwed(survivor pb.Region) (most uint64) {
 	for _, p := range r.running(survivor) {
 		var owed uint64
 		for s := range p.core.Replicas {
-			owed += s.OwedBytes()
+			owed += uint64(s.BacklogBytes())
 		}
 		most = max(most, owed)
 	}

@@ -30,12 +30,13 @@ type change struct {
 	leading    bool
 	commandContext
 
-	restated    bool   // the state changed, beyond the ends of the logs
-	interrupted bool   // the records were, at some point, unfit to show
-	switched    bool   // a re-seed put the other bank in use
-	purged      bool   // some tenant's records were dropped
-	written     int    // bytes, of records and of the items of series
-	logged      uint64 // bytes, if leading
+	restated    bool        // the state changed, beyond the ends of the logs
+	interrupted bool        // the records were, at some point, unfit to show
+	switched    bool        // a re-seed put the other bank in use
+	purged      bool        // some tenant's records were dropped
+	written     int         // bytes, of records and of the items of series
+	logged      uint64      // bytes, if leading
+	backlog     BacklogSize // what it has added
 	drafts      []*tenant
 	appended    [][]byte
 	results     []result
@@ -147,6 +148,8 @@ func (s *Shard) Applied(b storage.Batch) {
 	if s.adoptState(c.restated); c.restated {
 		s.followClock()
 	}
+	s.backlog.add(s.ShardState().Outbox.End, c.backlog)
+	s.backlog.follow(s.ShardState())
 	for _, t := range c.drafts {
 		t.ahead.Store(t.draft)
 	}

@@ -154,6 +154,7 @@ func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, ad
 	if slices.ContainsFunc(overwritten, keyspace.IsStandIn) { // It cannot be undone, so if a takeover strands it the shard is re-seeded.
 		undo.before, c.shardState.IrreversibleAt, c.restated = nil, undo.offset, true
 	}
+	c.noteStrandable(e, &undo)
 	cm.undos.keepUndo(c, undo)
 	return undo.offset
 }

@@ -9,24 +9,39 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // An item leaves the ledger only with its tenant. Its documents must go sooner, or a record that a client has deleted
 // would stay on the disks for ever. So a tenant's owner empties its items, a day after the shard last closed one. It
 // waits for the tenant's watch to end: by then both regions have the decisions, so none can be undone, and no open item
 // is left that refers to a closed one's documents.
-const closedItemsKept = 24 * time.Hour
+// On disks that are short of room it waits only a minute, so that a ledger can be cleared to free them.
+const closedItemsKept, closedItemsKeptIfShort = 24 * time.Hour, time.Minute
 
 // EmptyStep is like UndoStep, for as long as EmptyingDue.
-func EmptyStep(items uint32) *shardpb.Command {
-	return &shardpb.Command{Body: &shardpb.Command_EmptyStep{EmptyStep: newStep(items)}}
+func (s *Shard) EmptyStep(items uint32) *shardpb.Command {
+	step := newStep(items)
+	step.ShortOfRoom = s.emptiesEarly()
+	return &shardpb.Command{Body: &shardpb.Command_EmptyStep{EmptyStep: step}}
 }
 
 // EmptyingDue reports whether closed items may have had their time.
-func (s *Shard) EmptyingDue() bool { return emptyingDue(s.state) }
+func (s *Shard) EmptyingDue() bool {
+	return awaitsEmptying(s.state) && emptyingDue(s.state, s.emptiesEarly())
+}
 
-func emptyingDue(state *shardpb.State) bool {
-	return awaitsEmptying(state) && state.AgeMs >= state.EmptyingSinceMs+uint64(closedItemsKept.Milliseconds()) &&
+// emptiesEarly also holds for the rest of a pass through the ledger, though its first steps have freed some room.
+func (s *Shard) emptiesEarly() bool {
+	return s.Level() >= release.Rolling && (len(s.state.EmptyFrom) > 0 || s.Space().Short())
+}
+
+func emptyingDue(state *shardpb.State, early bool) bool {
+	kept := closedItemsKept
+	if early {
+		kept = closedItemsKeptIfShort
+	}
+	return awaitsEmptying(state) && state.AgeMs >= state.EmptyingSinceMs+uint64(kept.Milliseconds()) &&
 		state.ShardState.Writable()
 }
 
@@ -46,7 +61,7 @@ func (c *change) emptyLater() {
 
 func (rs *resolver) emptyStep(c *change, step *shardpb.Step) {
 	state := c.state
-	if !emptyingDue(state) {
+	if !emptyingDue(state, step.ShortOfRoom) {
 		return
 	}
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION}

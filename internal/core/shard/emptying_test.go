@@ -16,7 +16,7 @@ import (
 func (l *lone) waitAndEmpty(hours int, delivered uint64) {
 	l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(hours) * uint64(time.Hour.Milliseconds()), RetentionMs: 1 << 40, Delivered: delivered}))
 	for l.EmptyingDue() {
-		l.do(EmptyStep(1))
+		l.do(l.EmptyStep(1))
 	}
 }
 

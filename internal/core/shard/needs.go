@@ -82,6 +82,10 @@ func (s *Shard) NeedOf(commit *pb.CommitRequest) (need replica.Need) {
 
 // needOfCommand is for any but a commit. Only the ledger knows what a replay will read, which may be every record.
 func (s *Shard) needOfCommand(c *shardpb.Command) replica.Need {
+	if step := c.GetUndoStep(); step != nil {
+		made := int(s.UndoStepBytes(uint32(roomOf(step).items)))
+		return replica.Need{Memory: replica.DiskCopies * made, Made: made}
+	}
 	if c.GetResolve() == nil && c.GetReplayClean() == nil {
 		return replica.Need{}
 	}

@@ -38,6 +38,7 @@ func (o *outboxWriter) append(c *change, e *shardpb.Entry) (offset uint64) {
 		raw = codec.Append(c.entryRoom[:0], e)
 	}
 	offset = o.logs.extend(c, c.here, e, raw)
+	c.backlog.Held += int64(len(raw))
 	o.effects.enact(c, c.here, offset, e)
 	if c.leading {
 		c.appended = append(c.appended, raw)

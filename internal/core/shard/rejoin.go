@@ -32,6 +32,19 @@ func UndoStep(entries uint32) *shardpb.Command {
 	return &shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: newStep(entries)}}
 }
 
+// ToUndo returns how many entries the shard's rejoin has yet to undo.
+func (s *Shard) ToUndo() (entries uint64) {
+	for _, stranding := range s.ShardState().Outbox.Strandings {
+		entries += stranding.ToUndo
+	}
+	return entries
+}
+
+// UndoStepBytes returns about what the entries hold that the next step would take, if it may take so many.
+func (s *Shard) UndoStepBytes(entries uint32) int64 {
+	return max(min(s.nextToUndoBytes(entries), undoStepBytes), s.nextToUndoBytes(1))
+}
+
 // MatchStep is like UndoStep, for the matching of older items that is under way while State.MatchFrom is set.
 func MatchStep(items uint32) *shardpb.Command {
 	return &shardpb.Command{Body: &shardpb.Command_MatchStep{MatchStep: newStep(items)}}

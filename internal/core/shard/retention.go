@@ -22,6 +22,7 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 	c.restated = true
 	state.AgeMs += t.ElapsedMs
 	state.OwedBytes += t.OwedBytes
+	state.Backlog = t.Backlog.CloneVT()
 	ap.undos.deliver(c, t.Term, t.Delivered)
 	logged := c.addMilestone(t.LoggedBytes)
 	expired := func(m *shardpb.Milestone) bool {
@@ -43,9 +44,9 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 		ap.logs.trim(c, c.here.Other(), oldest.InboxEnd)
 	}
 	ap.purgeLogs(c)
-	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.ForkOpen() {
+	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && (a.ForkOpen() || t.AbandonsAfterRejoin) {
 		// Only a deposed region is left to be re-seeded. For any other, writes are refused once the disk fills.
-		again := state.DeliveredBeforeAbandoning != nil && c.afterFirstRelease
+		again := state.DeliveredBeforeAbandoning != nil && c.afterFirstRelease && a.ForkOpen()
 		state.DeliveredBeforeAbandoning = proto.Uint64(knownDelivered(state))
 		ap.undos.raiseUndoFloor(c, a.Outbox.End)
 		ap.undos.dropUndos(c)
@@ -102,6 +103,7 @@ func (l *logStore) trim(c *change, origin pb.Region, through uint64) {
 // Tick makes a command of a tick. Its WindowBytes is the shard's share of ReplayWindowBytes, or zero for no bound.
 func (s *Shard) Tick(t *shardpb.Tick) *shardpb.Command {
 	t.LoggedBytes, s.logged = s.logged, 0
+	t.Backlog = s.backlogToStore()
 	t.WindowBytes = cmp.Or(t.WindowBytes, math.MaxUint64)
 	return &shardpb.Command{Body: &shardpb.Command_Tick{Tick: t}}
 }
@@ -128,14 +130,6 @@ func (s *Shard) RetainedBytes() uint64 {
 
 // Abandoned reports whether the outbox has been dropped for a deposed region's re-seed, which is yet to end.
 func (s *Shard) Abandoned() bool { return s.state.DeliveredBeforeAbandoning != nil }
-
-// OwedBytes returns how much of the outbox was kept for a deposed region at the last tick.
-func (s *Shard) OwedBytes() uint64 {
-	if s.Abandoned() {
-		return 0
-	}
-	return s.state.OwedBytes
-}
 
 // Retains reports whether either log has entries, which ticks will in time trim. It also does while a region is
 // deposed, when the outbox may be dropped at every tick and the idempotency records must still age, as they must while

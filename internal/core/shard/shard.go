@@ -68,6 +68,7 @@ type Shard struct {
 
 	unapplied   map[string]unapplied // by tenant
 	undelivered undeliveredWrites
+	backlog     backlog
 	// decisionsSentAt is where the outbox ended once this leader had last passed on lost decisions.
 	decisionsSentAt uint64
 	// purges is as in the view.
@@ -185,6 +186,9 @@ func (s *Shard) DiskFull() bool { return s.group.Pressure().DiskFull }
 
 // Space returns what this replica, the leader, may still put on the shard's disks.
 func (s *Shard) Space() replica.Space { return s.group.Space() }
+
+// StoredBytes returns what the replica took on the disk about a second ago.
+func (s *Shard) StoredBytes() int64 { return int64(s.group.StoredBytes()) }
 
 // LedAt returns the latest instant at which this replica is known to have led, or zero.
 func (s *Shard) LedAt() machine.Instant { return s.group.LedAt() }

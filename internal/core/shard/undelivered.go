@@ -62,6 +62,8 @@ type undeliveredWrites struct {
 	growth undelivered
 	// toArrive is the room that the node keeps for the other region's backlog.
 	toArrive int64
+	// expendable says that the shard may abandon its log.
+	expendable bool
 	// sinceShort is what has been written since only the room that is kept was left, and is not known to be delivered.
 	sinceShort int64
 }
@@ -117,10 +119,11 @@ func (s *Shard) UndeliveredGrowth() int64 {
 	return s.undelivered.growth.bytes
 }
 
-// KeepRoom has tenants with a backlog leave so many bytes for the other region's.
-func (s *Shard) KeepRoom(bytes int64) {
+// KeepRoom has tenants with a backlog leave so many bytes for the other region's. If the log is expendable, it is that
+// which gives way when room is short, and not they.
+func (s *Shard) KeepRoom(bytes int64, expendable bool) {
 	w := &s.undelivered
-	w.toArrive = bytes
+	w.toArrive, w.expendable = bytes, expendable
 	if !w.short(s.Space()) {
 		w.sinceShort = 0
 	}
@@ -133,7 +136,7 @@ func (w *undeliveredWrites) short(space replica.Space) bool {
 // crowdsOthersOut reports whether a tenant's backlog is too large for the room that is kept.
 func (s *Shard) crowdsOthersOut(u undelivered, space replica.Space) bool {
 	w := &s.undelivered
-	if !w.short(space) || s.m.Now().Sub(u.since) < limits.PeerShardLostAfter {
+	if !w.short(space) || w.expendable || s.m.Now().Sub(u.since) < limits.PeerShardLostAfter {
 		return false
 	}
 	return u.bytes > space.Kept/backlogsShare/s.tenantMemory.shards.Load()-w.sinceShort

@@ -80,6 +80,7 @@ func (c *change) findLogEnds() {
 
 func (s *Shard) Loaded() {
 	s.adoptState(true)
+	s.backlog.load(s.state)
 	s.showTenants()
 	s.rebuildBloomFilters()
 	s.publish()

@@ -104,6 +104,14 @@ var Examples = []Example{
 		deposeEast(east, west, "rejoining")
 		raise(east, alarm.ReseedBlocked)
 	}},
+	{"a ledger does not fit", "disk-filling", false, func(east, west *status) {
+		deposeEast(east, west, "rejoining")
+		raise(west, alarm.RejoinBlocked)
+	}},
+	{"a cut is filling the disks", "disk-filling", false, func(east, west *status) {
+		cut(east, west)
+		raise(east, alarm.BacklogFilling)
+	}},
 	{"shards wait for an absent node", "disk-lost", false, func(east, west *status) {
 		deposeEast(east, west, "fenced")
 		east.ShardsSilent = 12

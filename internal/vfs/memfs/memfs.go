@@ -41,6 +41,20 @@ func (f *FS) Faulty(inject func(errorfs.Op) error) vfs.FS {
 // SetDiskUsage sets what GetDiskUsage answers. It does not make writes fail.
 func (f *FS) SetDiskUsage(usage vfs.DiskUsage) { f.memory.TestingSetDiskUsage(pebble.DiskUsage(usage)) }
 
+// BytesUnder returns what the files in a folder take, with those of its folders.
+func (f *FS) BytesUnder(dir string) (bytes int64) {
+	names, _ := f.List(dir)
+	for _, name := range names {
+		path := f.PathJoin(dir, name)
+		if info, err := f.Stat(path); err == nil && info.IsDir() {
+			bytes += f.BytesUnder(path)
+		} else if err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
+
 // UnsafeGetFileDataBuffer returns a file's own memory, so that a test can damage it in place.
 func (f *FS) UnsafeGetFileDataBuffer(name string) ([]byte, error) {
 	return f.memory.UnsafeGetFileDataBuffer(name)

@@ -256,7 +256,11 @@ func TestATenantWithNoQuotaLeavesRoomForItsNeighbours(t *testing.T) {
 				}
 				refusal = c.Do(East, Put("mallory", key, c.Noise(recordBytes), "")).GetError()
 			}
-			if refusal.Code != story.refusal || refusal.OutcomeUnknown || 2*written*recordBytes < room/2 {
+			taken := 2 * written * recordBytes
+			if story.cut {
+				taken *= 2 // Each write is also kept room in the ledger and in a snapshot, should it be stranded.
+			}
+			if refusal.Code != story.refusal || refusal.OutcomeUnknown || taken < room/2 {
 				t.Errorf("write %d got %v", written, refusal)
 			}
 			c.Run(3 * time.Second)

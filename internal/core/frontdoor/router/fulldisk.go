@@ -29,7 +29,11 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 	j.roomy = !space.Full
 	switch needs := int64(replica.DiskCopies * (j.size + s.NeedOf(request.GetCommit()).Made)); {
 	case !space.Full && space.Room.Writes >= needs:
-	case !request.GetCommit().OnlyDeletes():
+	case !frees(request) && !space.Full && space.Reserved > space.Kept/2 && space.Measured.Writes < needs:
+		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the rest of the disk of node %s is kept for the writes that %s lacks, "+
+			"should a takeover strand them; try again once it has them, or have an operator make room",
+			space.Node, w.region.Other().Name()), false
+	case !frees(request):
 		// The next measurement may find that earlier writes took less than they were counted for.
 		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; delete records, or have an operator make room", space.Node), !space.Full
 	case space.Exhausted:
@@ -43,6 +47,11 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 	why = s.OverItsShare(request.GetCommit(), space)
 	space.Room = space.Measured // What makes the difference may be a compaction's copies, which are soon gone.
 	return why, why != nil && s.OverItsShare(request.GetCommit(), space) == nil
+}
+
+// frees reports whether a write only frees room, in time: it deletes records, or discards a stranded write.
+func frees(request *pb.Request) bool {
+	return request.GetCommit().OnlyDeletes() || request.GetResolve().GetDiscard()
 }
 
 // takeRoom charges a write that is being proposed for the most that it can replace, if the disk is full. The

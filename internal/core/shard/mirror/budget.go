@@ -8,6 +8,8 @@ import (
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // A node's replicas share two budgets: one for the logs that a deposed region has yet to get, and one for the replay window.
@@ -41,41 +43,73 @@ func (s *stream) shareOf(total uint64, need func(*shard.Shard) uint64) uint64 {
 	return shareOf(total, others)
 }
 
-// logBudget returns how much of the outbox may be kept for a deposed region.
-func (s *stream) logBudget() uint64 {
-	if s.shard.Abandoned() {
-		return 0 // The rest is of no use to a peer shard that must be re-seeded.
-	}
-	total := s.mirror.config.BudgetBytes
-	if space := s.shard.Space(); space.Kept > 0 {
-		room := space.Room.Writes - space.Kept
-		for _, k := range s.mirror.replicas {
-			room += int64(k.shard.OwedBytes())
-		}
-		total = min(total, uint64(max(room/logsShare, space.Kept/logsShare)))
-	}
-	return s.shareOf(total, (*shard.Shard).OwedBytes)
+// logShares is how large a shard's backlog for a deposed region may be, as of the last heartbeat.
+type logShares struct {
+	// ofRoom always holds. ofBudget holds while the peer shard is silent: one that has come back may be about to take
+	// the log, which would spare it a re-seed.
+	ofRoom, ofBudget uint64
 }
 
-// countOwed has a tick count what is kept for a deposed region that is silent, and abandon that if it may.
-func (s *stream) countOwed(tick *shardpb.Tick, standing lease.Standing) {
-	tick.OwedBytes, tick.BudgetBytes = s.grown, math.MaxUint64
-	if !standing.MayAbandonLog {
+// shareLogBudget runs at every heartbeat. The largest backlog's share does for all, since any other is over its own
+// share just if it is over that one.
+func (mr *Mirror) shareLogBudget(standing lease.Standing) {
+	shares := &mr.account.logShares
+	*shares = logShares{math.MaxUint64, math.MaxUint64}
+	if standing.Deposed != mr.region.Other() || len(mr.streams) == 0 {
 		return
 	}
-	tick.BudgetBytes = s.logBudget()
-	if s.shard.OwedBytes() > tick.BudgetBytes {
-		tick.OwedBytes = max(s.grown, 1) // Only a tick that adds something abandons, and writes may be refused by now.
+	var needs []uint64
+	for _, k := range mr.replicas {
+		needs = append(needs, uint64(k.shard.BacklogBytes()))
+	}
+	slices.Sort(needs)
+	others := needs[:len(needs)-1]
+	shares.ofBudget = shareOf(mr.config.BudgetBytes, others)
+	if space, known := mr.space(); known {
+		room := space.Room.Writes - space.Kept + mr.account.held
+		shares.ofRoom = shareOf(uint64(max(room, space.Kept)/logsShare), others)
+	}
+}
+
+// logOverBudget reports whether the shard keeps more for a deposed region than it should.
+func (s *stream) logOverBudget() bool {
+	shares, held := s.mirror.account.logShares, uint64(s.shard.BacklogBytes())
+	if s.heardWithin(limits.PeerShardLostAfter) {
+		return held > shares.ofRoom
+	}
+	return held > min(shares.ofRoom, shares.ofBudget)
+}
+
+// mayAbandonLog reports whether the shard may leave its peer shard to be re-seeded. That holds for as long as the other
+// region is deposed, also once it has rejoined and has only the log left to take.
+func (s *stream) mayAbandonLog() bool {
+	standing := s.mirror.lease.Standing()
+	return standing.MayAbandonLog && standing.Deposed == s.mirror.region.Other() &&
+		(s.shard.ShardState().ForkOpen() || s.shard.Level() >= release.Rolling)
+}
+
+func (s *stream) mustAbandonLog() bool { return s.logOverBudget() && s.mayAbandonLog() }
+
+// countOwed has a tick count the backlog, and abandon it if it must.
+func (s *stream) countOwed(tick *shardpb.Tick) {
+	held, counted := uint64(s.shard.BacklogBytes()), s.shard.State().OwedBytes
+	tick.OwedBytes, tick.BudgetBytes = held-min(counted, held), math.MaxUint64
+	open := s.shard.ShardState().ForkOpen()
+	// What follows an abandoned log is of no use until the re-seed's snapshot has been made.
+	useless := s.shard.Abandoned() && held > 0 && open && !s.heardWithin(limits.PeerShardLostAfter)
+	if s.mustAbandonLog() || useless && s.mayAbandonLog() {
+		tick.OwedBytes, tick.BudgetBytes = max(tick.OwedBytes, 1), 0
+		tick.Delivered = 0 // Any delivery would have the tick count from nothing.
+		tick.AbandonsAfterRejoin = !open
 	}
 }
 
 // logAlarms tells of a log that is over its budget, and may not be abandoned.
 func (s *stream) logAlarms() []string {
-	standing, here := s.mirror.lease.Standing(), s.mirror.region
-	kept := s.shard.ShardState().Alone(standing.Deposed) && !standing.MayAbandonLog && !standing.LinkUp
-	if !kept || s.shard.OwedBytes() <= s.logBudget() {
+	if !s.logOverBudget() || s.mirror.lease.Standing().MayAbandonLog {
 		return nil
 	}
+	here := s.mirror.region
 	return []string{alarm.LogOverBudget.Sayf("%[1]s keeps all that it writes for %[2]s, and will refuse writes once "+
-		"that fills its disks. Start %[2]s, or see `homeport vouch gone --region %[1]s`", here.Name(), here.Other().Name())}
+		"that fills its disks. Start or mend %[2]s, or see `homeport vouch gone --region %[1]s`", here.Name(), here.Other().Name())}
 }

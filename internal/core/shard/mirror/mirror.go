@@ -73,6 +73,8 @@ type Mirror struct {
 	Rescuing func() []replica.GroupID
 	// Keeping returns those of which it has files that may have such writes, and that it cannot read.
 	Keeping func() []replica.GroupID
+	// Disk is told how much room a rejoin would need.
+	Disk Disk
 	// remoteKeeping has until when a node of the other region is taken to have such files, by shard.
 	remoteKeeping map[uint32]machine.Instant
 
@@ -88,6 +90,7 @@ type Mirror struct {
 	stopping       bool
 	draining       bool // it waits for a turn of spare capacity
 	backlogs       backlogs
+	account        account
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[pairing]machine.Instant
 	bodies      bodies
@@ -190,7 +193,7 @@ func (mr *Mirror) heartbeat() {
 	mr.tellRescuing()
 	mr.tellKeeping()
 	mr.grantLarge()
-	mr.keepRoom()
+	mr.keepAccount(standing)
 	mr.tellLag()
 	mr.followCatchUp(mr.m.Now())
 	mr.watchOutrun(mr.m.Now())

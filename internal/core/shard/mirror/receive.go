@@ -159,6 +159,9 @@ func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 	batch.LateSeconds, s.sentAt = uint64(s.m.Now().Sub(s.sentAt[0])/time.Second), s.sentAt[1:]
 	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
 	s.proposals++
+	if batch.StrandedBy != 0 {
+		s.mirror.noteFiled(size)
+	}
 	s.largeHeld, s.largeProposed = s.largeHeld-ifLarge(size), s.largeProposed+ifLarge(size)
 	turns.Begin(cost)
 	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: batch}}, func(r shard.Result) {

@@ -51,7 +51,9 @@ type seeding struct {
 
 	// At the survivor.
 	offer *offer
-	asked machine.Instant
+	// heldSalvage is the part of a salvage that waits for room, or nil.
+	heldSalvage *heldSalvage
+	asked       machine.Instant
 }
 
 type lostValue struct {
@@ -92,6 +94,7 @@ func (s *stream) reseed() {
 	if idle := s.m.Now().Sub(s.asked); idle > seedTimeout && (idle > 2*longestSeedWait || !s.heardWithin(limits.PeerShardLostAfter) || !s.shard.ShardState().ForkOpen()) {
 		s.closeSnapshot()
 	}
+	s.fileSalvage()
 	if s.reseeding {
 		return
 	}
@@ -132,6 +135,9 @@ func (mr *Mirror) mayStageAnother() bool {
 		if begun && !a.Hollow {
 			staging++
 		}
+	}
+	if mr.account.tight {
+		return staging == 0
 	}
 	return staging < max(len(mr.replicas)/stagedShare, leastStaged)
 }

@@ -28,6 +28,9 @@ type roomWait struct {
 // awaitsRoom reports whether the batches that are held must stay so, for the sake of clients' writes.
 func (s *stream) awaitsRoom() bool {
 	now := s.m.Now()
+	if len(s.held) > 0 && s.held[0].StrandedBy != 0 {
+		return !s.mayFile(s.held[0].SizeVT())
+	}
 	if !s.lagProbes.farBehind(now) || !s.heardWithin(limits.PeerShardLostAfter) {
 		return false
 	}
@@ -49,8 +52,8 @@ func (s *stream) yieldsTo(other *stream) bool {
 	return other.holding() && other.missing() < s.missing() && other.lagProbes.farBehind(s.m.Now())
 }
 
-// keepRoom runs at every heartbeat.
-func (mr *Mirror) keepRoom() {
+// keepRoomForHeal has the tenants with a backlog leave room for the other region's.
+func (mr *Mirror) keepRoomForHeal(lent int64) {
 	var growth int64
 	for _, s := range mr.streams {
 		if !s.shard.ShardState().ForkOpen() { // A deposed region's backlog adds no records.
@@ -58,13 +61,15 @@ func (mr *Mirror) keepRoom() {
 		}
 	}
 	for _, s := range mr.streams {
-		s.shard.KeepRoom(growth)
+		s.shard.KeepRoom(growth+lent, s.mayAbandonLog())
 	}
 }
 
-// retention returns how long the logs keep what both regions have. That gives way to a backlog which waits for room.
+// retention returns how long the logs keep what both regions have. That gives way to a backlog or a rejoin which waits
+// for room.
 func (mr *Mirror) retention() time.Duration {
-	if slices.ContainsFunc(mr.streams, func(s *stream) bool { return s.holding() && s.awaitsRoom() }) {
+	waits := func(s *stream) bool { return s.holding() && s.awaitsRoom() }
+	if mr.rejoinNeedsRoom() || slices.ContainsFunc(mr.streams, waits) {
 		return 0
 	}
 	return mr.config.Retention
@@ -72,5 +77,10 @@ func (mr *Mirror) retention() time.Duration {
 
 func (s *stream) tickDue() bool {
 	since := s.m.Now().Sub(s.ticked)
-	return since >= min(tickPeriod, s.mirror.config.Retention/2) || since >= shortTickPeriod && s.shard.Space().Short()
+	if since >= min(tickPeriod, s.mirror.config.Retention/2) {
+		return true
+	}
+	mr := s.mirror
+	return since >= shortTickPeriod &&
+		(s.shard.Space().Short() || mr.latelyFiled() || mr.rejoinNeedsRoom() || s.mustAbandonLog())
 }

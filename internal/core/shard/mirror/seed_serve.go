@@ -31,13 +31,41 @@ func (mr *Mirror) serveSeed(_ machine.Sender, q *mirrorpb.SeedQuestion, answer f
 	case s.shard.ShardState().Term != q.Term || !s.shard.ShardState().ForkOpen() || !s.shard.ShardState().Writable():
 		answer(&mirrorpb.SeedAnswer{Refused: true})
 	case q.Salvage != nil:
-		cost := admission.CostOf(len(q.Salvage.Entries), q.Salvage.SizeVT())
-		s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: q.Salvage}}, func(r shard.Result) {
-			answer(&mirrorpb.SeedAnswer{Refused: r.Response != nil})
-		})
+		s.heldSalvage = &heldSalvage{Salvage: q.Salvage, size: q.Salvage.SizeVT(), answer: answer}
+		s.fileSalvage()
 	default:
 		s.servePiece(q, answer)
 	}
+}
+
+// heldSalvage is a part of a salvage that has yet to be proposed. The peer shard sends one at a time.
+type heldSalvage struct {
+	*shardpb.Salvage
+	size   int
+	answer func(*mirrorpb.SeedAnswer)
+}
+
+// fileSalvage proposes the part that is held, once there is capacity and room for it.
+func (s *stream) fileSalvage() {
+	held, turns := s.heldSalvage, s.mirror.admission.Spare
+	if held == nil || !s.mayFile(held.size) {
+		return
+	}
+	turns.Await(func() {
+		if s.heldSalvage != held || !s.mayFile(held.size) {
+			return
+		}
+		s.heldSalvage = nil
+		cost, before := admission.CostOf(len(held.Entries), held.size), s.shard.ShardState().SalvagedAt
+		turns.Begin(cost)
+		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: held.Salvage}}, func(r shard.Result) {
+			turns.End(cost)
+			if s.shard.ShardState().SalvagedAt != before { // Each attempt at a re-seed repeats the whole salvage.
+				s.mirror.noteFiled(held.size)
+			}
+			held.answer(&mirrorpb.SeedAnswer{Refused: r.Response != nil})
+		})
+	})
 }
 
 func (s *stream) servePiece(q *mirrorpb.SeedQuestion, answer func(*mirrorpb.SeedAnswer)) {

@@ -170,7 +170,6 @@ func (s *stream) keep(appended [][]byte) {
 	}
 	s.tail = append(s.tail, appended...)
 	s.tailSize += bytes
-	s.grown += uint64(bytes)
 	if !s.counted.keepsUp && s.flowing() {
 		s.mirror.backlogs.written += uint64(bytes)
 	}

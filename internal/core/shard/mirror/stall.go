@@ -87,7 +87,8 @@ func (s *stream) queued() bool { return s.wanted+s.allotted > 0 }
 // watchStall runs at every heartbeat.
 func (s *stream) watchStall(linkUp bool) {
 	now, a := s.m.Now(), s.shard.ShardState()
-	if !s.flowing() || a.Halted || s.missing() == 0 || s.peerQueued || s.proposals > 0 || s.holding() || a.Inbox.End != s.fedTo {
+	busy := s.proposals > 0 || s.holding() || s.lacksRoom || a.Inbox.End != s.fedTo
+	if !s.flowing() || a.Halted || s.missing() == 0 || s.peerQueued || busy {
 		s.fedAt, s.fedTo = now, a.Inbox.End
 	}
 	if !linkUp || !s.stalled() {
@@ -135,7 +136,7 @@ func (mr *Mirror) Handicap(id replica.GroupID) uint32 {
 // Alarms names the stalled shards that this node leads, and the remote node that each cannot exchange entries with.
 // It also names the records for which those that it leads have only stand-ins.
 func (mr *Mirror) Alarms() (alarms []string) {
-	alarms = mr.seedRoomAlarms()
+	alarms = slices.Concat(mr.seedRoomAlarms(), mr.backlogAlarms(), mr.rejoinAlarms())
 	stalled := map[string][]uint32{}
 	for _, s := range mr.streams {
 		alarms = append(alarms, s.standInAlarms()...)

@@ -15,6 +15,13 @@ func (s *stream) step(command func(entries uint32) *shardpb.Command) {
 	s.mirror.admission.Spare.Await(s.mirror.takeStep)
 }
 
+// undo takes the next step of a rejoin, if there is room for one.
+func (s *stream) undo() {
+	if entries := s.entriesToUndo(); entries > 0 {
+		s.step(func(uint32) *shardpb.Command { return shard.UndoStep(entries) })
+	}
+}
+
 // takeStep uses a turn of spare capacity. There is one for each step that waits.
 func (mr *Mirror) takeStep() {
 	s, turns := mr.nextToStep(), mr.admission.Spare
@@ -32,14 +39,9 @@ func (mr *Mirror) takeStep() {
 
 func (mr *Mirror) nextToStep() (next *stream) {
 	for _, s := range mr.streams {
-		if s.nextStep != nil && (next == nil || s.toUndo() < next.toUndo()) {
+		if s.nextStep != nil && (next == nil || s.shard.ToUndo() < next.shard.ToUndo()) {
 			next = s
 		}
 	}
 	return next
-}
-
-func (s *stream) toUndo() uint64 {
-	stranding, _ := s.shard.ShardState().Outbox.NextToUndo()
-	return stranding.GetToUndo()
 }

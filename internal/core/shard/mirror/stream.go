@@ -93,6 +93,7 @@ func (s *stream) drop() {
 	s.dropHeld()
 	s.resetSender()
 	s.receipted = 0
+	s.heldSalvage = nil
 	s.closeSnapshot()
 }
 

@@ -28,7 +28,6 @@ const (
 type upkeep struct {
 	tending bool
 	ticked  machine.Instant
-	grown   uint64 // bytes added to the outbox since then
 	// nextStep makes the step that waits for its turn (steps.go).
 	nextStep func(entries uint32) *shardpb.Command
 	// leftOutSince is since when the region's lease has not covered the shard's term, though nobody is deposed, or zero.
@@ -102,7 +101,7 @@ func (s *stream) tend(standing lease.Standing) {
 	switch failover.Decide(s.facts(standing)) {
 	case failover.Wait:
 	case failover.Rejoin:
-		s.step(shard.UndoStep)
+		s.undo()
 	case failover.Resume:
 		vouch := &shardpb.Vouch{Incarnation: s.shard.ShardState().Incarnation, HasServed: s.lostItsDisks()}
 		vouch.Word = s.lastWord()
@@ -163,13 +162,13 @@ func (s *stream) routine(standing lease.Standing) {
 	case s.leftOut() && s.settled() && s.peerLedAt.Sub(s.leftOutSince) >= lease.Longest.WaitOut():
 		s.propose(&shardpb.Command{Body: &shardpb.Command_ForgottenTerm{ForgottenTerm: standing.Term}})
 	case a.Readable() && (s.tickDue() || s.outboxLost()):
-		s.tick(standing)
+		s.tick()
 	case s.shard.HandoversPending():
 		s.stepHandovers()
 	case a.Writable() && s.shard.State().MatchFrom != nil && !s.shard.AwaitsItem():
 		s.step(shard.MatchStep)
 	case s.shard.EmptyingDue() && !s.shard.AwaitsItem():
-		s.step(shard.EmptyStep)
+		s.step(s.shard.EmptyStep)
 	default:
 		s.purge()
 	}
@@ -312,7 +311,7 @@ func (s *stream) outboxLost() bool {
 	return s.flowing() && s.missing() == 0 && s.shard.ShardState().Outbox.Trimmed <= s.delivered && s.shard.OutboxLost(s.delivered)
 }
 
-func (s *stream) tick(standing lease.Standing) {
+func (s *stream) tick() {
 	now, a := s.m.Now(), s.shard.ShardState()
 	tick := &shardpb.Tick{
 		Term: a.Term, ElapsedMs: uint64(min(now.Sub(s.ticked), longestTick).Milliseconds()), RetentionMs: uint64(s.mirror.retention().Milliseconds()),
@@ -320,10 +319,7 @@ func (s *stream) tick(standing lease.Standing) {
 		OutboxLost: s.outboxLost(),
 	}
 	s.ticked = now
-	if !s.heardWithin(limits.PeerShardLostAfter) && standing.Deposed == a.Region.Other() {
-		s.countOwed(tick, standing)
-	}
-	s.grown = 0
+	s.countOwed(tick)
 	if s.shard.Retains() {
 		tick.WindowBytes = max(s.shareOf(s.shard.ReplayWindowBytes(), (*shard.Shard).RetainedBytes), 1)
 		s.propose(s.shard.Tick(tick))

@@ -166,7 +166,7 @@ func (x Purge_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Purge_Stage.Descriptor instead.
 func (Purge_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32, 0}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Command is an entry of a shard's Raft log.
@@ -1853,16 +1853,19 @@ type Tick struct {
 	RetentionMs uint64                 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// How far the other region has the outbox.
 	Delivered uint64 `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
-	// What the outbox grew by meanwhile, if the other region was out of reach, and how much it may hold for a deposed one.
+	// What the backlog has grown by. If State.owed_bytes then exceeds the budget, a survivor abandons its outbox.
 	OwedBytes   uint64 `protobuf:"varint,5,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
 	BudgetBytes uint64 `protobuf:"varint,6,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
 	// What both logs grew by meanwhile, and how much the replay window may hold.
 	LoggedBytes uint64 `protobuf:"varint,20,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
 	WindowBytes uint64 `protobuf:"varint,21,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	// An entry that the other region lacks is lost to damage, so the outbox is to be dropped. See lost.go.
-	OutboxLost    bool `protobuf:"varint,40,opt,name=outbox_lost,json=outboxLost,proto3" json:"outbox_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutboxLost bool `protobuf:"varint,40,opt,name=outbox_lost,json=outboxLost,proto3" json:"outbox_lost,omitempty"`
+	// From feature level 4 on: the leader's count, and that the outbox may be abandoned though the rejoin has arrived.
+	Backlog             *Backlog `protobuf:"bytes,41,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	AbandonsAfterRejoin bool     `protobuf:"varint,42,opt,name=abandons_after_rejoin,json=abandonsAfterRejoin,proto3" json:"abandons_after_rejoin,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
@@ -1958,6 +1961,134 @@ func (x *Tick) GetOutboxLost() bool {
 	return false
 }
 
+func (x *Tick) GetBacklog() *Backlog {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
+func (x *Tick) GetAbandonsAfterRejoin() bool {
+	if x != nil {
+		return x.AbandonsAfterRejoin
+	}
+	return false
+}
+
+// Backlog is what the outbox takes on a disk after the offset floor. See backlog.go.
+type Backlog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Floor         uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	Parts         []*BacklogPart         `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Backlog) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Backlog) GetParts() []*BacklogPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// BacklogPart is the entries after the part before it. Its sizes are as in a BacklogSize.
+type BacklogPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Held          int64                  `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	Growth        int64                  `protobuf:"zigzag64,3,opt,name=growth,proto3" json:"growth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BacklogPart) Reset() {
+	*x = BacklogPart{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BacklogPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BacklogPart) ProtoMessage() {}
+
+func (x *BacklogPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BacklogPart.ProtoReflect.Descriptor instead.
+func (*BacklogPart) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BacklogPart) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *BacklogPart) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *BacklogPart) GetGrowth() int64 {
+	if x != nil {
+		return x.Growth
+	}
+	return 0
+}
+
 type Reconcile struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PeerShard *ownership.ShardState  `protobuf:"bytes,1,opt,name=peer_shard,json=peerShard,proto3" json:"peer_shard,omitempty"`
@@ -1987,7 +2118,7 @@ type Reconcile struct {
 
 func (x *Reconcile) Reset() {
 	*x = Reconcile{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2130,7 @@ func (x *Reconcile) String() string {
 func (*Reconcile) ProtoMessage() {}
 
 func (x *Reconcile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2143,7 @@ func (x *Reconcile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconcile.ProtoReflect.Descriptor instead.
 func (*Reconcile) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reconcile) GetPeerShard() *ownership.ShardState {
@@ -2107,7 +2238,7 @@ type PeerStanding struct {
 
 func (x *PeerStanding) Reset() {
 	*x = PeerStanding{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2250,7 @@ func (x *PeerStanding) String() string {
 func (*PeerStanding) ProtoMessage() {}
 
 func (x *PeerStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2263,7 @@ func (x *PeerStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStanding.ProtoReflect.Descriptor instead.
 func (*PeerStanding) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerStanding) GetDelivered() uint64 {
@@ -2167,7 +2298,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2310,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2323,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Word) GetUnixMs() int64 {
@@ -2213,7 +2344,7 @@ type Histories struct {
 
 func (x *Histories) Reset() {
 	*x = Histories{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2356,7 @@ func (x *Histories) String() string {
 func (*Histories) ProtoMessage() {}
 
 func (x *Histories) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2369,7 @@ func (x *Histories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histories.ProtoReflect.Descriptor instead.
 func (*Histories) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Histories) GetTenants() []*homeportv1.Tenant {
@@ -2267,7 +2398,7 @@ type KeepFork struct {
 
 func (x *KeepFork) Reset() {
 	*x = KeepFork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2410,7 @@ func (x *KeepFork) String() string {
 func (*KeepFork) ProtoMessage() {}
 
 func (x *KeepFork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2423,7 @@ func (x *KeepFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepFork.ProtoReflect.Descriptor instead.
 func (*KeepFork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeepFork) GetOver() uint64 {
@@ -2322,7 +2453,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2465,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2478,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Vouch) GetIncarnation() uint64 {
@@ -2397,7 +2528,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2540,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2553,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -2508,14 +2639,16 @@ type Step struct {
 	// Makes the command weigh something like its work.
 	Ballast []byte `protobuf:"bytes,1,opt,name=ballast,proto3" json:"ballast,omitempty"`
 	// The most entries or items that it goes through, or zero for the usual.
-	Entries       uint32 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	Entries uint32 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	// Of an empty_step, from feature level 4 on: the disks are short of room, so closed items are not kept for a day.
+	ShortOfRoom   bool `protobuf:"varint,3,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2660,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2673,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Step) GetBallast() []byte {
@@ -2555,6 +2688,13 @@ func (x *Step) GetEntries() uint32 {
 		return x.Entries
 	}
 	return 0
+}
+
+func (x *Step) GetShortOfRoom() bool {
+	if x != nil {
+		return x.ShortOfRoom
+	}
+	return false
 }
 
 // Salvage is what a shard that is about to be re-seeded still holds past the fork offset.
@@ -2582,7 +2722,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2734,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2747,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Salvage) GetTerm() uint64 {
@@ -2693,7 +2833,7 @@ type LostEntries struct {
 
 func (x *LostEntries) Reset() {
 	*x = LostEntries{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2845,7 @@ func (x *LostEntries) String() string {
 func (*LostEntries) ProtoMessage() {}
 
 func (x *LostEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2858,7 @@ func (x *LostEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostEntries.ProtoReflect.Descriptor instead.
 func (*LostEntries) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LostEntries) GetIncarnation() uint64 {
@@ -2784,7 +2924,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2936,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2949,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rescue) GetItems() []*Item {
@@ -2853,7 +2993,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3005,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3018,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -2946,7 +3086,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3098,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3111,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Restore) GetKeys() [][]byte {
@@ -3012,7 +3152,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3164,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3177,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetAside) GetItems() []*LostValue {
@@ -3066,7 +3206,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3218,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3231,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Lacking) GetSize() uint32 {
@@ -3155,7 +3295,7 @@ type LostValue struct {
 
 func (x *LostValue) Reset() {
 	*x = LostValue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3307,7 @@ func (x *LostValue) String() string {
 func (*LostValue) ProtoMessage() {}
 
 func (x *LostValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3320,7 @@ func (x *LostValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostValue.ProtoReflect.Descriptor instead.
 func (*LostValue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LostValue) GetKey() []byte {
@@ -3300,7 +3440,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3452,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3465,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -3696,7 +3836,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3848,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3861,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Identity) GetFirstHome() homeportv1.Region {
@@ -3764,7 +3904,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3916,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3929,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Removal) GetCondemned() []*Identity {
@@ -3879,7 +4019,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4031,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4044,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Deletion) GetOrigin() homeportv1.Region {
@@ -3968,7 +4108,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4120,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4133,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Purge) GetTenant() string {
@@ -4078,7 +4218,7 @@ type PurgeStep struct {
 
 func (x *PurgeStep) Reset() {
 	*x = PurgeStep{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4230,7 @@ func (x *PurgeStep) String() string {
 func (*PurgeStep) ProtoMessage() {}
 
 func (x *PurgeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4243,7 @@ func (x *PurgeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStep.ProtoReflect.Descriptor instead.
 func (*PurgeStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PurgeStep) GetTenant() string {
@@ -4140,7 +4280,7 @@ type LogPurge struct {
 
 func (x *LogPurge) Reset() {
 	*x = LogPurge{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4292,7 @@ func (x *LogPurge) String() string {
 func (*LogPurge) ProtoMessage() {}
 
 func (x *LogPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4305,7 @@ func (x *LogPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPurge.ProtoReflect.Descriptor instead.
 func (*LogPurge) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LogPurge) GetThrough() *LogEnds {
@@ -4203,7 +4343,7 @@ type Asked struct {
 
 func (x *Asked) Reset() {
 	*x = Asked{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4215,7 +4355,7 @@ func (x *Asked) String() string {
 func (*Asked) ProtoMessage() {}
 
 func (x *Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4228,7 +4368,7 @@ func (x *Asked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asked.ProtoReflect.Descriptor instead.
 func (*Asked) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Asked) GetOps() []byte {
@@ -4268,7 +4408,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4420,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4293,7 +4433,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Mark) GetClient() uint64 {
@@ -4373,7 +4513,7 @@ type MarkChange struct {
 
 func (x *MarkChange) Reset() {
 	*x = MarkChange{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4525,7 @@ func (x *MarkChange) String() string {
 func (*MarkChange) ProtoMessage() {}
 
 func (x *MarkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4538,7 @@ func (x *MarkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkChange.ProtoReflect.Descriptor instead.
 func (*MarkChange) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MarkChange) GetName() []byte {
@@ -4441,7 +4581,7 @@ type KeyedRequest struct {
 
 func (x *KeyedRequest) Reset() {
 	*x = KeyedRequest{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4593,7 @@ func (x *KeyedRequest) String() string {
 func (*KeyedRequest) ProtoMessage() {}
 
 func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4466,7 +4606,7 @@ func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRequest.ProtoReflect.Descriptor instead.
 func (*KeyedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeyedRequest) GetKeyHash() []byte {
@@ -4498,7 +4638,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +4650,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4523,7 +4663,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Setting) GetTenant() string {
@@ -4590,7 +4730,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4742,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4755,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Decision) GetOrigin() homeportv1.Region {
@@ -4761,7 +4901,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4773,7 +4913,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4786,7 +4926,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *KeyList) GetStart() []byte {
@@ -4862,7 +5002,7 @@ type FirstStranded struct {
 
 func (x *FirstStranded) Reset() {
 	*x = FirstStranded{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4874,7 +5014,7 @@ func (x *FirstStranded) String() string {
 func (*FirstStranded) ProtoMessage() {}
 
 func (x *FirstStranded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4887,7 +5027,7 @@ func (x *FirstStranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
 func (*FirstStranded) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FirstStranded) GetEpoch() uint64 {
@@ -4922,7 +5062,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4934,7 +5074,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4947,7 +5087,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -5000,7 +5140,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +5152,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +5165,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Handover) GetTenant() string {
@@ -5120,7 +5260,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5132,7 +5272,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5145,7 +5285,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -5217,7 +5357,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5229,7 +5369,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5242,7 +5382,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -5307,7 +5447,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5319,7 +5459,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5472,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -5530,7 +5670,7 @@ type Diverged struct {
 
 func (x *Diverged) Reset() {
 	*x = Diverged{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5682,7 @@ func (x *Diverged) String() string {
 func (*Diverged) ProtoMessage() {}
 
 func (x *Diverged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5695,7 @@ func (x *Diverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diverged.ProtoReflect.Descriptor instead.
 func (*Diverged) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Diverged) GetGroupEnd() uint64 {
@@ -5584,7 +5724,7 @@ type ItemOutline struct {
 
 func (x *ItemOutline) Reset() {
 	*x = ItemOutline{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5596,7 +5736,7 @@ func (x *ItemOutline) String() string {
 func (*ItemOutline) ProtoMessage() {}
 
 func (x *ItemOutline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5609,7 +5749,7 @@ func (x *ItemOutline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemOutline.ProtoReflect.Descriptor instead.
 func (*ItemOutline) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ItemOutline) GetWrite() []byte {
@@ -5651,7 +5791,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5663,7 +5803,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5676,7 +5816,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -5731,7 +5871,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5743,7 +5883,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5756,7 +5896,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -5809,7 +5949,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5821,7 +5961,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5834,7 +5974,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -5875,7 +6015,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5887,7 +6027,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5900,7 +6040,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -6000,6 +6140,8 @@ type State struct {
 	SecondBank bool `protobuf:"varint,15,opt,name=second_bank,json=secondBank,proto3" json:"second_bank,omitempty"`
 	// What the outbox has grown by since the other region last took anything.
 	OwedBytes uint64 `protobuf:"varint,20,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
+	// As in the last tick.
+	Backlog *Backlog `protobuf:"bytes,291,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// How far the other region had the outbox when the rest was abandoned. It is set until that region has reached the undo floor.
 	DeliveredBeforeAbandoning *uint64 `protobuf:"varint,290,opt,name=delivered_before_abandoning,json=deliveredBeforeAbandoning,proto3,oneof" json:"delivered_before_abandoning,omitempty"`
 	// How far the other region was known to have the outbox when it was last taken over.
@@ -6038,7 +6180,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6050,7 +6192,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6063,7 +6205,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -6423,6 +6565,13 @@ func (x *State) GetOwedBytes() uint64 {
 	return 0
 }
 
+func (x *State) GetBacklog() *Backlog {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
 func (x *State) GetDeliveredBeforeAbandoning() uint64 {
 	if x != nil && x.DeliveredBeforeAbandoning != nil {
 		return *x.DeliveredBeforeAbandoning
@@ -6554,7 +6703,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6566,7 +6715,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6579,7 +6728,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Leftover) GetTenant() string {
@@ -6611,7 +6760,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6623,7 +6772,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6636,7 +6785,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -6671,7 +6820,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6683,7 +6832,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6696,7 +6845,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -6728,7 +6877,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6740,7 +6889,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6753,7 +6902,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -6789,7 +6938,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6801,7 +6950,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6814,7 +6963,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -6851,7 +7000,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6863,7 +7012,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6876,7 +7025,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -6913,7 +7062,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6925,7 +7074,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6938,7 +7087,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -6974,7 +7123,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6986,7 +7135,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6999,7 +7148,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -7041,7 +7190,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7053,7 +7202,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7066,7 +7215,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -7150,7 +7299,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7162,7 +7311,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7175,7 +7324,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -7271,7 +7420,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7283,7 +7432,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7296,7 +7445,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -7360,7 +7509,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7372,7 +7521,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7385,7 +7534,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -7439,7 +7588,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7451,7 +7600,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7464,7 +7613,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -7484,7 +7633,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7496,7 +7645,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7509,7 +7658,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -7537,7 +7686,7 @@ type TenantDictionary struct {
 
 func (x *TenantDictionary) Reset() {
 	*x = TenantDictionary{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7549,7 +7698,7 @@ func (x *TenantDictionary) String() string {
 func (*TenantDictionary) ProtoMessage() {}
 
 func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7562,7 +7711,7 @@ func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDictionary.ProtoReflect.Descriptor instead.
 func (*TenantDictionary) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *TenantDictionary) GetTenant() string {
@@ -7594,7 +7743,7 @@ type ClaimRule struct {
 
 func (x *ClaimRule) Reset() {
 	*x = ClaimRule{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7606,7 +7755,7 @@ func (x *ClaimRule) String() string {
 func (*ClaimRule) ProtoMessage() {}
 
 func (x *ClaimRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7619,7 +7768,7 @@ func (x *ClaimRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRule.ProtoReflect.Descriptor instead.
 func (*ClaimRule) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ClaimRule) GetMargin() uint64 {
@@ -7664,7 +7813,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7676,7 +7825,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7689,7 +7838,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{71}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Claims) GetKept() []string {
@@ -7724,7 +7873,7 @@ type Histories_QuotaNote struct {
 
 func (x *Histories_QuotaNote) Reset() {
 	*x = Histories_QuotaNote{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7736,7 +7885,7 @@ func (x *Histories_QuotaNote) String() string {
 func (*Histories_QuotaNote) ProtoMessage() {}
 
 func (x *Histories_QuotaNote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7749,7 +7898,7 @@ func (x *Histories_QuotaNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histories_QuotaNote.ProtoReflect.Descriptor instead.
 func (*Histories_QuotaNote) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Histories_QuotaNote) GetKey() []byte {
@@ -7913,7 +8062,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vPeerRestart\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tinbox_key\x18\x02 \x01(\x06R\binboxKey\x12\x18\n" +
-	"\ahistory\x18\x03 \x01(\x06R\ahistory\"\xa3\x02\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\"\x8a\x03\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -7926,7 +8075,16 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\x12\x1f\n" +
 	"\voutbox_lost\x18( \x01(\bR\n" +
-	"outboxLost\"\xdf\x03\n" +
+	"outboxLost\x121\n" +
+	"\abacklog\x18) \x01(\v2\x17.homeport.shard.BacklogR\abacklog\x122\n" +
+	"\x15abandons_after_rejoin\x18* \x01(\bR\x13abandonsAfterRejoin\"R\n" +
+	"\aBacklog\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x121\n" +
+	"\x05parts\x18\x02 \x03(\v2\x1b.homeport.shard.BacklogPartR\x05parts\"S\n" +
+	"\vBacklogPart\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\x03R\x04held\x12\x16\n" +
+	"\x06growth\x18\x03 \x01(\x12R\x06growth\"\xdf\x03\n" +
 	"\tReconcile\x12=\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\tpeerShard\x12\x12\n" +
@@ -7978,10 +8136,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vepoch_bumps\x18\x9c\x04 \x01(\x04R\n" +
 	"epochBumps\x12\x1b\n" +
 	"\brecovers\x18\x9d\x04 \x01(\bR\brecovers\x12)\n" +
-	"\x04word\x18\xb0\x04 \x01(\v2\x14.homeport.shard.WordR\x04word\":\n" +
+	"\x04word\x18\xb0\x04 \x01(\v2\x14.homeport.shard.WordR\x04word\"^\n" +
 	"\x04Step\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\rR\aentries\"\xcc\x02\n" +
+	"\aentries\x18\x02 \x01(\rR\aentries\x12\"\n" +
+	"\rshort_of_room\x18\x03 \x01(\bR\vshortOfRoom\"\xcc\x02\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12/\n" +
@@ -8306,7 +8465,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xae\x18\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xe2\x18\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -8376,7 +8535,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vsecond_bank\x18\x0f \x01(\bR\n" +
 	"secondBank\x12\x1d\n" +
 	"\n" +
-	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\x12D\n" +
+	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\x122\n" +
+	"\abacklog\x18\xa3\x02 \x01(\v2\x17.homeport.shard.BacklogR\abacklog\x12D\n" +
 	"\x1bdelivered_before_abandoning\x18\xa2\x02 \x01(\x04H\x02R\x19deliveredBeforeAbandoning\x88\x01\x01\x12;\n" +
 	"\x19delivered_before_takeover\x18\xc0\x05 \x01(\x04R\x17deliveredBeforeTakeover\x12#\n" +
 	"\rundos_dropped\x18\x19 \x01(\x04R\fundosDropped\x12\"\n" +
@@ -8537,7 +8697,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
@@ -8553,241 +8713,246 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Batch)(nil),                      // 11: homeport.shard.Batch
 	(*PeerRestart)(nil),                // 12: homeport.shard.PeerRestart
 	(*Tick)(nil),                       // 13: homeport.shard.Tick
-	(*Reconcile)(nil),                  // 14: homeport.shard.Reconcile
-	(*PeerStanding)(nil),               // 15: homeport.shard.PeerStanding
-	(*Word)(nil),                       // 16: homeport.shard.Word
-	(*Histories)(nil),                  // 17: homeport.shard.Histories
-	(*KeepFork)(nil),                   // 18: homeport.shard.KeepFork
-	(*Vouch)(nil),                      // 19: homeport.shard.Vouch
-	(*Takeover)(nil),                   // 20: homeport.shard.Takeover
-	(*Step)(nil),                       // 21: homeport.shard.Step
-	(*Salvage)(nil),                    // 22: homeport.shard.Salvage
-	(*LostEntries)(nil),                // 23: homeport.shard.LostEntries
-	(*Rescue)(nil),                     // 24: homeport.shard.Rescue
-	(*Seed)(nil),                       // 25: homeport.shard.Seed
-	(*Restore)(nil),                    // 26: homeport.shard.Restore
-	(*SetAside)(nil),                   // 27: homeport.shard.SetAside
-	(*Lacking)(nil),                    // 28: homeport.shard.Lacking
-	(*LostValue)(nil),                  // 29: homeport.shard.LostValue
-	(*Entry)(nil),                      // 30: homeport.shard.Entry
-	(*Identity)(nil),                   // 31: homeport.shard.Identity
-	(*Removal)(nil),                    // 32: homeport.shard.Removal
-	(*Deletion)(nil),                   // 33: homeport.shard.Deletion
-	(*Purge)(nil),                      // 34: homeport.shard.Purge
-	(*PurgeStep)(nil),                  // 35: homeport.shard.PurgeStep
-	(*LogPurge)(nil),                   // 36: homeport.shard.LogPurge
-	(*Asked)(nil),                      // 37: homeport.shard.Asked
-	(*Mark)(nil),                       // 38: homeport.shard.Mark
-	(*MarkChange)(nil),                 // 39: homeport.shard.MarkChange
-	(*KeyedRequest)(nil),               // 40: homeport.shard.KeyedRequest
-	(*Setting)(nil),                    // 41: homeport.shard.Setting
-	(*Decision)(nil),                   // 42: homeport.shard.Decision
-	(*KeyList)(nil),                    // 43: homeport.shard.KeyList
-	(*FirstStranded)(nil),              // 44: homeport.shard.FirstStranded
-	(*Undo)(nil),                       // 45: homeport.shard.Undo
-	(*Handover)(nil),                   // 46: homeport.shard.Handover
-	(*Resolution)(nil),                 // 47: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 48: homeport.shard.Beneath
-	(*Item)(nil),                       // 49: homeport.shard.Item
-	(*Diverged)(nil),                   // 50: homeport.shard.Diverged
-	(*ItemOutline)(nil),                // 51: homeport.shard.ItemOutline
-	(*Watch)(nil),                      // 52: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 53: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 54: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 55: homeport.shard.Namesakes
-	(*State)(nil),                      // 56: homeport.shard.State
-	(*Leftover)(nil),                   // 57: homeport.shard.Leftover
-	(*Replay)(nil),                     // 58: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 59: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 60: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 61: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 62: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 63: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 64: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 65: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 66: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 67: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 68: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 69: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 70: homeport.shard.ClearLosses
-	(*TenantDictionary)(nil),           // 71: homeport.shard.TenantDictionary
-	(*ClaimRule)(nil),                  // 72: homeport.shard.ClaimRule
-	(*Claims)(nil),                     // 73: homeport.shard.Claims
-	(*Histories_QuotaNote)(nil),        // 74: homeport.shard.Histories.QuotaNote
-	(*homeportv1.CommitRequest)(nil),   // 75: homeport.v1.CommitRequest
-	(*homeportv1.DeletionStep)(nil),    // 76: homeport.v1.DeletionStep
-	(*homeportv1.TenantScope)(nil),     // 77: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 78: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 79: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 80: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 81: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 82: homeport.ownership.ShardState
-	(*homeportv1.Tenant)(nil),          // 83: homeport.v1.Tenant
-	(*homeportv1.Op)(nil),              // 84: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 85: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 86: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 87: homeport.v1.Loss
+	(*Backlog)(nil),                    // 14: homeport.shard.Backlog
+	(*BacklogPart)(nil),                // 15: homeport.shard.BacklogPart
+	(*Reconcile)(nil),                  // 16: homeport.shard.Reconcile
+	(*PeerStanding)(nil),               // 17: homeport.shard.PeerStanding
+	(*Word)(nil),                       // 18: homeport.shard.Word
+	(*Histories)(nil),                  // 19: homeport.shard.Histories
+	(*KeepFork)(nil),                   // 20: homeport.shard.KeepFork
+	(*Vouch)(nil),                      // 21: homeport.shard.Vouch
+	(*Takeover)(nil),                   // 22: homeport.shard.Takeover
+	(*Step)(nil),                       // 23: homeport.shard.Step
+	(*Salvage)(nil),                    // 24: homeport.shard.Salvage
+	(*LostEntries)(nil),                // 25: homeport.shard.LostEntries
+	(*Rescue)(nil),                     // 26: homeport.shard.Rescue
+	(*Seed)(nil),                       // 27: homeport.shard.Seed
+	(*Restore)(nil),                    // 28: homeport.shard.Restore
+	(*SetAside)(nil),                   // 29: homeport.shard.SetAside
+	(*Lacking)(nil),                    // 30: homeport.shard.Lacking
+	(*LostValue)(nil),                  // 31: homeport.shard.LostValue
+	(*Entry)(nil),                      // 32: homeport.shard.Entry
+	(*Identity)(nil),                   // 33: homeport.shard.Identity
+	(*Removal)(nil),                    // 34: homeport.shard.Removal
+	(*Deletion)(nil),                   // 35: homeport.shard.Deletion
+	(*Purge)(nil),                      // 36: homeport.shard.Purge
+	(*PurgeStep)(nil),                  // 37: homeport.shard.PurgeStep
+	(*LogPurge)(nil),                   // 38: homeport.shard.LogPurge
+	(*Asked)(nil),                      // 39: homeport.shard.Asked
+	(*Mark)(nil),                       // 40: homeport.shard.Mark
+	(*MarkChange)(nil),                 // 41: homeport.shard.MarkChange
+	(*KeyedRequest)(nil),               // 42: homeport.shard.KeyedRequest
+	(*Setting)(nil),                    // 43: homeport.shard.Setting
+	(*Decision)(nil),                   // 44: homeport.shard.Decision
+	(*KeyList)(nil),                    // 45: homeport.shard.KeyList
+	(*FirstStranded)(nil),              // 46: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 47: homeport.shard.Undo
+	(*Handover)(nil),                   // 48: homeport.shard.Handover
+	(*Resolution)(nil),                 // 49: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 50: homeport.shard.Beneath
+	(*Item)(nil),                       // 51: homeport.shard.Item
+	(*Diverged)(nil),                   // 52: homeport.shard.Diverged
+	(*ItemOutline)(nil),                // 53: homeport.shard.ItemOutline
+	(*Watch)(nil),                      // 54: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 55: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 56: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 57: homeport.shard.Namesakes
+	(*State)(nil),                      // 58: homeport.shard.State
+	(*Leftover)(nil),                   // 59: homeport.shard.Leftover
+	(*Replay)(nil),                     // 60: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 61: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 62: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 63: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 64: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 65: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 66: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 67: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 68: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 69: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 70: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 71: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 72: homeport.shard.ClearLosses
+	(*TenantDictionary)(nil),           // 73: homeport.shard.TenantDictionary
+	(*ClaimRule)(nil),                  // 74: homeport.shard.ClaimRule
+	(*Claims)(nil),                     // 75: homeport.shard.Claims
+	(*Histories_QuotaNote)(nil),        // 76: homeport.shard.Histories.QuotaNote
+	(*homeportv1.CommitRequest)(nil),   // 77: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 78: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 79: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 80: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 81: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 82: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 83: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 84: homeport.ownership.ShardState
+	(*homeportv1.Tenant)(nil),          // 85: homeport.v1.Tenant
+	(*homeportv1.Op)(nil),              // 86: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 87: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 88: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 89: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	75,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	77,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
 	9,   // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
 	13,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	14,  // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
-	19,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	20,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	21,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
-	22,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	25,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	16,  // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
+	21,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	22,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	23,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
+	24,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	27,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
 	10,  // 12: homeport.shard.Command.replay_clean:type_name -> homeport.shard.ReplayClean
-	71,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
-	69,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	70,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	73,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
+	71,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	72,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	21,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	21,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	76,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
-	35,  // 20: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
-	24,  // 21: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	21,  // 22: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	23,  // 23: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	26,  // 24: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	27,  // 25: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	23,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	23,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
+	78,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	37,  // 20: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
+	26,  // 21: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	23,  // 22: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	25,  // 23: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	28,  // 24: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	29,  // 25: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
 	12,  // 26: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	21,  // 27: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	21,  // 28: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
-	18,  // 29: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
-	21,  // 30: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
-	17,  // 31: homeport.shard.Command.extend_histories:type_name -> homeport.shard.Histories
-	71,  // 32: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	23,  // 27: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	23,  // 28: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
+	20,  // 29: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
+	23,  // 30: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
+	19,  // 31: homeport.shard.Command.extend_histories:type_name -> homeport.shard.Histories
+	73,  // 32: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
 	5,   // 33: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	4,   // 34: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	77,  // 35: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	77,  // 36: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	79,  // 35: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	79,  // 36: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
 	3,   // 37: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	78,  // 38: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	79,  // 39: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	78,  // 40: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	80,  // 41: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	81,  // 42: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	78,  // 43: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	82,  // 44: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	15,  // 45: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
-	16,  // 46: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	83,  // 47: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
-	74,  // 48: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
-	16,  // 49: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	16,  // 50: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	16,  // 51: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	30,  // 52: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	78,  // 53: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	59,  // 54: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	49,  // 55: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	49,  // 56: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	49,  // 57: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	56,  // 58: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	29,  // 59: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	29,  // 60: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	47,  // 61: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 62: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	84,  // 63: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	45,  // 64: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	78,  // 65: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
-	46,  // 66: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	47,  // 67: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	85,  // 68: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	37,  // 69: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	39,  // 70: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	49,  // 71: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	40,  // 72: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	59,  // 73: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	59,  // 74: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	32,  // 75: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
-	41,  // 76: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	49,  // 77: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	66,  // 78: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	49,  // 79: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	72,  // 80: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	73,  // 81: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	78,  // 82: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
-	31,  // 83: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
-	33,  // 84: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
-	33,  // 85: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	78,  // 86: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	59,  // 87: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
-	1,   // 88: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
-	31,  // 89: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
-	21,  // 90: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	59,  // 91: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	38,  // 92: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	38,  // 93: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 94: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	42,  // 95: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	42,  // 96: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	78,  // 97: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	42,  // 98: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	78,  // 99: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	78,  // 100: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	42,  // 101: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	44,  // 102: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	59,  // 103: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	59,  // 104: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	78,  // 105: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	78,  // 106: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	78,  // 107: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	78,  // 108: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	78,  // 109: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	86,  // 110: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	48,  // 111: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	30,  // 112: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	78,  // 113: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	86,  // 114: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	48,  // 115: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	82,  // 116: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	43,  // 117: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	78,  // 118: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	50,  // 119: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
-	86,  // 120: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	53,  // 121: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	54,  // 122: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	59,  // 123: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	82,  // 124: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	65,  // 125: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	66,  // 126: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	66,  // 127: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	68,  // 128: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	67,  // 129: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	64,  // 130: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	63,  // 131: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	59,  // 132: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	59,  // 133: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	59,  // 134: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	60,  // 135: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	60,  // 136: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	59,  // 137: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	61,  // 138: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	34,  // 139: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	36,  // 140: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	36,  // 141: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	85,  // 142: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	58,  // 143: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	23,  // 144: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	57,  // 145: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	59,  // 146: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	62,  // 147: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	59,  // 148: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	59,  // 149: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	85,  // 150: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	72,  // 151: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	87,  // 152: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	68,  // 153: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	154, // [154:154] is the sub-list for method output_type
-	154, // [154:154] is the sub-list for method input_type
-	154, // [154:154] is the sub-list for extension type_name
-	154, // [154:154] is the sub-list for extension extendee
-	0,   // [0:154] is the sub-list for field type_name
+	80,  // 38: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	81,  // 39: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	80,  // 40: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	82,  // 41: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	83,  // 42: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	80,  // 43: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	14,  // 44: homeport.shard.Tick.backlog:type_name -> homeport.shard.Backlog
+	15,  // 45: homeport.shard.Backlog.parts:type_name -> homeport.shard.BacklogPart
+	84,  // 46: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	17,  // 47: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	18,  // 48: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	85,  // 49: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
+	76,  // 50: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
+	18,  // 51: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	18,  // 52: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	18,  // 53: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	32,  // 54: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	80,  // 55: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	61,  // 56: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	51,  // 57: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	51,  // 58: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	51,  // 59: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	58,  // 60: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	31,  // 61: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	31,  // 62: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	49,  // 63: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 64: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	86,  // 65: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	47,  // 66: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	80,  // 67: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	48,  // 68: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	49,  // 69: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	87,  // 70: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	39,  // 71: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	41,  // 72: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	51,  // 73: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	42,  // 74: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	61,  // 75: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	61,  // 76: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	34,  // 77: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
+	43,  // 78: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	51,  // 79: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	68,  // 80: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	51,  // 81: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	74,  // 82: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	75,  // 83: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	80,  // 84: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	33,  // 85: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
+	35,  // 86: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
+	35,  // 87: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
+	80,  // 88: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	61,  // 89: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	1,   // 90: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
+	33,  // 91: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
+	23,  // 92: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	61,  // 93: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	40,  // 94: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	40,  // 95: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 96: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	44,  // 97: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	44,  // 98: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	80,  // 99: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	44,  // 100: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	80,  // 101: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	80,  // 102: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	44,  // 103: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	46,  // 104: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	61,  // 105: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	61,  // 106: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	80,  // 107: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	80,  // 108: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	80,  // 109: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	80,  // 110: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	80,  // 111: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	88,  // 112: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	50,  // 113: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	32,  // 114: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	80,  // 115: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	88,  // 116: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	50,  // 117: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	84,  // 118: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	45,  // 119: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	80,  // 120: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	52,  // 121: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	88,  // 122: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	55,  // 123: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	56,  // 124: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	61,  // 125: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	84,  // 126: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	67,  // 127: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	68,  // 128: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	68,  // 129: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	70,  // 130: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	69,  // 131: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	66,  // 132: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	65,  // 133: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	61,  // 134: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	61,  // 135: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	61,  // 136: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	62,  // 137: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	62,  // 138: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	61,  // 139: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	63,  // 140: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	36,  // 141: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	38,  // 142: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	38,  // 143: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	87,  // 144: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	14,  // 145: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
+	60,  // 146: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	25,  // 147: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	59,  // 148: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	61,  // 149: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	64,  // 150: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	61,  // 151: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	61,  // 152: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	87,  // 153: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	74,  // 154: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	89,  // 155: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	70,  // 156: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	157, // [157:157] is the sub-list for method output_type
+	157, // [157:157] is the sub-list for method input_type
+	157, // [157:157] is the sub-list for extension type_name
+	157, // [157:157] is the sub-list for extension extendee
+	0,   // [0:157] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -8835,23 +9000,23 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_HandoverStep)(nil),
 		(*Command_ExtendHistories)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[26].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[40].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[41].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[47].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[54].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[63].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[64].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[71].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[42].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[43].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[49].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[56].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[65].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[66].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[73].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   73,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
