@@ -105,6 +105,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Sparing a full leader](decisions/sparing-a-full-leader.md): what writes waited for in a drain and a takeover, and the larger share that lost
 - [Bounding the lag of a healthy link](decisions/bounding-lag.md): windows that follow what is delivered, and who waits
 - [Room for the heal](decisions/room-for-the-heal.md): what a cut must leave on the disks
+- [One account of a node's room](decisions/one-account-of-room.md): what a backlog will need if it is stranded, and who gives way to whom
 - [A long outage](decisions/a-long-outage.md): budgets by need, a window for a re-seed, and what fifteen hours would take
 - [A share of each round](decisions/a-share-of-each-round.md): catching up with no pace and no deadline
 - [Larger checkpoints](decisions/larger-checkpoints.md): a cheaper drain that is no gentler, more room for garbage, and a very busy tenant
@@ -710,6 +711,10 @@ what that cost, which test shows it and who found it.
 - [1306. A restore skipped a tenant on a guess](bugs/1306-a-restore-skipped-a-tenant-on-a-guess.md)
 - [1315. An admin's answers were charged to nobody](bugs/1315-an-admins-answers-were-charged-to-nobody.md)
 - [1316. A gateway's planned stop failed writes](bugs/1316-a-gateways-stop-failed-writes.md)
+- [1310. A survivor kept the backlog of a cut](bugs/1310-a-survivor-kept-the-backlog-of-a-cut.md)
+- [1311. A rejoin filled its own disks, and never ended](bugs/1311-a-rejoin-filled-its-own-disks.md)
+- [1312. A stalled rejoin stopped the survivor](bugs/1312-a-stalled-rejoin-stopped-the-survivor.md)
+- [1440. A ledger filled the survivor's disks](bugs/1440-a-ledger-filled-the-survivors-disks.md)
 - [1317. Streams of the feed blocked their channel](bugs/1317-streams-blocked-their-channel.md)
 - [1335. Large sectors stopped every start](bugs/1335-large-sectors-stopped-every-start.md)
 - [1560. Lag left out what former machines wrote](bugs/1560-lag-left-out-what-former-machines-wrote.md)

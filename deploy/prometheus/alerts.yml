@@ -152,6 +152,14 @@ groups:
           summary: "The disk of {{ $labels.instance }} is over three quarters full, or will be full within an hour."
           runbook: docs/runbooks/disk-filling.md
 
+      - alert: HomeportBacklogFilling
+        expr: homeport_disk_rejoin_bytes > homeport_disk_free_bytes / 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Writes that the other region lacks are filling the disk of {{ $labels.instance }}, which will refuse more."
+          runbook: docs/runbooks/disk-filling.md
+
       - alert: HomeportDiskFull
         expr: sum by (site) (rate(homeport_requests_total{code="disk_full"}[2m])) > 0
         labels: {severity: page}

@@ -211,6 +211,19 @@ tests:
           - exp_labels: {severity: page, site: east}
             exp_annotations: {summary: "east refuses writes for lack of disk.", runbook: docs/runbooks/disk-filling.md}
 
+  - name: a cut's backlog grows
+    interval: 1m
+    input_series:
+      - {series: 'homeport_disk_free_bytes{site="east",instance="e0"}', values: 800-20x20}
+      - {series: 'homeport_disk_rejoin_bytes{site="east",instance="e0"}', values: 0+10x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: HomeportBacklogFilling}
+      - eval_time: 15m
+        alertname: HomeportBacklogFilling
+        exp_alerts:
+          - exp_labels: {severity: page, site: east, instance: e0}
+            exp_annotations: {summary: "Writes that the other region lacks are filling the disk of e0, which will refuse more.", runbook: docs/runbooks/disk-filling.md}
+
   - name: a disk damages a record that is repaired, and then one that is not
     interval: 1m
     input_series:
