@@ -71,6 +71,7 @@ func (c *Cluster) FillDisks(region pb.Region, total, free int64) {
 			c.Fatal(err)
 		}
 	}
+	c.Run(100 * time.Millisecond) // until the disks report it
 }
 
 // ClearDisks removes what FillDisks has put there.

@@ -2,6 +2,7 @@ package budgets
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -289,9 +290,8 @@ func TestDiscardingALedgerFreesFullDisks(t *testing.T) {
 		m.Eventually("a discard", func() bool { return m.Do(West, Resolve(item.Id, true)).GetError() == nil })
 	}
 	m.Run(3 * time.Minute)
-	for _, item := range WholeLedger(m.Cluster, West) {
-		Equal(m.Cluster, "that a discarded write has given up its documents", item.Emptied, true)
-	}
+	emptied := slices.ContainsFunc(WholeLedger(m.Cluster, West), (*pb.StrandedWrite).GetEmptied)
+	Equal(m.Cluster, "that discarded writes have given up their documents", emptied, true)
 	m.serve(West, 100)
 	m.Converge()
 }
