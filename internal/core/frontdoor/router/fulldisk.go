@@ -30,8 +30,8 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 	switch needs := int64(replica.DiskCopies * (j.size + s.NeedOf(request.GetCommit()).Made)); {
 	case !space.Full && space.Room.Writes >= needs:
 	case !frees(request) && !space.Full && space.Reserved > space.Kept/2 && space.Measured.Writes < needs:
-		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the rest of the disk of node %s is kept for the writes that %s lacks, "+
-			"should a takeover strand them; try again once it has them, or have an operator make room",
+		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the rest of the disk of node %s is kept for the writes that %s "+
+			"lacks, should a takeover strand them; try again once it has them, or have an operator make room",
 			space.Node, w.region.Other().Name()), false
 	case !frees(request):
 		// The next measurement may find that earlier writes took less than they were counted for.

@@ -111,5 +111,6 @@ func (s *stream) logAlarms() []string {
 	}
 	here := s.mirror.region
 	return []string{alarm.LogOverBudget.Sayf("%[1]s keeps all that it writes for %[2]s, and will refuse writes once "+
-		"that fills its disks. Start or mend %[2]s, or see `homeport vouch gone --region %[1]s`", here.Name(), here.Other().Name())}
+		"that fills its disks. Start or mend %[2]s, or see `homeport vouch gone --region %[1]s`",
+		here.Name(), here.Other().Name())}
 }
