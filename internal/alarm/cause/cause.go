@@ -105,6 +105,8 @@ var explainedBy = map[alarm.Code]Faults{
 	alarm.FilesKept:             Damage,
 	alarm.DiskFull:              FullDisk,
 	alarm.LogOverBudget:         FullDisk,
+	alarm.BacklogFilling:        FullDisk,
+	alarm.RejoinBlocked:         FullDisk,
 	alarm.NoRoomToRebuild:       FullDisk,
 	alarm.ReseedBlocked:         FullDisk | Damage,
 	alarm.TakeoverUnrecorded:    FullDisk | Damage,
