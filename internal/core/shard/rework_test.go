@@ -116,6 +116,7 @@ func TestTheETagOfACheckIsNotThatOfAnAddBesideIt(t *testing.T) {
 	west.takeOver()
 	west.make(addOp("a", "/n", 1))
 	east.rejoin(west)
+	west.wantVerdicts(conflictGuard)
 	bothSay(t, east, west, conflictGuard)
 	if refusal := west.tryReplay(west.ledger()[0], true).GetError(); len(refusal.GetFailed()) != 1 {
 		t.Errorf("force was answered %v", refusal)
