@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 )
 
 // checker holds what is known of the whole cluster. A tenant holds the rest.
@@ -16,6 +17,8 @@ type checker struct {
 	tokens  map[string]*write // of acknowledged and stranded writes
 	// operations is by start.
 	operations []*operation
+	// upgradedAt is when no node of release 0.3.0 is left for sure.
+	upgradedAt time.Duration
 	// lossReported says that some takeover has a loss window.
 	lossReported bool
 	// reused has the names that deletions.go judges, and lives their tenants, by creation.
@@ -44,6 +47,7 @@ func Check(h *History) *Report {
 	c.checkTakeovers()
 	c.checkCuts()
 	c.gatherOperations()
+	c.upgradedAt = c.whenUpgraded()
 
 	c.sortByTenant()
 	// Tenants that the cluster had before the recording are compared between the regions, no more.

@@ -2,7 +2,9 @@ package history
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
+	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -30,8 +32,8 @@ func hasAdd(ops []*pb.Op) bool {
 	return slices.ContainsFunc(ops, func(op *pb.Op) bool { return op.Add != nil })
 }
 
-// judgeGuards takes each condition of a commit with an add for a guard, and otherwise only those of checks.
-func (k stockKeeper) judgeGuards(ops []*pb.Op, at stockAt) outcome {
+// judgeGuards takes the conditions of checks for guards, and those of changes too if it is told to.
+func (k stockKeeper) judgeGuards(ops []*pb.Op, at stockAt, changesToo bool) outcome {
 	result := pass
 	for _, op := range ops {
 		if !onStock(op) {
@@ -43,7 +45,7 @@ func (k stockKeeper) judgeGuards(ops []*pb.Op, at stockAt) outcome {
 			result = unsure
 		case len(workOut(ops, op.Key, v.value).failed) > 0:
 			return fail
-		case !op.Check && !hasAdd(ops):
+		case !op.Check && !changesToo:
 		case k.mayNameRemade(op, v):
 			result = unsure
 		case !k.mayHold(op, v):
@@ -64,10 +66,29 @@ func (k stockKeeper) mayNameRemade(op *pb.Op, v version) bool {
 	return named == nil || named.fate != survived && v.write.mayRepeat(named)
 }
 
+// guardsLevel is the feature level from which no leader replays an add beneath a condition that fails.
+const guardsLevel = 4
+
+// whenUpgraded returns when a status first showed that level, if another showed a lower one, and otherwise zero.
+func (c *checker) whenUpgraded() time.Duration {
+	wasLower, upgraded := false, time.Duration(math.MaxInt64)
+	for _, call := range c.calls {
+		level := call.Response.GetStatus().GetVersions().GetFeatureLevel()
+		wasLower = wasLower || level != 0 && level < guardsLevel
+		if level >= guardsLevel {
+			upgraded = min(upgraded, call.End)
+		}
+	}
+	if !wasLower {
+		return 0
+	}
+	return upgraded
+}
+
 // checkGuards holds for a replay as for any write, forced or not.
 func (k stockKeeper) checkGuards(w *write) {
 	before := func(key string) (version, bool) { return w.line.at(key, w.seq-1) }
-	if k.judgeGuards(k.asked(w), before) == fail {
+	if k.judgeGuards(k.asked(w), before, hasAdd(k.asked(w)) && w.sent >= k.upgradedAt) == fail {
 		k.violate(ruleCondition, "a write was applied though a guard fails", describeOps(k.asked(w)), w)
 	}
 }
@@ -95,9 +116,9 @@ func (k stockKeeper) outlooks() map[*write]outlook {
 			first, known = false, false
 			continue
 		}
-		o := outlook{now: k.judgeGuards(k.asked(w), now), first: first}
+		o := outlook{now: k.judgeGuards(k.asked(w), now, hasAdd(k.asked(w))), first: first}
 		if known {
-			o.inTurn = k.judgeGuards(k.asked(w), inTurn)
+			o.inTurn = k.judgeGuards(k.asked(w), inTurn, hasAdd(k.asked(w)))
 		}
 		outlooks[w], first = o, false
 		alone := len(k.itemsLike(w)) == 1 && len(item.Resolves) == 0 && !k.mayBeExcluded(item)
