@@ -22,7 +22,7 @@ So the ledger adds about 285 bytes to a write for good. Until a shard's outbox i
 |---|---|---|
 | Nothing, and pace the rejoin | 0 | It then waits for an operator, on the worst day |
 | A second copy of everything | B, and 285 bytes a write | Halves the cut that a disk outlasts |
-| **One shard at a time** | B/6, one shard's records, and 285 bytes a write | Chosen. Slower only on disks that are tight |
+| **One shard at a time** | B/5, one shard's records, and 285 bytes a write | Chosen. Slower only on disks that are tight |
 | Send stranded writes from the ledger, and drop each entry as it is undone | 285 bytes a write, and a snapshot | Saves only B/12 more. Every reader of the outbox would change: the link, the feed, salvage and repair. Not built |
 
 The reserve includes a snapshot, since a long outage makes the survivor abandon its log. A re-seed is the usual end of such a day.
@@ -42,15 +42,17 @@ The node adds its shards up every 50 ms, and a write reads one number. What it h
 
 | At the survivor | Gives way to |
 |---|---|
-| Its log, past a third of the room | Its clients. The deposed region is re-seeded |
+| Its log, past a third of the room, or two thirds once the deposed region is back | Its clients. The deposed region is re-seeded |
 | Stranded writes | Its clients. They wait on three disks of the deposed region, which is not reinstated meanwhile |
 | Closed items' documents | Anything, a minute after the last decision |
 
-`--log-budget` still holds only while the deposed region is silent. Otherwise a log at 99% of it would be dropped just as that region began to take it.
+At first the third held throughout. The arriving ledger then pushed logs over it that were about to be delivered, and the deposed region needed a re-seed on top of its undo: 4 of 15 simulated runs never ended.
+We tried letting that re-seed use the last of the disk. It wedged the shard, whose followers would not take even the command that drops the snapshot.
+What worked was the larger share, a quarter more room for the snapshot, and trimming stranded entries one by one as they are delivered.
 
 ## What it costs
 
-A cut refuses writes sooner. With four uneven shards on disks of 16 MiB, overwrites stop at a backlog of 7.5 MiB, with 4.9 reserved. One tenant alone in a node's only shard gets a quarter of the room, where it got half.
-By arithmetic the brief's cut reserves 1.8 GB on a node of the small cluster, so the manual now asks for 10 GiB in place of 8. We have not run that.
+A cut refuses writes sooner. With four uneven shards on disks of 16 MiB, overwrites stop at a backlog of about 7 MiB. One tenant alone in a node's only shard gets under a quarter of the room, where it got half.
+By arithmetic the brief's cut reserves about 2 GB on a node of the small cluster, so the manual now asks for 10 GiB in place of 8. We have not run that.
 
 Disks that an earlier release has filled have no reserve, and no count. Their rejoin still stops short of the last byte, and raises `rejoin_blocked`.

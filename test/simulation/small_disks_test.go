@@ -27,8 +27,11 @@ var smallDiskOrdeals = []faultKind{
 
 func TestSmallDisks(t *testing.T) {
 	t.Parallel()
+	list := []uint64{14, 41} // A re-seed that followed an undo once found no room in these.
 	for i := range max(*seeds/4, uint64(len(smallDiskOrdeals))) {
-		seed := *from + i
+		list = append(list, *from+i)
+	}
+	for _, seed := range list {
 		ordeal := smallDiskOrdeals[seed%uint64(len(smallDiskOrdeals))]
 		t.Run(fmt.Sprint(ordeal.name, "/", seed), func(t *testing.T) {
 			t.Parallel()

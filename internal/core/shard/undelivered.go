@@ -129,6 +129,9 @@ func (s *Shard) KeepRoom(bytes int64, expendable bool) {
 	}
 }
 
+// ShortOfRoom reports whether only the room that is kept is left, counting what KeepRoom keeps.
+func (s *Shard) ShortOfRoom() bool { return s.undelivered.short(s.Space()) }
+
 func (w *undeliveredWrites) short(space replica.Space) bool {
 	return space.Room.Writes-w.toArrive < space.Kept
 }
@@ -136,7 +139,7 @@ func (w *undeliveredWrites) short(space replica.Space) bool {
 // crowdsOthersOut reports whether a tenant's backlog is too large for the room that is kept.
 func (s *Shard) crowdsOthersOut(u undelivered, space replica.Space) bool {
 	w := &s.undelivered
-	if !w.short(space) || w.expendable || s.m.Now().Sub(u.since) < limits.PeerShardLostAfter {
+	if !w.short(space) || s.m.Now().Sub(u.since) < limits.PeerShardLostAfter {
 		return false
 	}
 	return u.bytes > space.Kept/backlogsShare/s.tenantMemory.shards.Load()-w.sinceShort
@@ -178,7 +181,8 @@ func (s *Shard) OverItsShare(commit *pb.CommitRequest, space replica.Space) *pb.
 		return nil
 	}
 	earned := limits.UndeliveredBytes + limits.UndeliveredBytesPerSecond*int64(s.m.Now().Sub(u.since)/time.Second)
-	if (q == 0 || u.bytes < earned) && u.bytes/2 < room && !s.crowdsOthersOut(u, space) {
+	hasRoom := s.undelivered.expendable || u.bytes/2 < room && !s.crowdsOthersOut(u, space)
+	if (q == 0 || u.bytes < earned) && hasRoom {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant has written %d MiB that %s may not have yet; wait a second and send less",

@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -59,9 +60,17 @@ func (ul *undoLog) dropUndos(c *change) {
 	if a.UndoFloor >= state.NotedEnd {
 		state.Unreferenced, state.NotedFloor, state.NotedEnd = state.NotedFloor, a.UndoFloor, a.Outbox.End
 	}
-	if a.UndoFloor >= a.Outbox.End {
+	if a.UndoFloor >= a.Outbox.End || c.Allows(release.Rolling) && deliversStranded(a) {
 		state.Unreferenced = a.UndoFloor
 	}
+}
+
+// deliversStranded reports whether the entry above the undo floor is one that this term's rejoin has undone. Those
+// refer to nothing in the outbox, and the shard is given no tenant to write until the survivor has them all. So the
+// rejoin can free each entry as it is delivered.
+func deliversStranded(a *ownership.ShardState) bool {
+	by, _ := a.Outbox.StrandedBy(a.UndoFloor + 1)
+	return by != 0 && by == ownership.Term(a.Term) && by.Survivor() != a.Region && a.Phase == ownership.Phase_PHASE_SOUND
 }
 
 // forLedger returns what the ledger keeps of an undo. The ledger shows no overwritten document of a write that has more than

@@ -295,3 +295,23 @@ func TestDiscardingALedgerFreesFullDisks(t *testing.T) {
 	m.serve(West, 100)
 	m.Converge()
 }
+
+func TestARejoinFreesAShardsBacklogAsTheSurvivorGetsIt(t *testing.T) {
+	m := newMarket(t, East, WithOneLog)
+	m.Cut()
+	stranded := m.fill(East)
+	m.loseEast()
+	m.FillDisks(West, tinyDisk, tinyDisk/4)
+	m.StartRegion(East)
+	m.Heal()
+	m.Eventually("the rest has to wait", func() bool { return m.raises(West, "rejoin_blocked") })
+	filed := m.Status(West).StrandedOpen
+	Equal(m.Cluster, "that West has some, but not all", filed > 20 && filed < uint64(stranded), true)
+	m.Run(30 * time.Second)
+	for s := range m.Nodes[East][0].Core.Replicas {
+		Equal(m.Cluster, "that East has trimmed those", s.ShardState().Outbox.Trimmed >= filed, true)
+	}
+	m.ClearDisks(West)
+	m.Converge()
+	m.wantFiled(stranded)
+}

@@ -83,7 +83,8 @@ func passingNeed(sh *shard.Shard, mostRecords int64) int64 {
 	size := sh.Unfiled()
 	undone := max(-size.Growth, 0) // records that the backlog has added
 	snapshot := min(max(sh.StoredBytes()-undone, size.Held), size.Held+mostRecords)
-	return max(size.Held-undone, 0) + snapshot
+	// A snapshot also has what the survivor has written since, and its replay window.
+	return max(size.Held-undone, 0) + snapshot + snapshot/4
 }
 
 // space returns the room on the disks of the shards that the node leads. It is not known if there are none, or if the

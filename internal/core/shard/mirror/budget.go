@@ -3,20 +3,22 @@ package mirror
 import (
 	"math"
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/release"
 )
 
 // A node's replicas share two budgets: one for the logs that a deposed region has yet to get, and one for the replay window.
 // Each may have whatever the others do not need, and never less than an even share.
 
-// The logs for a deposed region take at most one part in logsShare of the room that there would be without them.
-// So they give way before a client is refused, even one that wrote them all (shard/undelivered.go).
+// The logs for a deposed region take at most one part in logsShare of the room that there would be without them. Once
+// that region is back they may take two, since it may be about to take them, which would spare it a re-seed.
 const logsShare = 3
 
 // shareOf returns how much of a total one may have, if each of the others gets what it needs, but no more than that one.
@@ -45,16 +47,19 @@ func (s *stream) shareOf(total uint64, need func(*shard.Shard) uint64) uint64 {
 
 // logShares is how large a shard's backlog for a deposed region may be, as of the last heartbeat.
 type logShares struct {
-	// ofRoom always holds. ofBudget holds while the peer shard is silent: one that has come back may be about to take
-	// the log, which would spare it a re-seed.
-	ofRoom, ofBudget uint64
+	// The first holds while the peer shard is silent, and is within Config.BudgetBytes too.
+	ifSilent, ifHeard uint64
+	// recentRoom is the most room that the node would have had without its backlogs since roomSince, and earlierRoom
+	// the same for the second before. Room dips between measurements, and no log is abandoned for that.
+	recentRoom, earlierRoom int64
+	roomSince               machine.Instant
 }
 
 // shareLogBudget runs at every heartbeat. The largest backlog's share does for all, since any other is over its own
 // share just if it is over that one.
 func (mr *Mirror) shareLogBudget(standing lease.Standing) {
 	shares := &mr.account.logShares
-	*shares = logShares{math.MaxUint64, math.MaxUint64}
+	shares.ifSilent, shares.ifHeard = math.MaxUint64, math.MaxUint64
 	if standing.Deposed != mr.region.Other() || len(mr.streams) == 0 {
 		return
 	}
@@ -64,20 +69,35 @@ func (mr *Mirror) shareLogBudget(standing lease.Standing) {
 	}
 	slices.Sort(needs)
 	others := needs[:len(needs)-1]
-	shares.ofBudget = shareOf(mr.config.BudgetBytes, others)
+	shares.ifSilent = shareOf(mr.config.BudgetBytes, others)
 	if space, known := mr.space(); known {
-		room := space.Room.Writes - space.Kept + mr.account.held
-		shares.ofRoom = shareOf(uint64(max(room, space.Kept)/logsShare), others)
+		room := shares.steadyRoom(mr.m.Now(), space.Room.Writes+mr.account.held) - space.Kept
+		part := uint64(max(room, space.Kept) / logsShare)
+		shares.ifSilent = min(shares.ifSilent, shareOf(part, others))
+		shares.ifHeard = shareOf(2*part, others)
 	}
+}
+
+// steadyRoom takes the room that there is now, and returns the most of the last second or two.
+func (l *logShares) steadyRoom(now machine.Instant, room int64) int64 {
+	if now.Sub(l.roomSince) >= 2*time.Second {
+		l.recentRoom = 0
+	}
+	if now.Sub(l.roomSince) >= time.Second {
+		l.earlierRoom, l.recentRoom = l.recentRoom, 0
+		l.roomSince = now
+	}
+	l.recentRoom = max(l.recentRoom, room)
+	return max(l.recentRoom, l.earlierRoom)
 }
 
 // logOverBudget reports whether the shard keeps more for a deposed region than it should.
 func (s *stream) logOverBudget() bool {
 	shares, held := s.mirror.account.logShares, uint64(s.shard.BacklogBytes())
 	if s.heardWithin(limits.PeerShardLostAfter) {
-		return held > shares.ofRoom
+		return held > shares.ifHeard
 	}
-	return held > min(shares.ofRoom, shares.ofBudget)
+	return held > shares.ifSilent
 }
 
 // mayAbandonLog reports whether the shard may leave its peer shard to be re-seeded. That holds for as long as the other

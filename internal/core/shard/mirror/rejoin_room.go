@@ -50,7 +50,7 @@ func (mr *Mirror) watchRejoinRoom() {
 	a := &mr.account
 	space, known := mr.space()
 	a.short = known && space.Short()
-	a.tight = known && space.Room.Writes < space.Kept+2*a.unfiled
+	a.tight = known && space.Room.Writes < space.Kept+2*a.held
 	if !a.short {
 		a.filedWhileShort = 0
 	}

@@ -82,5 +82,5 @@ func (s *stream) tickDue() bool {
 	}
 	mr := s.mirror
 	return since >= shortTickPeriod &&
-		(s.shard.Space().Short() || mr.latelyFiled() || mr.rejoinNeedsRoom() || s.mustAbandonLog())
+		(s.shard.ShortOfRoom() || mr.latelyFiled() || mr.rejoinNeedsRoom() || s.mustAbandonLog())
 }
