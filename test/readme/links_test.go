@@ -1,6 +1,7 @@
 package readme
 
 import (
+	"fmt"
 	"os"
 	"path"
 	"path/filepath"
@@ -27,10 +28,17 @@ var (
 	punctuation = regexp.MustCompile(`[^\w -]`)
 )
 
-// anchors returns the names that GitHub gives to a document's headings.
+// anchors returns the names that GitHub gives to a document's headings. It numbers those that are repeated.
 func anchors(text string) (names []string) {
+	earlier := map[string]int{}
 	for _, match := range heading.FindAllStringSubmatch(text, -1) {
-		names = append(names, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
+		name := strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-")
+		if earlier[name] == 0 {
+			names = append(names, name)
+		} else {
+			names = append(names, fmt.Sprint(name, "-", earlier[name]))
+		}
+		earlier[name]++
 	}
 	return names
 }
