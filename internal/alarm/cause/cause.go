@@ -123,7 +123,7 @@ var explainedBy = map[alarm.Code]Faults{
 	pb.WaitTokensRefused:     away,
 	pb.WaitBothForgot:        forgetting,
 	pb.WaitPredecessorMayRun: forgetting,
-	pb.WaitVotersMissing:     forgetting,
+	pb.WaitVotersMissing:     away,
 	pb.WaitWitnessAwaited:    forgetting,
 	pb.WaitCredentialsFrozen: forgetting,
 	pb.WaitTakeoverHeldBack:  forgetting | Word,
