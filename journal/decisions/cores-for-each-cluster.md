@@ -27,9 +27,20 @@ A node may now have three threads where it had two, since only from three does i
 |---|---|---|
 | A cluster with the race detector, under 200 requests a second | 3; 4 with gateways or more nodes | 1.1 to 1.9 |
 | The flood of writes | 6, and 2 for the flood | 3.8 and 1.2 |
+| The attacks | 4, 3 for the attackers, and 1 for the bystanders | Not measured on a quiet machine |
+| Damage that every replica searches its log for | 6 | Likewise |
+| Each of the audit's three clusters | 3 | Likewise; each passed on 2 |
 
 Tests of minutes, and those that follow one another, go ahead of the queue. Before, each of the hostile tests had to win a turn against some 200 others.
 The audit books its cores in the same way, and so runs beside the other tests.
+
+## What binding costs
+
+A burst can no longer borrow idle cores. When a record is damaged everywhere, all six nodes search their logs, and the write that needs it is dropped only after the second search.
+With the race detector on two cores each search took 15 to 22 s, and one of five runs had a write shed as `overloaded` meanwhile. Those tests have six cores.
+
+`interruptedMove` had 35 ms in which to cut the link. Cutting first does not work, since a shard gives a tenant away only on a fresh answer from its peer.
+It now opens one direction at a time, so that the move is committed while nothing of East's can cross. That caught it at the first try in four tests of four.
 
 ## What is not bound
 

@@ -29,7 +29,7 @@ func TestAudit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			harness.BookAhead(t, 2) // These nodes have no race detector.
+			harness.BookAhead(t, 3) // one for the load, and two for nodes that have no race detector
 			run := exec.Command("../run", append([]string{c.mode, fmt.Sprint(harness.Ports(t))}, c.stories...)...)
 			run.Env = append(os.Environ(), programs...)
 			output, err := harness.Output(t, run)
