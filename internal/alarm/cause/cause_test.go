@@ -67,8 +67,8 @@ func TestWhatIsExplained(t *testing.T) {
 	} {
 		var w Watch
 		synctest.Test(t, func(*testing.T) { c.faults(&w) })
-		for second := range time.Duration(10) {
-			w.See("west", second*time.Second, []string{c.alarm, c.alarm})
+		for second := range 10 {
+			w.See("west", time.Duration(second)*time.Second, []string{c.alarm, c.alarm})
 		}
 		if got := w.Unexplained(); (len(got) == 0) != c.explained || len(got) > 1 {
 			t.Errorf("%s: unexplained are %q", name, got)
