@@ -150,7 +150,8 @@ func (c *Client) Send(spec Call) {
 	if request.GetReadLog().GetWaitMs() > 0 || request.GetChanges().GetWaitMs() > 0 {
 		k.poll = request.CloneVT()
 	}
-	k.needsLink = request.GetCommit().MayAwaitOtherRegion() || request.GetCreateTenant() != nil
+	k.needsLink = request.GetCommit().MayAwaitOtherRegion() || request.GetCreateTenant() != nil ||
+		request.GetSetQuota() != nil
 	if c.config.Gateway {
 		k.traits.roams = roamsAtGateway(request, k.traits)
 	}

@@ -708,6 +708,7 @@ what that cost, which test shows it and who found it.
 - [1271. An upgrade frees a resolved write](bugs/1271-an-upgrade-frees-a-resolved-write.md)
 - [1303. A replay restocked twice](bugs/1303-a-replay-restocked-twice.md), also without force (1500)
 - [1304. A conflict misled a reconciler](bugs/1304-a-conflict-misled-a-reconciler.md)
+- [1305. A quota's idempotency key served two values](bugs/1305-a-quotas-key-served-two-values.md)
 - [1306. A restore skipped a tenant on a guess](bugs/1306-a-restore-skipped-a-tenant-on-a-guess.md)
 - [1315. An admin's answers were charged to nobody](bugs/1315-an-admins-answers-were-charged-to-nobody.md)
 - [1316. A gateway's planned stop failed writes](bugs/1316-a-gateways-stop-failed-writes.md)

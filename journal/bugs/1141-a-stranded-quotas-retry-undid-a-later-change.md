@@ -8,8 +8,10 @@
 
 **Cost.** One more entry in the log.
 
-**What stands.** The retry is in force until its first attempt arrives, since until then the survivor cannot tell it from a new change (B15). It could only refuse every keyed change after the first until the rejoin, which may never come. `TestTheRetryOfAStrandedQuotaUndoesNoLaterOneBeforeTheRejoin` is marked. The limits in 134 stand too.
+**What stood.** The retry was in force until its first attempt arrived, since until then the survivor could not tell it from a new change.
 
-**Tests.** `TestARetryUndoesNoLaterQuotaHoweverTheRejoinGoes` tries every order of two retries and two new changes. `stranded_quota_test.go` has the stories.
+**Second fix.** From level 4, a change of quota is acknowledged only once it is safe ([the decision](../decisions/safe-writes.md)). So a survivor either has the first attempt, or that was never acknowledged, and the retry is rightly the change. The first fix would then undo an acknowledged retry, so it is kept only for changes of the earlier level.
+
+**Tests.** `TestARetryUndoesNoLaterQuotaHoweverTheRejoinGoes` tries every order of two retries and two new changes. `stranded_quota_test.go` has the stories. `TestTheRetryOfAnAcknowledgedQuotaUndoesNoLaterOneBeforeTheRejoin` and `TestTheRetryOfAQuotaThatWasNeverSafeStands` are for the second fix.
 
 **Found by** an independent audit of recorded requests, made by a model.

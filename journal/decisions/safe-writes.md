@@ -14,6 +14,19 @@ An entry is safe once both regions have it, or if a survivor had it while its fo
 | A repeat in a cut | `both` asks the other region afresh, since that may have lost its disks. A region on lost disks never takes over by itself | `safe` answers from what the shard's log has recorded |
 | After the fork closes | The feed's rule forgot the outage's entries then, until they had crossed. So a write was safe, then not, then safe again | The shard keeps `fork_closed_at`. The feed gains too: it no longer stalls on those entries |
 
+## Creations and quotas
+
+A quarter of the last hundred bugs came from creations that were acknowledged in a cut, and then undone. Each left a name with two tenants. From level 4, a creation and a change of quota always wait for this rule, and a new tenant takes no write until its creation has met it. The price is that a cut refuses both. It used to refuse half of all names.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where is a first write held back? | In the state machine, where no race is possible. But the rule needs the lease's standing, which no log has, so every commit would carry it | At the leader. A commit for a tenant that does not exist yet is withheld from the Raft log, as those for a deleted tenant already were, so none can slip in behind a creation |
+| A creation that is stranded unacknowledged | Drop it. But a region on old disks cannot tell that it never acknowledged one, and its writes may yet arrive from another disk | It stays an item of the ledger, as an unacknowledged write does. Its repeat closes it |
+| A quota that is stranded unacknowledged | Drop it, or make it at the rejoin | Make it, unless there has been another. An operator's takeover can strand one that was acknowledged, and the two look alike |
+| The retry of such a quota | The rejoin used to put back what a retry had replaced | That would now undo an acknowledged change, so new changes keep no history of retries |
+
 ## What stands
 
 From the moment that the deposed region has rejoined, new safe writes wait behind the backlog. If that region dies again before it is reinstated, they are refused until it returns, since the survivor does not take over a second time. To close that gap the survivor would have to log the end of its outage, and the other region's own guard (`mayLackOutage`) would have to hear of it. That changes the reinstatement and its model, and was not built.
+
+Replays from the ledger wait for no other region. So a replayed creation can be stranded again with the writes that followed it, and its items then open again.

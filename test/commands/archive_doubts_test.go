@@ -15,12 +15,13 @@ import (
 	"tidewell.dev/homeport/internal/operate/archive"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/releases"
 )
 
 // West has never heard of any tenant, and so looks like a new cluster.
 func TestASurvivorWithNoTenantsRestoresNoneThatTheDeadRegionDeleted(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, local.Options{Shards: 1})
+	c := releases.StartBeforeUpgrade(t, local.Options{Shards: 1})
 	c.Must(c.Cut())
 	homeport(t, c, "tenant", "create", "shop", "--home", "east")
 	backup, err := archive.Check(bytes.NewReader(homeport(t, c, "backup", "-")))
@@ -77,7 +78,7 @@ func TestAnOldBackupOverwritesNoTenantWhoseBeginningIsForgotten(t *testing.T) {
 // Both tenants of "shop" have one creation. The last saved write of "kept" is stranded, and it is the same tenant.
 func TestARestoreSparesTheSuccessorOfAStrandedDeletion(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, local.Options{Shards: 1})
+	c := releases.StartBeforeUpgrade(t, local.Options{Shards: 1})
 	tools := toolsFor(c)
 	create := func(region pb.Region) {
 		request := &pb.CreateTenantRequest{Tenant: "shop", Home: pb.East, IdempotencyKey: new("create-shop")}

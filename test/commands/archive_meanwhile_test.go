@@ -19,6 +19,7 @@ import (
 	"tidewell.dev/homeport/internal/operate/archive"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/releases"
 )
 
 func toolsFor(c *harness.Cluster) archive.Cluster {
@@ -108,7 +109,7 @@ func interrupted(t *testing.T, c *harness.Cluster, meanwhile func()) archive.Clu
 
 func TestAnExportTellsWhatATakeoverUndidAndMixesNoTwoTenantsOfOneName(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, local.Options{Shards: 1})
+	c := releases.StartBeforeUpgrade(t, local.Options{Shards: 1})
 	reached, resume := make(chan struct{}), make(chan struct{})
 	tools := interrupted(t, c, func() {
 		close(reached)
@@ -290,7 +291,7 @@ func TestARestoreJudgesTheTenantsThatItsPlanDidNotSee(t *testing.T) {
 // East writes one tenant and creates two in a cut, and is taken over. West gives one of the names to somebody else.
 func TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, local.Options{Shards: 1})
+	c := releases.StartBeforeUpgrade(t, local.Options{Shards: 1})
 	homeport(t, c, "tenant", "create", "shop", "--home", "east")
 	homeport(t, c, "put", "shop", "k", "1", "--both")
 	c.Must(c.Cut())

@@ -12,13 +12,14 @@ import (
 
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/releases"
 )
 
 type testKey struct{}
 
 // TestScripts runs testdata/*.txtar. Beside testscript's own commands they have:
 //
-//	cluster [two-sites] [manual] [tls] [short-logs]
+//	cluster [two-sites] [manual] [tls] [short-logs] [before-upgrade]
 //	                                     start one; $DIR is its folder, and commands find it
 //	capture NAME REGEXP                  set $NAME to the first group's match in the last output
 //	until REGEXP PROGRAM ARGS...         run it until it succeeds with such output
@@ -42,7 +43,11 @@ func cluster(ts *testscript.TestScript, _ bool, args []string) {
 	if slices.Contains(args, "short-logs") {
 		settings = []string{"log-retention=1s"}
 	}
-	c := harness.Start(ts.Value(testKey{}).(testing.TB), local.Options{
+	start := harness.Start
+	if slices.Contains(args, "before-upgrade") {
+		start = releases.StartBeforeUpgrade
+	}
+	c := start(ts.Value(testKey{}).(testing.TB), local.Options{
 		NoWitness: slices.Contains(args, "two-sites"), ManualFailover: slices.Contains(args, "manual"), TLS: slices.Contains(args, "tls"),
 		Settings: settings,
 	})

@@ -8,10 +8,11 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/releases"
 )
 
 func TestTheLedgerShowsACreationAndAnItemThatIsTooLarge(t *testing.T) {
-	s := begin(t, local.Options{})
+	s := beginWith(t, releases.StartBeforeUpgrade, local.Options{})
 	s.put("east-0", "acme", `{"home": "east"}`)
 	s.put("west-0", "acme/records/order-0", "0")
 	s.holds("west-0", "acme/records/order-0", "0")

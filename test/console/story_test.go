@@ -16,10 +16,12 @@ type story struct {
 	*tab
 }
 
-func begin(t *testing.T, options local.Options) *story {
+func begin(t *testing.T, options local.Options) *story { return beginWith(t, harness.Start, options) }
+
+func beginWith(t *testing.T, start func(testing.TB, local.Options) *harness.Cluster, options local.Options) *story {
 	t.Parallel()
 	browser := findBrowser(t)
-	cluster := harness.Start(t, options)
+	cluster := start(t, options)
 	return &story{t, cluster, launch(t, browser)}
 }
 

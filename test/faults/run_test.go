@@ -52,14 +52,19 @@ func start(t *testing.T, options local.Options) *run {
 func startWith(t *testing.T, options local.Options, load recorder.Load) *run {
 	t.Helper()
 	t.Parallel()
-	r := &run{t: t, cluster: harness.Start(t, options)}
+	return startOn(t, harness.Start(t, options), load)
+}
+
+func startOn(t *testing.T, cluster *harness.Cluster, load recorder.Load) *run {
+	t.Helper()
+	r := &run{t: t, cluster: cluster}
 	var err error
 	r.layout, err = r.cluster.Layout()
 	r.cluster.Must(err)
 	r.Recorder, err = recorder.New(r.layout)
 	r.cluster.Must(err)
 	t.Cleanup(r.keepEvidence)
-	if options.NoWitness {
+	if r.layout.Witness == nil {
 		r.Alarms.Allow(cause.NoWitness)
 	}
 

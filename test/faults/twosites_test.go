@@ -8,6 +8,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/history"
 	"tidewell.dev/homeport/test/history/recorder"
+	"tidewell.dev/homeport/test/releases"
 )
 
 var twoSites = local.Options{NoWitness: true}
@@ -84,21 +85,25 @@ func TestEachSideTakesOverFromTheOther(t *testing.T) {
 func TestATenantCreatedOnBothSidesOfACut(t *testing.T) {
 	t.Parallel()
 	const tenants = 16
-	t.Run("has one creator", func(t *testing.T) {
+	t.Run("is refused by both", func(t *testing.T) {
 		r := start(t, twoSites)
 		r.cut()
 		r.linkDown(east)
 		r.linkDown(west)
 		for i := range tenants {
 			name := fmt.Sprint("twin-", i)
-			if e, w := r.Ask(east, creation(name, east)), r.Ask(west, creation(name, west)); e.OK() && w.OK() {
-				t.Fatalf("both regions created it:\n%v\n%v", e, w)
+			for _, region := range regions {
+				call := r.Ask(region, creation(name, region))
+				if call.Code() != pb.Code_CODE_OWNER_UNREACHABLE || !call.NotApplied() {
+					t.Fatalf("a creation in a cut was not refused: %v", call)
+				}
 			}
 		}
 		r.finishUnharmed()
 	})
-	t.Run("has one history after a takeover", func(t *testing.T) {
-		r := start(t, twoSites)
+	t.Run("before the upgrade, has one history after a takeover", func(t *testing.T) {
+		t.Parallel()
+		r := startOn(t, releases.StartBeforeUpgrade(t, twoSites), recorder.Load{Seed: 1})
 		r.cut()
 		r.linkDown(east)
 		doomed := map[string]*pb.CommitResponse{}

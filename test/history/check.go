@@ -21,6 +21,8 @@ type checker struct {
 	upgradedAt time.Duration
 	// lossReported says that some takeover has a loss window.
 	lossReported bool
+	// safeSince is when creations and changes of quota became safe.
+	safeSince time.Duration
 	// reused has the names that deletions.go judges, and lives their tenants, by creation.
 	reused map[string]bool
 	lives  map[uint64]*life
@@ -40,6 +42,7 @@ func Check(h *History) *Report {
 	if !c.gatherFinalStates() {
 		return c.Report
 	}
+	c.safeSince = c.findSafeSince()
 	c.gatherLives()
 	c.checkDeletions()
 	c.checkConvergence()
@@ -64,6 +67,8 @@ func Check(h *History) *Report {
 		t.checkResolves()
 		t.checkStock()
 		t.checkCreation()
+		t.checkCreationIsSafe()
+		t.checkQuota()
 		t.checkFencing()
 		t.checkReads()
 		t.checkLinearizable()
@@ -113,6 +118,9 @@ func (c *checker) sortByTenant() {
 		if name := call.Tenant(); name != "" {
 			t := c.tenant(name)
 			t.calls = append(t.calls, call)
+		} else if quota := call.Request.GetSetQuota(); quota != nil {
+			t := c.tenant(quota.Tenant)
+			t.quotaCalls = append(t.quotaCalls, call)
 		} else if call.replaysInBulk() {
 			c.noteBulkReplay(call, tenantOfItem)
 		} else if resolve := call.Request.GetResolve(); resolve != nil {

@@ -72,7 +72,7 @@ func (c *checker) checkCutServes(cut *Fault, calls []*Call) {
 		switch {
 		case call.Request.GetGet() != nil && tokenPresented(call) == "":
 			reads = append(reads, call)
-		case call.Code() == pb.Code_CODE_OWNER_UNREACHABLE && !call.NotApplied() && !commit.MayAwaitOtherRegion():
+		case call.Code() == pb.Code_CODE_OWNER_UNREACHABLE && !call.NotApplied() && !c.mayRepeatUnsent(call, cut):
 			c.violate(ruleCutReported, "a far write's outcome is unknown after the link is known to be down", cut, call)
 		case commit != nil && !commit.MayAwaitOtherRegion() && call.Code() != pb.Code_CODE_OWNER_UNREACHABLE:
 			writes = append(writes, call)
@@ -85,4 +85,18 @@ func (c *checker) checkCutServes(cut *Fault, calls []*Call) {
 			c.violate(ruleCutServes, "a region served none of its own requests of this kind", cut, late[0], late[len(late)-1])
 		}
 	}
+}
+
+// mayRepeatUnsent reports whether a call waits for the other region, and may repeat one that has yet to cross the link.
+func (c *checker) mayRepeatUnsent(call *Call, cut *Fault) bool {
+	if commit := call.Request.GetCommit(); commit != nil {
+		return commit.MayAwaitOtherRegion()
+	}
+	return slices.ContainsFunc(c.calls, func(first *Call) bool {
+		bothCreate := call.Request.GetCreateTenant() != nil && first.Request.GetCreateTenant() != nil
+		quota, firstQuota := call.Request.GetSetQuota(), first.Request.GetSetQuota()
+		sameKey := quota != nil && firstQuota != nil && quota.GetIdempotencyKey() == firstQuota.GetIdempotencyKey()
+		return (bothCreate || sameKey) && first.Request.Tenant() == call.Request.Tenant() &&
+			first.Start < cut.Start+cutNoticedWithin
+	})
 }

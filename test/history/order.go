@@ -10,15 +10,16 @@ import (
 // tenant is one tenant's part of a history, and the order of its writes as worked out from that.
 type tenant struct {
 	*checker
-	name      string
-	info      *pb.Tenant // at the end; nil if it does not exist then
-	calls     []*Call    // by start
-	logged    []*pb.LogEntry
-	handovers []handover
-	ledger    []*pb.StrandedWrite // its writes
-	requests  []*pb.StrandedWrite // those whose outcome is unknown, and which have no place in any order
-	creations []*pb.StrandedWrite // the rest of its items
-	resolves  map[string][]*Call  // by ledger id
+	name       string
+	info       *pb.Tenant // at the end; nil if it does not exist then
+	calls      []*Call    // by start
+	quotaCalls []*Call    // those that change its quota, which calls leaves out
+	logged     []*pb.LogEntry
+	handovers  []handover
+	ledger     []*pb.StrandedWrite // its writes
+	requests   []*pb.StrandedWrite // those whose outcome is unknown, and which have no place in any order
+	creations  []*pb.StrandedWrite // the rest of its items
+	resolves   map[string][]*Call  // by ledger id
 	// requestedBy has the calls that each of its requests may be of.
 	requestedBy map[*pb.StrandedWrite][]*Call
 

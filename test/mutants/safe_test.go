@@ -11,13 +11,43 @@ var safeMutants = []mutant{
 	},
 	{
 		"safe: make the write in a known cut",
-		[]edit{{"frontdoor/router/durability.go", "!s.ShardState().Alone(deposed) && !j.repeats", "deposed > pb.West"}},
+		[]edit{{"frontdoor/router/durability.go", "return !repeats &&", "return false && !repeats &&"}},
 		catcher{takeoverStories, "TestASafeWriteIsNotAcknowledgedInACut"},
 	},
 	{
 		"safe: take all of a survivor's writes for safe until the reinstatement",
 		[]edit{{"shard/ownership/safety.go", "max(delivered, a.ForkClosedAt)", "a.Outbox.End"}},
 		catcher{takeoverStories, "TestOnceItsForkHasClosedASurvivorWaitsOnlyForItsNewWrites"},
+	},
+	{
+		"safe: answer a creation at once",
+		[]edit{{"shard/handover.go", "mayBeUnsafe := t.Seq == 0 &&", "mayBeUnsafe := false &&"}},
+		catcher{takeoverStories, "TestACreationAndAQuotaOutlastATakeoverThatFollowsAtOnce"},
+	},
+	{
+		"safe: create tenants and change quotas in a cut",
+		[]edit{{"frontdoor/router/durability.go", "case s.Level() < release.Rolling:", "case true:"}},
+		catcher{takeoverStories, "TestNoTenantIsCreatedAndNoQuotaChangedInACut"},
+	},
+	{
+		"safe: write to a tenant whose creation is not safe",
+		[]edit{{"frontdoor/router/durability.go", "case creation.Offset == 0 ||", "case true ||"}},
+		catcher{takeoverStories, "TestANewTenantTakesNoWriteUntilItsCreationIsSafe"},
+	},
+	{
+		"safe: let a write follow its tenant's creation into the Raft log",
+		[]edit{{"frontdoor/router/durability.go", "j.withheld = !exists", "_ = exists"}},
+		catcher{takeoverStories, "TestANewTenantTakesNoWriteUntilItsCreationIsSafe"},
+	},
+	{
+		"safe: undo the retry of a quota whose first attempt was never acknowledged",
+		[]edit{{"shard/quota_history.go", "if c.Allows(release.Rolling) {", "if false {"}},
+		catcher{takeoverStories, "TestTheRetryOfAQuotaThatWasNeverSafeStands"},
+	},
+	{
+		"safe: take a quota's key with another value for a repeat",
+		[]edit{{"shard/quota_change.go", "first.Fingerprint != quotaFingerprint(e.QuotaRequest)", "false"}},
+		catcher{takeoverStories, "TestAQuotasKeyIsNotUsedAgainForAnotherValue"},
 	},
 }
 

@@ -67,6 +67,9 @@ func NewClusterOf(t *testing.T, nodes int, configure ...func(*core.Config)) *Clu
 func StartCluster(t testing.TB, nodes int, configure ...func(*core.Config)) *Cluster {
 	c := &Cluster{TB: t, World: sim.NewWorld(seedOf(t)), Nodes: map[pb.Region][]*Node{}}
 	c.Config = core.Config{Dir: "data", Cluster: "test", MemoryBytes: 1<<20 - 1<<20/6, Shards: 2, Witness: "witness:1"}
+	if startsBeforeUpgrade(t) {
+		BeforeUpgrade(&c.Config)
+	}
 	for _, f := range configure {
 		f(&c.Config)
 	}

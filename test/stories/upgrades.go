@@ -1,6 +1,10 @@
 package stories
 
 import (
+	"strings"
+	"sync"
+	"testing"
+
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -8,6 +12,19 @@ import (
 
 // BeforeUpgrade starts a cluster at the previous release's feature level, which it keeps until Upgrade.
 func BeforeUpgrade(config *core.Config) { config.NewestLevel = release.Oldest }
+
+// beforeUpgrade has the name of each test that has called StartBeforeUpgrade.
+var beforeUpgrade sync.Map
+
+// StartBeforeUpgrade gives BeforeUpgrade to every cluster of a test and of its subtests, whichever helper makes it. It
+// is for a story that only the previous level can tell, such as one that creates a tenant in a cut.
+func StartBeforeUpgrade(t *testing.T) { beforeUpgrade.Store(t.Name(), true) }
+
+func startsBeforeUpgrade(t testing.TB) bool {
+	test, _, _ := strings.Cut(t.Name(), "/")
+	_, found := beforeUpgrade.Load(test)
+	return found
+}
 
 // Upgrade restarts the nodes on the newest feature level, one at a time, and then finishes the upgrade.
 func (c *Cluster) Upgrade() {

@@ -16,6 +16,8 @@ import (
 type CompressedCommit struct {
 	// Scope is that of its request.
 	Scope *pb.TenantScope
+	// Withheld keeps it out of the log. It is then refused if its tenant does not exist, and otherwise routed again.
+	Withheld bool
 
 	request *pb.CommitRequest
 	encoded []byte
@@ -151,7 +153,7 @@ func (s *Shard) Takes(tenant string) bool {
 // ProposeCommit is Propose for a client's commit.
 func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 	_, t := s.tenants.Load().cached(p.request.Tenant)
-	if s.state.HasDeletions && t != nil && !t.TakesCommits(p.Scope) {
+	if p.Withheld || s.state.HasDeletions && t != nil && !t.TakesCommits(p.Scope) {
 		withheld := &shardpb.Command_WithheldCommit{WithheldCommit: p.request.Tenant}
 		s.Propose(&shardpb.Command{Body: withheld, Scope: p.Scope}, done)
 		return

@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -71,8 +72,10 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 		Tenant: c.shard.describeTenant(r.Tenant, t), Created: created, Made: c.describeCreation(r.Tenant),
 	}
 	answer := Result{Response: &pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: response}}}
-	if t.Owner != c.here && t.LastOrigin == c.here {
-		answer.Offset = t.LastOffset // its owner cannot write it before it has heard of it
+	// The answer waits until the creation is safe, and until the tenant's owner has heard of it.
+	mayBeUnsafe := t.Seq == 0 && c.Allows(release.Rolling)
+	if t.LastOrigin == c.here && (mayBeUnsafe || t.Owner != c.here) {
+		answer.Offset = t.LastOffset
 	}
 	return answer
 }

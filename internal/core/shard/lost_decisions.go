@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -279,4 +280,20 @@ func (o *outboxWriter) makeAgain(c *change, s *shardpb.Setting) {
 	e := k.again(spelledOut, c.current(s.Tenant))
 	e.Restored, e.Settings = true, []*shardpb.Setting{s}
 	o.append(c, e)
+}
+
+// compareGenerations orders the decisions of rival histories. Whoever goes on after a loss has a generation that nobody
+// has used, so the higher is the later. Those of release 0.1.0 were counted again after a loss, and so compare as
+// equal.
+func compareGenerations(a, b *shardpb.Decision) int {
+	if generation.Wide(max(a.GetEpochBumps(), b.GetEpochBumps())) {
+		return 0
+	}
+	return cmp.Compare(a.GetEpochBumps(), b.GetEpochBumps())
+}
+
+// compareTermsAndBumps puts the generation first, since a term can be forgotten with its takeover.
+func compareTermsAndBumps(a, b *shardpb.Decision) int {
+	terms := cmp.Compare(a.GetTerm(), b.GetTerm())
+	return cmp.Or(compareGenerations(a, b), terms, cmp.Compare(a.GetEpochBumps(), b.GetEpochBumps()))
 }

@@ -3,8 +3,6 @@ package shard
 import (
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -98,77 +96,4 @@ func (c *change) bytesAfter(tenant string, ops []*pb.Op) (held int64, sure bool)
 		return sure
 	}))
 	return held, sure && c.Err == nil
-}
-
-// setQuota changes a tenant's quota with an entry of its owner's log. So the quota reaches the other region
-// before any move does, and each write is judged by the quota that is in force at its place in the order.
-func (cm *committer) setQuota(c *change, command *shardpb.SetQuota) Result {
-	if e := Unwritable(c.shardState); e != nil {
-		return refused(e)
-	}
-	name := command.Request.GetTenant()
-	if c.current(name).Deleted {
-		return refused(noSuchTenant(name))
-	}
-	if c.authority(name).Owner != c.here {
-		return Result{Elsewhere: true}
-	}
-	t := c.current(name)
-	if !t.Exists() {
-		return refused(noSuchTenant(name))
-	}
-	e := &shardpb.Entry{
-		Kind: shardpb.Kind_KIND_QUOTA, Tenant: name, MaxBytes: command.Request.MaxBytes, WasMaxBytes: t.Quota.MaxBytes(),
-	}
-	if key := command.Request.GetIdempotencyKey(); key != "" {
-		e.QuotaRequest = xxh3.HashStringSeed(key, uint64(keyspace.QuotaOf(e.MaxBytes))) | 1
-	}
-	// A repeat must not be made again: it would undo a quota that was set after its first attempt.
-	var offset uint64
-	if first := c.findIdempotencyRecord(name, quotaKey(e)); first == nil {
-		if asked := command.Request.Epoch; asked != 0 && asked != t.Epoch {
-			return refused(StaleEpoch(asked, t.Epoch, t.Owner))
-		}
-		if refusal := c.awaitsBump(); refusal != nil {
-			return refused(refusal)
-		}
-		offset = cm.outbox.append(c, e)
-	} else if first.Origin == c.here {
-		offset = first.Offset
-	}
-	answer := Result{Response: &pb.Response{Body: &pb.Response_Tenant{Tenant: c.shard.describeTenant(name, c.current(name))}}}
-	if command.AwaitDelivery {
-		answer.Offset = offset
-	}
-	return answer
-}
-
-// quotaKey returns what the idempotency record of a change of quota is kept under, or nothing. No client's key is like
-// it.
-func quotaKey(e *shardpb.Entry) string {
-	if e.QuotaRequest == 0 {
-		return ""
-	}
-	return keyspace.SpareKey("", e.QuotaRequest)
-}
-
-// unlessRemembered returns zero for a request that has an idempotency record. A second entry for it would take that
-// record along if it were undone.
-func (c *change) unlessRemembered(tenant string, request uint64) uint64 {
-	if c.findIdempotencyRecord(tenant, quotaKey(&shardpb.Entry{QuotaRequest: request})) != nil {
-		return 0
-	}
-	return request
-}
-
-func (c *change) keepQuotaKey(origin pb.Region, offset uint64, e *shardpb.Entry) {
-	if e.QuotaRequest != 0 {
-		c.keepIdempotencyRecord(e.Tenant, quotaKey(e), keyspace.IdempotencyRecord{Origin: origin, Offset: offset})
-	}
-}
-
-func (c *change) dropQuotaKey(e *shardpb.Entry) {
-	if e.QuotaRequest != 0 {
-		c.dropIdempotencyRecord(e.Tenant, quotaKey(e))
-	}
 }

@@ -1,18 +1,21 @@
 package shard
 
 import (
-	"cmp"
-	"encoding/binary"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/generation"
+	"github.com/zeebo/xxh3"
+
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
-	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A change of quota has one identity, its idempotency key, and one place in the order, that of its first attempt. But a
-// region that lacks the first attempt takes the retry for a new change:
+// This file is for the changes of quota that are made below the level release.Rolling. A later one is acknowledged only
+// once it is safe, so a retry that meets no first attempt is a change like any other, and must not be undone.
+//
+// An earlier change may be acknowledged in a cut. It has one identity, its idempotency key, and one place in the order,
+// that of its first attempt. But a region that lacks the first attempt takes the retry for a new change:
 //
 //  1. East sets the quota to A, and then to B. Both are stranded or lost, and so is A's answer.
 //  2. A is retried in West, which has taken over.
@@ -24,6 +27,21 @@ import (
 
 // mostEarlierQuotas bounds a history. If more changes than this are retried, the retries stand.
 const mostEarlierQuotas = 32
+
+// isEarlierQuotaRequest reports whether a request's number is one hash of both its key and its max_bytes.
+func isEarlierQuotaRequest(request uint64) bool { return request&1 != 0 }
+
+// quotaRequestOf is quotaRequest, unless a change or its first attempt is of the earlier level.
+func (c *change) quotaRequestOf(r *pb.SetQuotaRequest) uint64 {
+	if r.GetIdempotencyKey() == "" {
+		return 0
+	}
+	earlier := xxh3.HashStringSeed(r.GetIdempotencyKey(), uint64(keyspace.QuotaOf(r.MaxBytes))) | 1
+	if c.Allows(release.Rolling) && c.unlessRemembered(r.Tenant, earlier) != 0 {
+		return quotaRequest(r)
+	}
+	return earlier
+}
 
 // history returns a decision and those that led to it, newest first.
 func history(d *shardpb.Decision) []*shardpb.Decision {
@@ -44,6 +62,9 @@ func (c *change) noteFork() { c.state.ForkedAtAgeMs, c.restated = c.state.AgeMs,
 
 // noteHistory gives a new decision the changes whose keys have not expired, and the one before those without its key.
 func (c *change) noteHistory(tenant string, d, was *shardpb.Decision) {
+	if c.Allows(release.Rolling) {
+		return
+	}
 	d.MayBeRetry = c.state.AgeMs <= c.state.ForkedAtAgeMs+uint64(writerKeepsKey.Milliseconds())
 	for _, earlier := range history(was.CloneVT()) {
 		earlier.Earlier = nil
@@ -119,88 +140,4 @@ func extendHistory(d *shardpb.Decision, older []*shardpb.Decision) {
 		earlier.Earlier = nil
 		d.Earlier = append(d.Earlier, earlier)
 	}
-}
-
-// compareGenerations orders the decisions of rival histories. Whoever goes on after a loss has a generation that nobody
-// has used, so the higher is the later. Those of release 0.1.0 were counted again after a loss, and so compare as
-// equal.
-func compareGenerations(a, b *shardpb.Decision) int {
-	if generation.Wide(max(a.GetEpochBumps(), b.GetEpochBumps())) {
-		return 0
-	}
-	return cmp.Compare(a.GetEpochBumps(), b.GetEpochBumps())
-}
-
-// compareTermsAndBumps puts the generation first, since a term can be forgotten with its takeover.
-func compareTermsAndBumps(a, b *shardpb.Decision) int {
-	terms := cmp.Compare(a.GetTerm(), b.GetTerm())
-	return cmp.Or(compareGenerations(a, b), terms, cmp.Compare(a.GetEpochBumps(), b.GetEpochBumps()))
-}
-
-// missingKeys returns the requests of a history that a tenant has no idempotency record of, unless it had one that has
-// expired.
-func (s *source) missingKeys(
-	tenant string, d *shardpb.Decision, find func(tenant, key string) *keyspace.IdempotencyRecord,
-) (requests []uint64) {
-	known := history(s.DecisionOn(&shardpb.Setting{Tenant: tenant, Kind: shardpb.Kind_KIND_QUOTA}))
-	for _, change := range history(d) {
-		if change.QuotaRequest != 0 && !hasDecision(known, change) &&
-			find(tenant, quotaKey(&shardpb.Entry{QuotaRequest: change.QuotaRequest})) == nil {
-			requests = append(requests, change.QuotaRequest)
-		}
-	}
-	return requests
-}
-
-// keepKeys appends an entry that changes nothing for each of some requests, so that their repeats change nothing
-// either.
-func (o *outboxWriter) keepKeys(c *change, tenant string, requests ...uint64) {
-	for _, request := range requests {
-		if t := c.current(tenant); t.Exists() && t.Owner == c.here && c.unlessRemembered(tenant, request) != 0 {
-			o.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Tenant: tenant, QuotaRequest: request})
-		}
-	}
-}
-
-func onlyKeepsKey(e *shardpb.Entry) bool {
-	return e.Kind == shardpb.Kind_KIND_RESOLUTION && e.QuotaRequest != 0
-}
-
-// noteStrandedQuotaKey is for the case that the tenant's creation is stranded too. Only one quota awaits that, and its
-// history has no key from before a change that had none, nor from a rival creation that was stranded as well. Both
-// regions file the entry, so either may create the tenant.
-func (c *change) noteStrandedQuotaKey(e *shardpb.Entry) {
-	d := decisionIn(e, e.Tenant)
-	if d.GetQuotaRequest() == 0 || d.Condemned {
-		return
-	}
-	// A key may have expired and been used again, and the regions file the two uses in opposite orders.
-	key := c.StrandedQuotaKey(e.Tenant, keyspace.Identity{FirstHome: d.FirstHome, Creation: d.Creation}, d.QuotaRequest)
-	if !c.afterFirstRelease || cameBefore(c.Get(key), d) {
-		c.set(key, binary.AppendUvarint(binary.AppendUvarint(nil, d.Term), d.Serial))
-	}
-}
-
-// cameBefore reports whether the change that is noted under a stranded quota's key, if any, came before a decision.
-func cameBefore(noted []byte, d *shardpb.Decision) bool {
-	var term, serial uint64
-	keyspace.Uvarints(noted, &term, &serial)
-	return cmp.Or(cmp.Compare(term, d.Term), cmp.Compare(serial, d.Serial)) < 0
-}
-
-// keysReplacedBy returns the requests of the stranded changes of quota that came before a setting. A later one is still
-// to be made, perhaps by its retry.
-func (s *source) keysReplacedBy(setting *shardpb.Item) (requests []uint64) {
-	if setting.Write.Kind != shardpb.Kind_KIND_QUOTA {
-		return nil
-	}
-	d, tenant, of := decisionOf(setting), setting.Write.Tenant, ledger.WrittenTo(setting)
-	start, end := s.StrandedQuotaKeysOf(tenant, of)
-	s.Scan(start, end, func(key, value []byte) bool {
-		if cameBefore(value, d) {
-			requests = append(requests, binary.BigEndian.Uint64(key[len(key)-8:]))
-		}
-		return true
-	})
-	return requests
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -31,7 +32,7 @@ func TestARetryUndoesNoLaterQuotaHoweverTheRejoinGoes(t *testing.T) {
 	} {
 		for _, inWest := range arrangements("abxy") {
 			t.Run(name+" "+inWest, func(t *testing.T) {
-				east, west := peerShards(t)
+				east, west := peerShardsAt(t, release.Identities)
 				east.decideUnder("a", 'a')
 				east.decideUnder("b", 'b')
 				west.takeOver()
@@ -58,7 +59,7 @@ func TestARetryUndoesNoLaterQuotaHoweverTheRejoinGoes(t *testing.T) {
 
 // A returning replica whose logs are trimmed has only its last decision.
 func TestALostRetryThatReturnsAloneBringsTheQuotaBeneathIt(t *testing.T) {
-	east, west := peerShards(t)
+	east, west := peerShardsAt(t, release.Identities)
 	east.decideUnder("first", 100)
 	west.takeOver()
 	west.decideUnder("later", 200)

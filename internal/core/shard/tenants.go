@@ -63,6 +63,19 @@ func (s *Shard) Owner(tenant string) (owner pb.Region, epoch uint64, cached bool
 	return owner, 0, true
 }
 
+// UnwrittenCreation returns the entry that created a tenant, if that has had no write. Otherwise its offset is zero.
+// Like Owner, it never reads the store.
+func (s *Shard) UnwrittenCreation(tenant string) (creation ownership.Position, exists, cached bool) {
+	_, t := s.tenants.Load().cached(tenant)
+	if t == nil {
+		return creation, false, false
+	}
+	if t.Live() && t.Seq == 0 {
+		creation = s.ShardState().Position(t.LastOrigin, t.LastOffset)
+	}
+	return creation, t.Exists(), true
+}
+
 // FetchTenant brings a tenant into the cache, and reports whether the store could be read. It blocks, and is safe from any goroutine.
 func (s *Shard) FetchTenant(name string) bool {
 	return s.look(func(r *reading) { s.tenants.Load().fetch(&r.Source, name) })
@@ -157,7 +170,7 @@ func (c *change) loadTenants() {
 	}
 }
 
-// firstUncreated gives half the shards to each region, so that either can create tenants during a cut.
+// firstUncreated gives half the shards to each region.
 func firstUncreated(shard uint32) *keyspace.Row {
 	owner := pb.East + pb.Region(shard%2)
 	return &keyspace.Row{Home: owner, Owner: owner, Epoch: ownership.NextEpoch(0, owner)}

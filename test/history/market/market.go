@@ -37,8 +37,8 @@ type Market struct {
 	Leavers bool
 	// KeyedDeletions gives their deletions idempotency keys, and makes half of them repeats.
 	KeyedDeletions bool
-	// Safe gives some writes the durability `safe`, and some repeats of writes that did not have it. That begins
-	// once a status has shown a feature level that allows it.
+	// Safe gives some writes the durability `safe`, and some repeats of writes that did not have it, and adds
+	// changes of quota. That begins once a status has shown a feature level that allows it.
 	Safe bool
 
 	rand    *rand.Rand
@@ -46,10 +46,11 @@ type Market struct {
 	tenants []*tenant // the first are the busiest
 	byName  map[string]*tenant
 	sides   map[pb.Region]*side
-	serial  int                 // makes documents and idempotency keys unique
-	opened  int                 // tenants created along the way
-	past    []*pb.CommitRequest // a sample of acknowledged writes
-	tokens  []ticket            // a sample of the tokens of writes and reads
+	serial  int                   // makes documents and idempotency keys unique
+	opened  int                   // tenants created along the way
+	past    []*pb.CommitRequest   // a sample of acknowledged writes
+	tokens  []ticket              // a sample of the tokens of writes and reads
+	quotas  []*pb.SetQuotaRequest // the latest that were sent
 	shards  uint32
 	level   uint32 // the highest feature level that a status has shown
 	leavers map[string]*leaver

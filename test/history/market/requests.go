@@ -20,6 +20,9 @@ func (m *Market) Next(region pb.Region) *pb.Request {
 	if m.Leavers && m.chance(0.5) {
 		return m.nextOfALeaver()
 	}
+	if m.asksForSafe() && m.chance(0.02) {
+		return m.nextQuota()
+	}
 	switch n := m.rand.IntN(1000); {
 	case n < 480:
 		return m.write(region)

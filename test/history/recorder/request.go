@@ -78,6 +78,10 @@ func routeOf(request *pb.Request) *route {
 	case *pb.Request_CreateTenant:
 		c := body.CreateTenant
 		return newRoute(http.MethodPut, "/tenants/"+c.Tenant, "create_tenant").send(object{"home": c.Home.Name()})
+	case *pb.Request_SetQuota:
+		q := body.SetQuota
+		r := newRoute(http.MethodPut, "/tenants/"+q.Tenant+"/quota", "tenant").send(object{"max_bytes": q.MaxBytes})
+		return r.set("idempotency-key", q.GetIdempotencyKey())
 	case *pb.Request_GetTenant:
 		return get("/tenants/"+body.GetTenant.Tenant, "tenant")
 	case *pb.Request_ListTenants:

@@ -50,6 +50,7 @@ func TestAQuotaHoldsThroughAMoveAndOverridesTheDefault(t *testing.T) {
 }
 
 func TestATakeoverUndoesSizesAndQuotasWithTheirEntries(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t)
 	c.Create("acme", East)
 	c.Must(East, Put("acme", "a", "1", ""))
@@ -102,6 +103,7 @@ func TestARepeatedChangeOfQuotaDoesNotUndoALaterOne(t *testing.T) {
 }
 
 func TestAChangeOfQuotaIsMadeOnceAcrossATakeover(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t)
 	c.Create("acme", East)
 	c.Must(East, KeyedQuota("delivered", 100))

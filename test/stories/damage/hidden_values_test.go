@@ -63,6 +63,7 @@ func TestADiskWithNoIndexAndNoEntriesGivesBackItsOpenItems(t *testing.T) {
 
 // The quota that is in force is from an incarnation that the log's summary no longer names.
 func TestTheLastUnsentQuotaThatNoIndexLocatesReplacesAnOldOne(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	c.Must(East, SetQuota("acme", new(uint64(3<<30))))
 	c.RestartWith(East, c.Disks(East))

@@ -73,6 +73,7 @@ func TestWritesAfterALostEntryReachTheLedgerOfARegionThatHasTakenOver(t *testing
 }
 
 func TestATenantThatWasCreatedAfterALostEntryComesBackWithItsWrites(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := OneShard(t)
 	c.Cut()
 	c.Must(East, Put("acme", "lost", Scrambled("lost"), ""))

@@ -152,6 +152,7 @@ func TestUnsentWritesAreFoundWithTheDictionaryThatTheyCarry(t *testing.T) {
 }
 
 func TestAnUnsentQuotaThatNoIndexLocatesIsSetAgain(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	c.Cut()
 	c.Must(East, SetQuota("acme", new(uint64(1<<30))))

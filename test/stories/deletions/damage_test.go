@@ -25,6 +25,7 @@ func loseTheDocument(c *Cluster) {
 }
 
 func TestADeletionBesideANamesakesLostWriteStopsNobody(t *testing.T) {
+	StartBeforeUpgrade(t)
 	t.Parallel()
 	for size, document := range lostDocuments {
 		t.Run(size, func(t *testing.T) {
@@ -72,6 +73,7 @@ func TestANeighboursLostRecordHoldsUpNoPurge(t *testing.T) {
 }
 
 func TestADeletionKeepsTheDictionaryOfANamesakesLostWrite(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	document := Shaped("order", 1)
 	c.Cut()

@@ -25,6 +25,7 @@ func bringAnnBack(c *Cluster) {
 }
 
 func TestAnotherTenantsWriteIsNoRetryOfAStrandedOne(t *testing.T) {
+	StartBeforeUpgrade(t)
 	t.Parallel()
 	for when, early := range map[string]bool{"before the item is filed": true, "afterwards": false} {
 		t.Run(when, func(t *testing.T) {
@@ -45,6 +46,7 @@ func TestAnotherTenantsWriteIsNoRetryOfAStrandedOne(t *testing.T) {
 }
 
 func TestItIsARetryOnceTheTenantsAreDeclaredOne(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAnnStranded(t, openingBalance())
 	c.BringBack(East)
 	c.Must(West, openingBalance())
@@ -56,6 +58,7 @@ func TestItIsARetryOnceTheTenantsAreDeclaredOne(t *testing.T) {
 }
 
 func TestADecisionAboutAWriteSparesAnotherTenantsUnderTheSameKey(t *testing.T) {
+	StartBeforeUpgrade(t)
 	t.Parallel()
 	for want, discard := range map[string]bool{
 		"open tenant, open earlier, discarded": true,
@@ -82,6 +85,7 @@ func inPlaceOf(item *pb.StrandedWrite) *pb.Request {
 }
 
 func TestNoCommitResolvesAWriteOfItsTenantsNamesake(t *testing.T) {
+	StartBeforeUpgrade(t)
 	t.Parallel()
 	begin := func(t *testing.T) (*Cluster, *pb.StrandedWrite) {
 		c := withAnnStranded(t, openingBalance())
@@ -107,6 +111,7 @@ func TestNoCommitResolvesAWriteOfItsTenantsNamesake(t *testing.T) {
 }
 
 func TestAPurgeLeavesAnotherTenantsStrandedEditsInOrder(t *testing.T) {
+	StartBeforeUpgrade(t)
 	sale := Put("shop", "stock", "", "")
 	sale.GetCommit().Ops[0].Add = &pb.Add{Path: "/n", By: -5}
 	c := withAnnStranded(t, Put("shop", "stock", `{"n":10}`, ""), Put("shop", "stock", `{"n":100}`, ""), sale)
@@ -122,6 +127,7 @@ func TestAPurgeLeavesAnotherTenantsStrandedEditsInOrder(t *testing.T) {
 }
 
 func TestAPurgeLeavesTheKeysOfAnotherTenantsStrandedQuotas(t *testing.T) {
+	StartBeforeUpgrade(t)
 	first := func() *pb.Request {
 		request := KeyedQuota("first", 1<<20)
 		request.GetSetQuota().Tenant = "shop"

@@ -76,6 +76,7 @@ func TestAStrandedDeletionIsMadeAgain(t *testing.T) {
 }
 
 func TestATenantWhoseCreationAndDeletionAreBothStrandedStaysDeleted(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	deleteAcme(c, West)
 	c.Strand("acm", Creation("shop", East), PutManyShaped("shop", secret), secretPut("shop", "1"), deletion("shop", ""))
@@ -89,6 +90,7 @@ func TestATenantWhoseCreationAndDeletionAreBothStrandedStaysDeleted(t *testing.T
 }
 
 func TestADeletionSparesTheStrandedWritesOfAnotherTenantOfTheName(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	deleteAcme(c, West)
 	c.Strand("acm", CreationUnder("first", "shop", East), PutManyShaped("shop", "other"))

@@ -45,6 +45,7 @@ func TestADeletionThatIsRepeatedAtTheSurvivorSparesTheNextTenant(t *testing.T) {
 }
 
 func TestARepeatOfAStrandedDeletionSparesTheSurvivorsOwnTenant(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	c.Strand("acme", CreationUnder("first", "shop", East), deletion("shop", "once"))
 	c.Must(West, CreationUnder("second", "shop", West))
@@ -61,6 +62,7 @@ func TestARepeatOfAStrandedDeletionSparesTheSurvivorsOwnTenant(t *testing.T) {
 
 // East creates its tenant in the cut, before its own takeover. West has deleted another of the name.
 func TestARepeatSparesATenantThatARivalCreatedBeforeItsTakeover(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t, TwoSites)
 	c.Cut()
 	c.Must(East, CreationUnder("first", "shop", East))

@@ -18,6 +18,7 @@ func withAWriteThatGoesByName(t *testing.T) (c *Cluster, creation, write *pb.Str
 }
 
 func TestAResolvedWriteIsNotMadeOnceItsCreationIsDiscarded(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c, creation, write := withAWriteThatGoesByName(t)
 	c.Must(West, inPlaceOf(write))
 	c.Must(West, Resolve(creation.Id, true))
@@ -25,6 +26,7 @@ func TestAResolvedWriteIsNotMadeOnceItsCreationIsDiscarded(t *testing.T) {
 }
 
 func TestAStrandedCommitIsNotReplayedInPlaceOfAWriteThatHasBecomeAnothers(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c, creation, write := withAWriteThatGoesByName(t)
 	c.StrandInWest(inPlaceOf(write))
 	c.BringBack(West)
@@ -34,6 +36,7 @@ func TestAStrandedCommitIsNotReplayedInPlaceOfAWriteThatHasBecomeAnothers(t *tes
 }
 
 func TestNoCommitResolvesAnothersWriteThroughAStrandedCommit(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c, creation, write := withAWriteThatGoesByName(t)
 	c.StrandInWest(inPlaceOf(write))
 	c.BringBack(West)

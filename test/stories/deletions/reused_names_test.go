@@ -9,6 +9,7 @@ import (
 )
 
 func TestOnlyTheRegionThatCreatesANameSaysInACutThatItHasNoTenantToDelete(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	c.Cut()
 	c.Must(East, Creation("shop", East))
@@ -20,6 +21,7 @@ func TestOnlyTheRegionThatCreatesANameSaysInACutThatItHasNoTenantToDelete(t *tes
 }
 
 func TestADeletionInACutDoesNotJoinThatOfAnEarlierTenant(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	first := c.Begin(West, deletion("acme", "first"))
 	c.Run(2 * time.Second)
@@ -48,6 +50,7 @@ func TestLaterDeletionsUnderANameDoNotKeepTheFirstRunning(t *testing.T) {
 }
 
 func TestATokenStaysStrandedWhenAnotherTenantOfItsNameIsDeleted(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAnnStranded(t, openingBalance())
 	c.BringBack(East)
 	token := c.ItemsOfShop()[1].Token
@@ -58,6 +61,7 @@ func TestATokenStaysStrandedWhenAnotherTenantOfItsNameIsDeleted(t *testing.T) {
 
 // An application may make its keys of creation from the name. The survivor cannot know that this one has been used.
 func TestAStrandedDeletionSparesATenantThatWasCreatedAgainUnderTheSameKey(t *testing.T) {
+	StartBeforeUpgrade(t)
 	t.Parallel()
 	for name, strandedToo := range map[string]bool{"it is in force": false, "its next write is stranded": true} {
 		t.Run(name, func(t *testing.T) {
@@ -96,6 +100,7 @@ func TestTheOtherRegionTellsAnOldTokenNothingOfTheNextTenant(t *testing.T) {
 }
 
 func TestAStrandedDeletionTakesItsTenantThoughThatWasReplayedAgain(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	c.Strand("acme", CreationUnder("shop", "shop", East), secretPut("shop", "old"))
 	c.BringBack(East)
@@ -107,6 +112,7 @@ func TestAStrandedDeletionTakesItsTenantThoughThatWasReplayedAgain(t *testing.T)
 }
 
 func TestADeletionOfATombstoneJoinsThatOfItsOwnTenant(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	c.Begin(East, deletion("acme", ""))
 	c.Run(2 * time.Second)

@@ -22,6 +22,7 @@ func withShopCreatedAgain(t *testing.T, requests ...*pb.Request) (c *Cluster, as
 }
 
 func TestATenantThatASurvivorCreatesAgainTakesNoCredentialOfTheDeletedOne(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c, asAnn := withShopCreatedAgain(t)
 	c.Expect(pb.Code_CODE_UNAVAILABLE, West, asAnn(Get("shop", "bobs", "")))
 	c.Expect(pb.Code_CODE_UNAVAILABLE, West, asAnn(Put("shop", "bobs", "2", "")))
@@ -37,6 +38,7 @@ func TestATenantThatASurvivorCreatesAgainTakesNoCredentialOfTheDeletedOne(t *tes
 }
 
 func TestATenantThatASurvivorCreatesAgainTakesNoQuotaOfTheDeletedOne(t *testing.T) {
+	StartBeforeUpgrade(t)
 	quota := func() *pb.Request {
 		request := KeyedQuota("plan", 50)
 		request.GetSetQuota().Tenant = "shop"
@@ -57,6 +59,7 @@ func TestATenantThatASurvivorCreatesAgainTakesNoQuotaOfTheDeletedOne(t *testing.
 }
 
 func TestNoCreationIsForcedIntoATenantWhoseDeletionMayBeStranded(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAnnStranded(t, Put("shop", "anns", "1", ""))
 	c.BringBack(East)
 	creation := c.ItemsOfShop()[0]
@@ -70,6 +73,7 @@ func TestNoCreationIsForcedIntoATenantWhoseDeletionMayBeStranded(t *testing.T) {
 }
 
 func TestAWriteThatWentByNameGoesWithTheTenantThatItEntered(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	replayed := Put("shop", "replayed", "1", "")
 	c.Strand("acme", CreationByName("1", East), replayed, Put("shop", "open", "1", ""))
@@ -84,6 +88,7 @@ func TestAWriteThatWentByNameGoesWithTheTenantThatItEntered(t *testing.T) {
 }
 
 func TestADeletionTakesTheItemsOfBothAttemptsAtItsTenantsCreation(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	c.Strand("acme", CreationUnder("shop", "shop", East))
 	c.BringBack(East)
@@ -99,6 +104,7 @@ func TestADeletionTakesTheItemsOfBothAttemptsAtItsTenantsCreation(t *testing.T) 
 }
 
 func TestAWriteThatWentByNameGoesThoughItsOwnCreationWasDiscarded(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	c.Strand("acme", CreationByName("1", East), Put("shop", "replayed", "1", ""))
 	c.Must(West, CreationByName("2", East))
@@ -111,6 +117,7 @@ func TestAWriteThatWentByNameGoesThoughItsOwnCreationWasDiscarded(t *testing.T) 
 }
 
 func TestACutRefusesTheRemoteWriteOfASecretFromBeforeARetriedCreation(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	c.Cut()
 	c.Must(East, CreationUnder("shop", "shop", East))
@@ -124,6 +131,7 @@ func TestACutRefusesTheRemoteWriteOfASecretFromBeforeARetriedCreation(t *testing
 }
 
 func TestNoWriteIsReplayedByNameIntoATenantWhoseDeletionMayBeStranded(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t)
 	c.Strand("acme", CreationByName("ann", East), Put("shop", "anns", "1", ""))
 	c.Must(West, CreationByName("bob", East))
@@ -142,6 +150,7 @@ func TestNoWriteIsReplayedByNameIntoATenantWhoseDeletionMayBeStranded(t *testing
 }
 
 func TestATenantWhoseCreationAndDeletionWereStrandedIsListedAsDeleted(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c, _ := withShopCreatedAgain(t)
 	c.BringBack(East)
 	for _, region := range []pb.Region{East, West} {

@@ -12,6 +12,7 @@ import (
 
 // Each region takes one attempt at a creation. West's has the higher epoch and loses, so East's is raised past it.
 func TestADeletionTakesWritesThatFollowALosingAttemptAtItsCreation(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := withAcme(t, TwoSites, longLogs)
 	c.Cut()
 	c.Must(East, CreationUnder("shop", "shop", East))

@@ -95,6 +95,7 @@ func TestASummaryCountsTheQuotaThatEarlierReplaysWouldUse(t *testing.T) {
 }
 
 func TestABulkReplayBringsBackAStrandedTenantAndWaitsForTheRejoin(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t)
 	name := c.StrandTenant()
 	early := c.Ended(West, c.Begin(West, ReplayClean("")), "done")

@@ -8,6 +8,7 @@ import (
 )
 
 func TestOnlyWritesThatGoByNameFollowACreationThatIsRepeatedByName(t *testing.T) {
+	StartBeforeUpgrade(t)
 	t.Parallel()
 	const all = "creation plain retried own"
 	for name, story := range map[string]struct {

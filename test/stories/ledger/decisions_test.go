@@ -71,6 +71,7 @@ func TestAnItemOnItsWayToTheOwnerIsNotSaidNotToExist(t *testing.T) {
 
 // journal/details/the-ledger.md: with another home "it may be somebody else's tenant, so the writes wait until the creation is replayed by force".
 func TestForceDoesNotPutAWriteIntoATenantWithAnotherHome(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t)
 	name := c.StrandTenant()
 	c.Must(West, Creation(name, West))
@@ -145,6 +146,7 @@ func TestAStrandedDiscardIsMadeAgain(t *testing.T) {
 }
 
 func TestAStrandedQuotaIsMadeAgainUnlessThereWasALaterOne(t *testing.T) {
+	StartBeforeUpgrade(t)
 	for later, want := range map[bool]uint64{false: 20, true: 30} {
 		t.Run(fmt.Sprint("a later one: ", later), func(t *testing.T) {
 			c := NewCluster(t)
@@ -199,6 +201,7 @@ func TestADiscardIsNotAcknowledgedWhileADeposedRegionCouldStillReplayItsWrite(t 
 
 // A takeover names only the first few tenants of a shard whose settings it undid. The others get theirs back all the same.
 func TestStrandedQuotasAreMadeAgainForMoreTenantsThanATakeoverNames(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
 	var quotas []*pb.Request
 	for i := range limits.NamedTenants + 5 {

@@ -150,6 +150,7 @@ func TestForcingWritesInOrderEndsWithTheLastThoughItsPieceWasMadeBefore(t *testi
 }
 
 func TestARescuedImportComesBackAboveItsEpoch(t *testing.T) {
+	StartBeforeUpgrade(t)
 	for _, how := range []string{"replayed", "named again before", "named again after"} {
 		for _, lost := range []string{"entry", "row", "command"} {
 			t.Run(how+"/"+lost, func(t *testing.T) {
@@ -196,6 +197,7 @@ func TestARescuedImportComesBackAboveItsEpoch(t *testing.T) {
 }
 
 func TestAStrandedQuotaReachesItsTenantThoughTheCreationWasRetriedBeforeTheRejoin(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := OneShard(t)
 	c.Strand("acme", CreationUnder("alice", "shop", East), SetQuota("shop", new(uint64(1<<30))))
 	c.Must(West, CreationUnder("alice", "shop", East))

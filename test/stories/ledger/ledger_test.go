@@ -12,6 +12,7 @@ import (
 )
 
 func TestAStrandedTenantComesBackWithItsWrites(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t)
 	name := c.StrandTenant()
 	c.BringBack(East)
@@ -30,6 +31,7 @@ func TestAStrandedTenantComesBackWithItsWrites(t *testing.T) {
 }
 
 func TestAProgramThatKnowsOnlyOfWritesCanReplayAStrandedTenant(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t)
 	name := c.StrandTenant()
 	c.BringBack(East)
@@ -54,6 +56,7 @@ func TestAProgramThatKnowsOnlyOfWritesCanReplayAStrandedTenant(t *testing.T) {
 }
 
 func TestAReplayedCreationThatIsStrandedInTurnIsMadeOnce(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t)
 	name := c.StrandTenant()
 	c.BringBack(East)
@@ -68,6 +71,7 @@ func TestAReplayedCreationThatIsStrandedInTurnIsMadeOnce(t *testing.T) {
 }
 
 func TestAStrandedTenantsNameIsCreatedAgain(t *testing.T) {
+	StartBeforeUpgrade(t)
 	for _, when := range []string{"before the rejoin", "after the rejoin"} {
 		createAgain := func(t *testing.T, home pb.Region) (*Cluster, string) {
 			c := NewCluster(t)

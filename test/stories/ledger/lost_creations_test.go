@@ -73,6 +73,7 @@ func loseShopWithTwoQuotas(c *Cluster) []*memfs.FS {
 }
 
 func TestTheLaterOfTwoQuotasAwaitsALostCreationWhicheverDiskReturnsFirst(t *testing.T) {
+	StartBeforeUpgrade(t)
 	for name, order := range map[string][]int{"the older": {0, 1}, "the newer": {1, 0}} {
 		t.Run(name, func(t *testing.T) {
 			c := Stocked(t)
@@ -88,6 +89,7 @@ func TestTheLaterOfTwoQuotasAwaitsALostCreationWhicheverDiskReturnsFirst(t *test
 }
 
 func TestALaterDisksQuotaReachesACreationThatWasReplayed(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	disks := loseShopWithTwoQuotas(c)
 	c.HandOver(0, disks[0])
@@ -99,6 +101,7 @@ func TestALaterDisksQuotaReachesACreationThatWasReplayed(t *testing.T) {
 }
 
 func TestAQuotaThatWasStrandedWithItsTenantsCreationIsSetWhenThatIsReplayed(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := OneShard(t)
 	c.Strand("acme", Creation("shop", East), SetQuota("shop", new(uint64(2<<30))), SetQuota("shop", new(uint64(1<<30))))
 	c.BringBack(East)
@@ -109,6 +112,7 @@ func TestAQuotaThatWasStrandedWithItsTenantsCreationIsSetWhenThatIsReplayed(t *t
 
 // East's disk has Alice's quota, stranded with her creation, and Bob's tenant. West returns on disks that have only his.
 func TestAStrandedQuotaOnAReturningDiskIsNotSetForAnotherTenantOfItsName(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := OneShard(t)
 	c.Cut()
 	c.Must(East, CreationUnder("alice", "shop", East))
@@ -131,6 +135,7 @@ func TestAStrandedQuotaOnAReturningDiskIsNotSetForAnotherTenantOfItsName(t *test
 
 // Alice's creation is in the entry that is lost. Her write after it is only a command, and Bob is given the name before that is filed.
 func TestACommandThatIsRescuedFromTheRaftLogIsKeptFromAnotherTenantOfItsName(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := OneShard(t)
 	c.Cut()
 	c.Must(East, Put("acme", "lost", Scrambled("lost"), ""))

@@ -13,6 +13,7 @@ import (
 )
 
 func TestALostQuotaDoesNotReplaceALaterOne(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	disks := c.LoseInACut(func() {
 		c.Must(East, SetQuota("acme", new(uint64(3<<30))))
@@ -25,6 +26,7 @@ func TestALostQuotaDoesNotReplaceALaterOne(t *testing.T) {
 
 // Once the operator has removed the quota, the tenant looks as it did before the lost entry.
 func TestALostQuotaIsSetOnlyOnce(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	disks := c.LoseInACut(func() { c.Must(East, SetQuota("acme", new(uint64(1<<30)))) })
 	c.HandOver(0, disks[0])
@@ -35,6 +37,7 @@ func TestALostQuotaIsSetOnlyOnce(t *testing.T) {
 }
 
 func TestTheLastOfTwoLostQuotasStandsWhicheverDiskReturnsFirst(t *testing.T) {
+	StartBeforeUpgrade(t)
 	for name, order := range map[string][]int{"the older": {0, 1}, "the newer": {1, 0}} {
 		t.Run(name, func(t *testing.T) {
 			c := Stocked(t)
@@ -70,6 +73,7 @@ func TestAQuotaAndAMoveThatBothRegionsHaveLostAreMadeAgain(t *testing.T) {
 }
 
 func TestALostCreationIsReplayedWithItsQuota(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	disks := c.LoseInACut(func() {
 		c.Must(East, Creation("shop", East))

@@ -115,6 +115,7 @@ func TestALostQuotaDoesNotReplaceALaterOneOfItsTerm(t *testing.T) {
 
 // No log has the entry that the first quota is named for.
 func TestALostQuotaReplacesOneThatWasSetAgainBeforeIt(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	c.HandOver(0, loseQuota(c, 1<<30)[0])
 	c.WantQuota("acme", 1<<30)
@@ -124,6 +125,7 @@ func TestALostQuotaReplacesOneThatWasSetAgainBeforeIt(t *testing.T) {
 }
 
 func TestTheQuotaOfTheLaterOfTwoLossesStandsWhicheverDiskReturnsFirst(t *testing.T) {
+	StartBeforeUpgrade(t)
 	for name, order := range map[string][]int{"the older": {0, 1}, "the newer": {1, 0}} {
 		t.Run(name, func(t *testing.T) {
 			c := Stocked(t)
@@ -153,6 +155,7 @@ func TestALostCreationIsReplayedWithItsLatestHome(t *testing.T) {
 
 // The first disk to return stopped between the creation and the quota.
 func TestTheQuotaOfALostCreationIsSetThoughAnOlderDiskReturnedFirst(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	var older *memfs.FS
 	disks := c.LoseInACut(func() {
@@ -183,6 +186,7 @@ func loseToOldDisks(c *Cluster, decide func()) []*memfs.FS {
 
 // Three disks that return together are a shard, whose entries are stranded. By then no watch remembers the later decision.
 func TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether(t *testing.T) {
+	StartBeforeUpgrade(t)
 	for name, lose := range map[string]func(*Cluster, func()) []*memfs.FS{
 		"in a cut": (*Cluster).LoseInACut, "in both regions": (*Cluster).LoseInBothRegions, "with no takeover": loseToOldDisks,
 	} {
@@ -214,6 +218,7 @@ func TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether(t *t
 
 // East's quota never reached West, which took over and set another. West then lost both with its disks.
 func TestALostQuotaReplacesOneThatItsTakeoverHadCutOff(t *testing.T) {
+	StartBeforeUpgrade(t)
 	for name, story := range map[string]struct{ eastRestarts, setSince, twoSites bool }{
 		"East restarts": {true, false, false}, "East restarts, and it is set since": {true, true, false},
 		"East stays up": {false, false, false}, "East stays up, and it is set since": {false, true, false},

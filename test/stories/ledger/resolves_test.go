@@ -106,6 +106,7 @@ func TestAStrandedRetryOfAResolvedWriteIsNotMade(t *testing.T) {
 }
 
 func TestATenantsTokenNeitherResolvesNorCountsTheWritesOfItsNamesake(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t)
 	name := c.StrandTenant()
 	c.Insist(West, Creation(name, West), "")

@@ -7,7 +7,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -25,6 +24,7 @@ func strandQuotas(t *testing.T, changes ...*pb.Request) *Cluster {
 }
 
 func TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt(t *testing.T) {
+	StartBeforeUpgrade(t)
 	first, second, other := KeyedQuota("first", 100), KeyedQuota("second", 1000), KeyedQuota("other", 7)
 	for name, story := range map[string]struct {
 		after  time.Duration
@@ -50,16 +50,8 @@ func TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt(t *testing.T) {
 	}
 }
 
-func TestTheRetryOfAStrandedQuotaUndoesNoLaterOneBeforeTheRejoin(t *testing.T) {
-	knownissue.Expect(t, 1141, "the quota after the retry is 100")
-	c := strandQuotas(t, KeyedQuota("first", 100))
-	c.Must(West, KeyedQuota("later", 7))
-	c.Do(West, KeyedQuota("first", 100))
-	tenant := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: "acme"}}}
-	Equal(c, "the quota after the retry", c.Must(West, tenant).GetTenant().GetMaxBytes(), 7)
-}
-
 func TestTheRetriesOfTwoStrandedQuotasDoNotOutrankAThird(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := strandQuotas(t, KeyedQuota("first", 100), KeyedQuota("second", 200), KeyedQuota("third", 1000))
 	c.Must(West, KeyedQuota("first", 100))
 	c.Must(West, KeyedQuota("second", 200))
@@ -70,6 +62,7 @@ func TestTheRetriesOfTwoStrandedQuotasDoNotOutrankAThird(t *testing.T) {
 
 // Whichever changes are retried, and in whatever order, the last of them ends in force, and no repeat undoes it.
 func TestRetriesOfQuotasKeepThePlacesOfTheirFirstAttempts(t *testing.T) {
+	StartBeforeUpgrade(t)
 	change := func(i rune) *pb.Request { return KeyedQuota(string(i), uint64(i)<<30) }
 	for _, retries := range []string{"ba", "ca", "cba", "b"} {
 		for _, fate := range []string{"stranded", "lost"} {
@@ -130,19 +123,23 @@ func loseWestsQuotas(t *testing.T, inWest ...*pb.Request) *Cluster {
 }
 
 func TestALostRetryDoesNotUndoTheQuotaThatFollowedItsFirstAttempt(t *testing.T) {
+	StartBeforeUpgrade(t)
 	loseWestsQuotas(t, KeyedQuota("first", 1<<30)).WantQuota("acme", 2<<30)
 }
 
 func TestALostRetryDoesNotHideTheLostQuotaBeneathIt(t *testing.T) {
+	StartBeforeUpgrade(t)
 	loseWestsQuotas(t, KeyedQuota("since", 3<<30), KeyedQuota("first", 1<<30)).WantQuota("acme", 3<<30)
 }
 
 func TestAQuotaThatTheRetryOfALostOneUndidIsPutBack(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := loseTwoQuotas(t, KeyedQuota("since", 3<<30), KeyedQuota("second", 2<<30), KeyedQuota("first", 1<<30))
 	c.WantQuota("acme", 3<<30)
 }
 
 func TestAStrandedQuotaKeepsItsKey(t *testing.T) {
+	StartBeforeUpgrade(t)
 	for name, setSince := range map[string]bool{"it is made again": false, "another was set since": true} {
 		t.Run(name, func(t *testing.T) {
 			c := strandQuotas(t, KeyedQuota("stranded", 100))
@@ -162,6 +159,7 @@ func TestAStrandedQuotaKeepsItsKey(t *testing.T) {
 }
 
 func TestALostQuotaKeepsItsKey(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	disks := c.LoseInACut(func() { c.Must(East, KeyedQuota("lost", 1<<30)) })
 	n := c.Nodes[East][0]
@@ -176,6 +174,7 @@ func TestALostQuotaKeepsItsKey(t *testing.T) {
 }
 
 func TestAnEarlierQuotaKeepsItsKeyThoughItsTenantsCreationWasStranded(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t, WithOneLog)
 	c.Create("other", East)
 	c.Cut()
@@ -207,10 +206,12 @@ func loseTwoQuotas(t *testing.T, inWest ...*pb.Request) *Cluster {
 }
 
 func TestTheRetryOfALostQuotaDoesNotOutrankTheOneAfterIt(t *testing.T) {
+	StartBeforeUpgrade(t)
 	loseTwoQuotas(t, KeyedQuota("first", 1<<30)).WantQuota("acme", 2<<30)
 }
 
 func TestALostQuotaKeepsItsKeyThoughAnotherWasSetSince(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := loseTwoQuotas(t, KeyedQuota("since", 3<<30))
 	c.WantQuota("acme", 3<<30)
 	Equal(c, "the quota after a repeat", c.Must(West, KeyedQuota("first", 1<<30)).GetTenant().GetMaxBytes(), 3<<30)
@@ -263,6 +264,7 @@ func TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump(t *testing.T) {
 }
 
 func TestSettingsWaitForAnEpochBumpOnlyUntilTheHealOrATakeover(t *testing.T) {
+	StartBeforeUpgrade(t)
 	for name, end := range map[string]func(*Cluster){
 		"the heal": func(c *Cluster) { c.Heal(); c.Converge() },
 		"a takeover": func(c *Cluster) {
@@ -285,6 +287,7 @@ func TestSettingsWaitForAnEpochBumpOnlyUntilTheHealOrATakeover(t *testing.T) {
 
 // West acknowledged East's epoch bump, and takes over on disks from before it. So the bump again lies where that of West's later loss would.
 func TestALostQuotaReplacesOneThatWasCutOffAfterAForgottenEpochBump(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t, WithOneLog, TwoSites)
 	c.Attend()
 	c.Create("acme", East)

@@ -358,6 +358,7 @@ func TestAHeldParcelMakesNoSecondWriterWhateverBefallsTheReceiver(t *testing.T) 
 // None of East's entries has ever crossed, so East's shard can lose its disks and begin again without a re-seed.
 // It then lacks West's first entry, and for that reason alone West draws another inbox key.
 func TestAParcelIsRefusedByDisksFromWhenTheShardFormed(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewClusterOf(t, 6, ManualFailover, func(config *core.Config) { config.Shards = 4 })
 	c.Attend()
 	const id = 2 // it has no machine in common with the directory, and East creates its tenants

@@ -198,6 +198,7 @@ func TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost(t *testing.T) {
 // An import creates a tenant above its old epoch, and the creation is stranded. An application then repeats the creation.
 // The ledger takes that for the same tenant, and closes the item.
 func TestARepeatOfAStrandedCreationPassesTheEpochThatItUsed(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t)
 	c.Cut()
 	tenant := "a"

@@ -310,6 +310,7 @@ func TestARestartOfEveryProcessRaisesNoEpoch(t *testing.T) {
 }
 
 func TestACreationThatIsRefusedInACutSaysWhatToDo(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t)
 	c.Cut()
 	create := func(region pb.Region, name string) *pb.Error {
@@ -318,7 +319,7 @@ func TestACreationThatIsRefusedInACutSaysWhatToDo(t *testing.T) {
 	for _, name := range []string{"acme", "bolt", "cogs", "dyes"} {
 		inEast, inWest := create(East, name), create(West, name)
 		Equal(c, "that just one region creates "+name, (inEast == nil) != (inWest == nil), true)
-		Equal(c, "that the other names a way out", strings.Contains(cmp.Or(inEast, inWest).Detail, "choose another name"), true)
+		Equal(c, "that the other names a way out", strings.Contains(cmp.Or(inEast, inWest).Detail, "once the link is up"), true)
 	}
 }
 

@@ -193,6 +193,7 @@ func TestADeleteThatBothRegionsHaveLostReachesTheLedger(t *testing.T) {
 
 // A takeover sets a stranded quota again.
 func TestAQuotaOnAReturningDiskIsSetAgain(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	c.Cut()
 	c.Must(East, SetQuota("acme", new(uint64(1<<30))))

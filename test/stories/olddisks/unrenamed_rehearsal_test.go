@@ -207,6 +207,7 @@ func TestTheWritesOfARehearsalThatWentOnByAVouchDoNotComeIntoForce(t *testing.T)
 	word := FormerMachinesOff()
 	word.GetVouch().For = "region"
 	c.Must(East, word)
+	c.Eventually("east goes on", func() bool { return c.Status(East).State == "serving" })
 	c.Insist(East, Put("acme", "rehearsed", "1", ""), "")
 	c.Must(West, Put("zenith", "real", "1", ""))
 

@@ -71,6 +71,7 @@ func TestTheTokenOfACreationIsGoodInTheOtherRegion(t *testing.T) {
 
 // East still shows Alice's tenant when it learns of Bob's secret, which is for the tenant that has the name in West.
 func TestARegionThatHasYetToRejoinForbidsNoTokenOfANewerTenant(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t, WithOneLog)
 	c.Create("acme", East)
 	c.Cut()
@@ -97,6 +98,7 @@ func TestARegionThatHasYetToRejoinForbidsNoTokenOfANewerTenant(t *testing.T) {
 }
 
 func TestATenantWhoseCreationWasReplayedIsFound(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t, WithOneLog)
 	c.Create("acme", East)
 	c.Cut()

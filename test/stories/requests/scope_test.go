@@ -10,6 +10,7 @@ import (
 
 // Alice's tenant is created in East and undone. Its name is then created in West.
 func TestANameThatIsCreatedAgainMixesNoTwoClients(t *testing.T) {
+	StartBeforeUpgrade(t)
 	const name = "shop"
 	listing := func() *pb.Request {
 		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{
@@ -67,6 +68,7 @@ func TestANameThatIsCreatedAgainMixesNoTwoClients(t *testing.T) {
 
 // Alice signs up in East and Bob, after a takeover, under the same name in West. Both are told that they created the tenant.
 func TestTwoClientsWhoCreateOneNameWithOneHomeAreNotMixed(t *testing.T) {
+	StartBeforeUpgrade(t)
 	const name = "shop"
 	c := NewCluster(t, WithOneLog)
 	c.Create("acme", East)
@@ -95,6 +97,7 @@ func TestATokenThatIsOlderThanItsTenantIsNoGoodForAnotherOfThatName(t *testing.T
 }
 
 func TestATokenOutlivesTheReplayOfItsTenantsCreation(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t, WithOneLog)
 	c.Create("acme", East)
 	c.Cut()
@@ -111,6 +114,7 @@ func TestATokenOutlivesTheReplayOfItsTenantsCreation(t *testing.T) {
 
 // A rotation is routine, and whoever makes it hands the new secret to the holder of the old.
 func TestARotationGivesNoSecretForAnotherTenantOfTheName(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t, WithOneLog)
 	c.Create("acme", East)
 	c.Cut()
@@ -138,6 +142,7 @@ func TestARotationGivesNoSecretForAnotherTenantOfTheName(t *testing.T) {
 
 // A disk returns with Alice's write after Bob has been given the name. The disk has no entry of her creation to file with it.
 func TestARescuedWriteIsKeptFromAnotherTenantOfItsName(t *testing.T) {
+	StartBeforeUpgrade(t)
 	t.Run("a takeover had filed its creation", func(t *testing.T) {
 		c := Stocked(t)
 		c.Cut()
@@ -179,6 +184,7 @@ func TestARescuedWriteIsKeptFromAnotherTenantOfItsName(t *testing.T) {
 
 // Alice's creation is rescued and discarded in the term in which Bob's write is made, and then stranded.
 func TestARescuedCreationHoldsUpNoWriteOfAnotherTenantOfItsName(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	disks := c.LoseInACut(func() { c.Must(East, Creation("shop", East)) })
 	c.Must(West, Creation("shop", West))
@@ -197,6 +203,7 @@ func TestARescuedCreationHoldsUpNoWriteOfAnotherTenantOfItsName(t *testing.T) {
 
 // East has been taken over unheard, and still shows Alice's tenant. Bob, who has the name in West, asks East for his secret.
 func TestARegionThatMayHaveBeenTakenOverGivesNoNewSecretForTheTenantThatItShows(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t, WithOneLog)
 	c.Create("acme", East)
 	c.Cut()

@@ -33,6 +33,7 @@ func writesToShop(c *Cluster) []*pb.StrandedWrite {
 
 // Bob's tenant is undone, and leaves its row in the files. Alice's import takes the name, and her row is destroyed.
 func TestAWriteOfAnImportIsNotGivenToTheOnlyTenantThatTheFilesKnow(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := Stocked(t)
 	c.Cut()
 	c.Must(East, CreationUnder("bob", "shop", East))
@@ -91,6 +92,7 @@ func TestAWriteOfAnUnknownTenantCanBeForcedIntoTheOneThatHadTheNameThen(t *testi
 
 // East undoes Alice's tenant a moment before Bob's arrives, and meanwhile knows none of that name.
 func TestARegionThatRejoinsDoesNotDenyANewerTenantThatItHasShown(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t, WithOneLog)
 	c.Create("acme", East)
 	c.Cut()

@@ -12,6 +12,7 @@ import (
 // A tenant is imported from a cluster that had five epoch bumps, and that creation is stranded. The survivor creates the name
 // again, and the tenant is then raised past the import. This cluster's own first bump must still raise it.
 func TestARaisePastAnImportIsNotTakenForEpochBumps(t *testing.T) {
+	StartBeforeUpgrade(t)
 	t.Parallel()
 	for _, raiser := range []pb.Region{West, East} {
 		t.Run("by "+raiser.Name(), func(t *testing.T) {

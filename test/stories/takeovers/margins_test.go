@@ -37,6 +37,7 @@ func TestALaterRivalPassesATakeoverFromRecordsThatLackEarlierTakeovers(t *testin
 
 // West creates a name above a stranded import, and forgets that. The epoch bump must count on top of the import.
 func TestCreatingAboveAnImportAgainDoesNotSwallowAnEpochBump(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := NewCluster(t, ManualFailover)
 	c.Cut()
 	tenant := "a"

@@ -23,12 +23,20 @@ func wantCutOff(c *Cluster, region pb.Region, request *pb.Request, unknown bool)
 	Equal(c, "that the refusal came within a second", c.Now()-began < time.Second, true)
 }
 
-func TestASafeWriteOutlastsATakeoverThatFollowsAtOnce(t *testing.T) {
-	c := withOneTenant(t)
-	token := c.Must(East, Safely(Put("acme", "a", "1", ""))).GetCommit().Token
+// answerAndDie has East take a request while the link is down for a moment, and die as soon as it has answered.
+func answerAndDie(c *Cluster, request *pb.Request) *pb.Response {
+	c.Helper()
 	c.Sever()
+	c.After(300*time.Millisecond, c.Heal)
+	answer := c.Must(East, request)
 	c.Kill(East)
 	c.AwaitOwner("acme", West)
+	return answer
+}
+
+func TestASafeWriteOutlastsATakeoverThatFollowsAtOnce(t *testing.T) {
+	c := withOneTenant(t)
+	token := answerAndDie(c, Safely(Put("acme", "a", "1", ""))).GetCommit().Token
 	Equal(c, "the record", string(c.Must(West, Get("acme", "a", token)).GetGet().Value), "1")
 }
 

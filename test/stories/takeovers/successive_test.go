@@ -119,6 +119,7 @@ func TestADiscardClosesEveryItemOfItsWrite(t *testing.T) {
 }
 
 func TestADiscardedCreationIsNotMadeByItsStrandedReplay(t *testing.T) {
+	StartBeforeUpgrade(t)
 	for _, filed := range []bool{false, true} {
 		t.Run(fmt.Sprint("filed: ", filed), func(t *testing.T) {
 			c := NewCluster(t)

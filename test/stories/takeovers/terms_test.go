@@ -270,6 +270,7 @@ func TestTheLaterRivalCreatesATenantAboveTheEarliersOfThatName(t *testing.T) {
 
 // West's tenant goes through a takeover that leaves out terms, and is undone with it.
 func TestAReplayedCreationPassesTheTermsThatALoserLeftOut(t *testing.T) {
+	StartBeforeUpgrade(t)
 	c := TwoSitesWithATenantEach(t)
 	c.Cut()
 	c.CreateAndWrite(West, "cogs")

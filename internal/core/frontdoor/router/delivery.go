@@ -13,7 +13,7 @@ import (
 
 // awaitedBy returns the entry that both regions must have before a request is answered. Its offset is zero if none.
 func (w *writer) awaitedBy(request *pb.Request, s *shard.Shard, result shard.Result) ownership.Position {
-	asked := durabilityOf(request)
+	asked := durabilityOf(request, s)
 	var entry ownership.Position
 	switch made := result.Response.GetCommit(); {
 	case request.GetCommit() == nil:
@@ -29,7 +29,7 @@ func (w *writer) awaitedBy(request *pb.Request, s *shard.Shard, result shard.Res
 }
 
 func (w *writer) acknowledgeOnceDelivered(j *job, s *shard.Shard, result shard.Result) {
-	entry, asked := w.awaitedBy(j.GetRequest(), s, result), durabilityOf(j.GetRequest())
+	entry, asked := w.awaitedBy(j.GetRequest(), s, result), durabilityOf(j.GetRequest(), s)
 	if entry.Offset == 0 {
 		w.acknowledge(j, s, result)
 		return

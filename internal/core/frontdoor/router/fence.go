@@ -39,14 +39,15 @@ import (
 func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 	standing := w.lease.Standing()
 	request := j.GetRequest()
-	commit := request.GetCommit()
+	key := storedKeyOf(request)
 	needsLink := w.needsLink(j, s)
 	switch noRoom, passing := w.lackOfRoom(j, s); {
 	case !w.fence.Admits(s, standing):
 		w.hesitate(j, w.fence.ErrFenced(), standing.Deposed != w.region)
-	case (noRoom != nil || needsLink && !w.mirror.Linked(s.ID)) && !j.lookedForRepeat && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
+	case (noRoom != nil || needsLink && !w.mirror.Linked(s.ID)) && !j.lookedForRepeat && key != "" &&
+		s.MayRemember(request.Tenant(), key):
 		// A repeat writes nothing, and its refusal must not say that the write was never applied.
-		w.reads.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.GetIdempotencyKey()) }, func(repeats bool) {
+		w.reads.lookUp(j, func() bool { return s.Remembers(request.Tenant(), key) }, func(repeats bool) {
 			j.lookedForRepeat, j.repeats = true, repeats
 			w.jobs.advance(j)
 		})

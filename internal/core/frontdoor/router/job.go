@@ -80,6 +80,8 @@ type job struct {
 	lookedForRepeat, repeats bool
 	// screening is what lets it be proposed before an upgrade is finished (screening.go).
 	screening *shard.Screening
+	// withheld says that it is a commit for a tenant that did not exist when it was admitted. See admitCommit.
+	withheld bool
 	// inquired says that a read's mark was strange, and has been asked after.
 	inquired bool
 	// queued says that it has had to wait behind other writes, here, at a node that it was passed to, or on its way to the owner.

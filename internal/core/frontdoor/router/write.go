@@ -86,6 +86,8 @@ func (w *writer) write(j *job) {
 		w.screen(j, s)
 	case request.GetReplayStep() != nil && (owner == w.region || tenant == ""):
 		w.admitReplayStep(j, s)
+	case owner == w.region && request.GetCommit() != nil:
+		w.admitCommit(j, s, tenant)
 	case owner == w.region || epoch != 0 && request.GetCreateTenant() != nil:
 		w.admit(j, s)
 	case j.source != remoteRegion:
@@ -201,8 +203,8 @@ func (w *writer) lookForRepeat(j *job, s *shard.Shard, epoch uint64) {
 func (w *writer) errOwnerUnreachable(request *pb.Request) *pb.Error {
 	here, there := w.region.Name(), w.region.Other().Name()
 	if request.GetCreateTenant() != nil {
-		return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "only %s can tell whether this name is free, and it cannot be reached from %s; "+
-			"try again once the link is up, or choose another name, or create the tenant in %[1]s with its home there and move it later", there, here)
+		return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE,
+			"a new tenant must reach %s, which cannot be reached from %s; try again once the link is up", there, here)
 	}
 	return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and cannot be reached from %s; write there, or try again later", there, here)
 }
@@ -254,18 +256,18 @@ func (w *writer) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 	switch {
 	case j.compressed != nil:
 		j.compressed.Scope = j.GetRequest().GetScope()
+		j.compressed.Withheld = j.withheld
 		s.ProposeCommit(j.compressed, done)
 	case screening != nil:
-		s.ProposeScreened(w.command(j), *screening, done)
+		s.ProposeScreened(w.command(j, s), *screening, done)
 	default:
-		s.Propose(w.command(j), done)
+		s.Propose(w.command(j, s), done)
 	}
 }
 
 // command returns that of any job but a commit.
-func (w *writer) command(j *job) *shardpb.Command {
+func (w *writer) command(j *job, s *shard.Shard) *shardpb.Command {
 	otherDeposed := w.lease.Standing().Deposed == w.region.Other()
-	cut := w.knownCut(j.Group)
 	switch body := j.GetRequest().GetBody().(type) {
 	case *pb.Request_CreateTenant:
 		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed, AboveStranded: true, OnOneScale: true}
@@ -274,9 +276,7 @@ func (w *writer) command(j *job) *shardpb.Command {
 		create.UnlessRegionAway = body.CreateTenant.UnlessRegionAway
 		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
 	case *pb.Request_SetQuota:
-		// A takeover must not undo a quota that was acknowledged. But a cut is when a runaway tenant fills the disks
-		// soonest, so the change is then made all the same, and a takeover that undoes it says so in its report.
-		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !cut}
+		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !w.answersQuotaAtOnce(s)}
 		return &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: change}}
 	case *pb.Request_Resolve:
 		// A region that took over without the discard would find the item open, and could replay it. Even a deposed one may yet take over.
@@ -286,7 +286,7 @@ func (w *writer) command(j *job) *shardpb.Command {
 		return w.replayStep(j)
 	case *pb.Request_DeletionStep:
 		step := body.DeletionStep.CloneVT()
-		step.LinkCut = cut
+		step.LinkCut = w.knownCut(s.ID)
 		return &shardpb.Command{Body: &shardpb.Command_Condemn{Condemn: step}}
 	case *pb.Request_ClearLosses:
 		return &shardpb.Command{Body: &shardpb.Command_ClearLosses{ClearLosses: &shardpb.ClearLosses{Ids: body.ClearLosses.GetIds(), Actor: j.Actor}}}

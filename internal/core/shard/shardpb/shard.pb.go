@@ -1339,7 +1339,7 @@ func (x *Create) GetUnlessRegionAway() bool {
 type SetQuota struct {
 	state   protoimpl.MessageState      `protogen:"open.v1"`
 	Request *homeportv1.SetQuotaRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	// The other region is within reach, so the answer is to wait until it has the change.
+	// The answer is to wait until the change is safe. Only below level 4, and in a cut, it does not.
 	AwaitDelivery bool `protobuf:"varint,2,opt,name=await_delivery,json=awaitDelivery,proto3" json:"await_delivery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,26 @@
+package releases
+
+import (
+	"testing"
+
+	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/test/harness"
+)
+
+// StartBeforeUpgrade starts a cluster whose nodes run this tree's binary, at the previous release's feature level. It is
+// for a test that only that level can set up, such as one that creates a tenant in a cut.
+func StartBeforeUpgrade(t testing.TB, options local.Options) *harness.Cluster {
+	t.Helper()
+	installed, current := NewLink(t, Previous.Build(t)), harness.Binary(t)
+	options.Binary = string(installed)
+	c := harness.Start(t, options)
+	installed.Install(t, current)
+	for _, region := range []string{"east", "west"} {
+		c.Must(c.Stop(region))
+	}
+	for _, region := range []string{"east", "west"} {
+		c.Must(c.Start(region))
+	}
+	c.Must(c.WaitServing(t.Context()))
+	return c
+}
