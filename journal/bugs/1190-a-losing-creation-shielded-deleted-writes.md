@@ -15,8 +15,12 @@ It broke X1.
 
 **Cost.** A read of the tenant's history for each such write.
 
-**What stands.** By reading, a write that a returning disk hands over is still spared in this case, and waits for an operator's discard. It has no branch to say which attempt it followed, and the purge drops the tenant's history. To erase it on a guess could lose the other attempt's write.
+**What stood.** That fix asks the tenant's history, which has 32 epochs and goes with the purge. So an older write was still spared, and so was one that a returning disk handed over.
 
-**Test.** `TestADeletionTakesWritesThatFollowALosingAttemptAtItsCreation`.
+**Second fix.** From level 4, an order to delete reaches every attempt at its tenant's creation that the ledger has by then (`withLosingAttempts` in `shard/deletions.go`). No write has to be told from another, and the loser's own go too: the ledger showed them as this tenant's.
+
+**What stands.** An attempt that reaches the ledger only after the order may be a new tenant, which a survivor made under the same key after a deletion that it never saw. It is spared, with any write from a returning disk that may be its own.
+
+**Tests.** `TestADeletionTakesWritesThatFollowALosingAttemptAtItsCreation`, `TestADeletionTakesALosingAttemptsWritesAndThoseOfAForgottenEpoch` and `TestALosingAttemptShieldsNoWriteThatADiskBringsBack`.
 
 **Found by** a random run of the simulator, made by a model.

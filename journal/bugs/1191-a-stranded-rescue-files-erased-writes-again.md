@@ -15,6 +15,8 @@ It broke E5, and the count of X3. No write is lost, and the ledgers and records 
 
 **Not chosen.** Merely dropping repeats in `addNamesake` would mend the digests, and leave the count wrong.
 
-**Test.** `TestAStrandedRescueDoesNotFileAnErasedWriteAgain`.
+**What 0.2.0 left.** Its folders may have such a name twice, which kept the digests different for good. The item is erased, so a second listing means nothing. From level 4 the digest counts each name once, as it already ignored their order.
+
+**Tests.** `TestAStrandedRescueDoesNotFileAnErasedWriteAgain` and `TestAnItemThatAnEarlierReleaseListedTwiceLeavesTheDigestsEqual`.
 
 **Found by** a random run of the simulator, made by a model.

@@ -49,6 +49,16 @@ var safeMutants = []mutant{
 		[]edit{{"shard/quota_change.go", "first.Fingerprint != quotaFingerprint(e.QuotaRequest)", "false"}},
 		catcher{takeoverStories, "TestAQuotasKeyIsNotUsedAgainForAnotherValue"},
 	},
+	{
+		"deletion: spare a losing attempt at the tenant's creation",
+		[]edit{{"shard/deletions.go", "d.FirstEpoch = max(d.FirstEpoch, originalEpoch(creation))", ""}},
+		catcher{"test/stories/deletions", "TestALosingAttemptShieldsNoWriteThatADiskBringsBack"},
+	},
+	{
+		"digest: count an item twice that an earlier release listed twice",
+		[]edit{{"shard/digest.go", "slices.CompactFunc(namesakes.Items, bytes.Equal)", "namesakes.Items[:]"}},
+		catcher{"internal/core/shard", "TestAnItemThatAnEarlierReleaseListedTwiceLeavesTheDigestsEqual"},
+	},
 }
 
 func init() { mutants = append(mutants, safeMutants...) }

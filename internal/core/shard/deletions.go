@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -72,7 +73,7 @@ func (rs *resolver) orderDeletion(c *change, order *pb.DeletionStep) Result {
 		return refused(e)
 	}
 	name, end := order.GetTenant(), c.shardState.Outbox.End
-	rs.condemn(c, name, c.withRemake(name, condemnationOf(order)))
+	rs.condemn(c, name, c.withLosingAttempts(name, c.withRemake(name, condemnationOf(order))))
 	rs.outbox.deleteIfCondemned(c, name)
 	if c.shardState.Outbox.End > end && !c.beforeThirdRelease {
 		c.purgeOf(name).Awaits = c.shardState.Outbox.End
@@ -92,6 +93,23 @@ func (c *change) withRemake(name string, d keyspace.Condemnation) keyspace.Conde
 			}
 		})
 	}
+	return d
+}
+
+// withLosingAttempts has a first order reach each attempt at its tenant's creation that the ledger has. Rival takeovers
+// can leave one there that began above the tenant. The ledger shows the two as one tenant, and later nothing could tell
+// their writes apart.
+func (c *change) withLosingAttempts(name string, d keyspace.Condemnation) keyspace.Condemnation {
+	t := c.current(name)
+	takesTenant := t.Live() && t.Identity() == d.Tenant && d.FirstEpoch >= t.OriginalEpoch()
+	if !c.Allows(release.Rolling) || !takesTenant || c.isCondemned(name, d.Tenant, t.OriginalEpoch()) {
+		return d
+	}
+	c.creationsOf(name, func(creation *shardpb.Item) {
+		if keyspace.IdentityOf(creation.Write) == d.Tenant {
+			d.FirstEpoch = max(d.FirstEpoch, originalEpoch(creation))
+		}
+	})
 	return d
 }
 

@@ -12,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -102,6 +103,9 @@ func (s *source) scanShared(shard uint32, t schema.Table, visit func(key, value 
 			var namesakes shardpb.Namesakes
 			s.Check(namesakes.UnmarshalVTUnsafe(value))
 			slices.SortFunc(namesakes.Items, bytes.Compare)
+			if s.Allows(release.Rolling) { // Release 0.2.0 could list an erased item twice, in one region.
+				namesakes.Items = slices.CompactFunc(namesakes.Items, bytes.Equal)
+			}
 			value = codec.Encode(&namesakes)
 		}
 		return visit(key, value)

@@ -99,3 +99,27 @@ func TestReplacingTheLastLostRecordCountsATenantsBytesAfresh(t *testing.T) {
 		t.Errorf("the tenant holds %d bytes", bytes)
 	}
 }
+
+// Release 0.2.0 filed a rescued write again after its erasure, but only in the region whose rescue was stranded.
+func TestAnItemThatAnEarlierReleaseListedTwiceLeavesTheDigestsEqual(t *testing.T) {
+	east, west := peerShards(t)
+	east.rescueCommand(false, putOp("a", "1"))
+	east.deliverAll(west)
+	east.inOneBatch(func(c *change) {
+		start, end := c.Table(schema.Namesakes)
+		var under keyspace.KeyHash
+		c.Scan(start, end, func(key, _ []byte) bool {
+			under = keyspace.KeyHash(c.Rest(key))
+			return false
+		})
+		east.applier.ledger.addNamesake(c, under, c.namesUnder(under)[0])
+		c.batch.Commit()
+	})
+	digestOf := func(l *lone) (digest string) {
+		l.look(func(r *reading) { digest = r.digest(false).GetDigest().Digest })
+		return digest
+	}
+	if a, b := digestOf(east), digestOf(west); a == "" || a != b {
+		t.Errorf("the digests are %q and %q", a, b)
+	}
+}
