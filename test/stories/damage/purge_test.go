@@ -82,5 +82,6 @@ func TestAPurgeWaitsForTheNodeWhoseOldBankMayHaveARecord(t *testing.T) {
 	c.SpoilLogs("z", East)
 	Equal(c, "whether the other nodes keep their old banks", c.OnAnyDisk(Scrambled("z")), true)
 	c.StartNode(East, holder, holder.Disk)
+	c.Eventually("the next pass replaces the stand-in", func() bool { return c.InForce(East, "acme", "a") })
 	c.AwaitRecordInBothRegions("a")
 }
