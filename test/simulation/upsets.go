@@ -104,7 +104,12 @@ func (r *run) noteReplicas(p *process, replicas []replica.ReplicaReport) {
 
 func (r *run) noteWordForDisks(p *process) {
 	p.sinceRest.vouchedUntil = r.world.Now() + disksWordLasts
-	p.sinceRest.vouched = p.sinceRest.vouched || !r.allPresent(p.region())
+	p.sinceRest.vouched = p.sinceRest.vouched || !r.allPresent(p.region()) || r.hasStalledDisk(p.region())
+}
+
+// hasStalledDisk reports whether a machine may be too slow to compare logs, so that a word for the disks leaves it out.
+func (r *run) hasStalledDisk(region pb.Region) bool {
+	return slices.ContainsFunc(r.nodes[region], func(p *process) bool { return r.world.Now() < p.stalledUntil })
 }
 
 func (r *run) noteOverlaps(region pb.Region) {
