@@ -126,5 +126,6 @@ func TestAShardThatNoLeaderCanUnstallIsNamedInAnAlarm(t *testing.T) {
 	c.KeepsItsLeaders(func() { Equal(c, "both regions name the shard", named(East) && named(West), true) })
 	c.Heal()
 	c.Converge()
+	c.Run(time.Second) // Each side hears that the other is fed with a later heartbeat.
 	Equal(c, "some region names the shard", named(East) || named(West), false)
 }
