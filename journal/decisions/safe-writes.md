@@ -25,6 +25,19 @@ A quarter of the last hundred bugs came from creations that were acknowledged in
 | A quota that is stranded unacknowledged | Drop it, or make it at the rejoin | Make it, unless there has been another. An operator's takeover can strand one that was acknowledged, and the two look alike |
 | The retry of such a quota | The rejoin used to put back what a retry had replaced | That would now undo an acknowledged change, so new changes keep no history of retries |
 
+Importing 40,000 tenants of one record each took 41 s with release 0.3.0 and 44 s with this rule. That is one run of each, on three busy cores, with a round trip of 70 ms. Most creations crossed the link already, so the tools' windows were left alone.
+
+## What it made needless
+
+We guessed that the machinery for stranded creations and quotas could now go, about 2,300 lines. Almost none can yet.
+
+| Part | Why it stays |
+|---|---|
+| Creations and quotas in a cut (`router/before_safe_writes.go`), and the history of a quota's retries (`shard/quota_history.go`) | Only the earlier level uses them. A rolling upgrade must apply that level exactly, so they are kept apart. The first can go when `release.Oldest` passes it. The second also applies stored logs and decisions |
+| Items for creations, telling tenants of one name apart, and making a lost quota again | A rival takeover or a lost disk still undoes what was safe, and we promise to bring that back |
+
+The second row goes only if a name is never used twice, and a lost setting is only listed. Those narrow promises, and were not chosen. About ninety stories now run at the earlier level, since a cut set them up. Two stories set the same states up at the present level, with rival takeovers.
+
 ## What stands
 
 From the moment that the deposed region has rejoined, new safe writes wait behind the backlog. If that region dies again before it is reinstated, they are refused until it returns, since the survivor does not take over a second time. To close that gap the survivor would have to log the end of its outage, and the other region's own guard (`mayLackOutage`) would have to hear of it. That changes the reinstatement and its model, and was not built.
