@@ -69,7 +69,7 @@ var archiveMutants = []mutant{
 	},
 	{
 		"archive: set a quota under any epoch",
-		[]edit{{"shard/quota.go", "asked != 0 &&", "false &&"}},
+		[]edit{{"shard/quota_change.go", "asked != 0 &&", "false &&"}},
 		catcher{"test/stories/requests", "TestAQuotaIsSetOnlyUnderTheEpochThatItNames"},
 	},
 }

@@ -269,7 +269,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: forget the keys of the changes that led to a quota",
-		[]edit{{"shard/quota_history.go", "for _, change := range history(d) {", "for _, change := range history(d)[:1] {"}},
+		[]edit{{"shard/quota_keys.go", "for _, change := range history(d) {", "for _, change := range history(d)[:1] {"}},
 		catcher{"test/stories/ledger", "TestRetriesOfQuotasKeepThePlacesOfTheirFirstAttempts"},
 	},
 	{

@@ -65,7 +65,7 @@ var ledgerMutants = []mutant{
 	},
 	{
 		"keep whichever stranded use of a quota's key is filed last",
-		[]edit{{"shard/quota_history.go", "cameBefore(c.Get(key), d)", "true"}},
+		[]edit{{"shard/quota_keys.go", "cameBefore(c.Get(key), d)", "true"}},
 		catcher{shardTests, "TestEveryKindLeavesTheRegionsWithTheSameTables"},
 	},
 	{

@@ -1476,7 +1476,7 @@ var mutants = []mutant{
 	},
 	{
 		"make the repeat of a change of quota again",
-		[]edit{{"shard/quota.go", "quotaKey(e)); first == nil {", "quotaKey(e)); true {"}},
+		[]edit{{"shard/quota_change.go", "case first == nil:", "case true:"}},
 		catcher{"test/stories/budgets", "TestARepeatedChangeOfQuotaDoesNotUndoALaterOne"},
 	},
 	{
