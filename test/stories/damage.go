@@ -322,6 +322,11 @@ func (c *Cluster) PutFiller(region pb.Region, writes int) {
 func (c *Cluster) AwaitRecordInBothRegions(key string) {
 	c.Helper()
 	c.Eventually("no damage is left", c.Undamaged)
+	// A stand-in is no damage. The command that replaces it comes after the repair of its record.
+	digest := &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}}
+	c.Eventually("no stand-in is left", func() bool {
+		return c.Do(East, digest).GetDigest().GetDigest() == c.Do(West, digest).GetDigest().GetDigest()
+	})
 	c.Converge()
 	c.ReadsEverywhere(East, key, Scrambled(key))
 	c.ReadsEverywhere(West, key, Scrambled(key))
