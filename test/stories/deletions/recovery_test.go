@@ -121,7 +121,14 @@ func TestOldDisksDoNotMakeADeletedTenantALostCreation(t *testing.T) {
 	if counted < 2 {
 		t.Fatalf("the audit trail counts %d writes", counted)
 	}
+	// Each node trims its own Raft log, so the second disk may know a few of the fillers that the first did not.
+	again := disks[1].CrashClone(memfs.Crash{})
 	c.HandOver(1, disks[1])
+	first, counted := counted, audited(c, East, "acme")
+	if counted >= first+first/4 {
+		t.Fatalf("the first disk had %d writes, and the audit trail now counts %d", first, counted)
+	}
+	c.HandOver(1, again)
 	wantCounted(c, "acme", counted)
 	wantEmptyLedger(c)
 	wantNoRouteToTheSecret(c)
