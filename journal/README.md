@@ -62,6 +62,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Entries that leave a log](decisions/entries-that-leave-a-log.md): one rule for keeping them, and a way from a damaged Raft log to the ledger
 - [Which directory a node obeys](decisions/which-directory-a-node-obeys.md)
 - [Replicas compare checksums](decisions/replicas-compare-checksums.md)
+- [Only a scan condemns a replica](decisions/only-a-scan-condemns.md)
 
 ### Speed and size
 
@@ -141,6 +142,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Copies of running nodes, and an operator who says only what is true](decisions/copies-and-a-truthful-operator.md): what the simulator could not see, and what it found once it could
 - [Cores for each test's cluster](decisions/cores-for-each-cluster.md): why tests on real processes failed by chance
 - [An alarm needs a cause](decisions/alarms-need-a-cause.md): which faults explain which alarms, in every check on real processes
+- [Tests meet old clusters](decisions/old-clusters.md): all that changes with age or count, and how the simulator gets there
 - [Checking every answer](decisions/checking-every-answer.md): the load generator's oracle, at 325,000 a second
 - [Reads between rivals](decisions/reads-between-rivals.md): when one region may answer for the other
 - [Taking things out](decisions/taking-things-out.md): Pebble, interfaces with one implementation and a cached clock went; what the router's queues are worth
@@ -709,6 +711,8 @@ what that cost, which test shows it and who found it.
 - [1303. A replay restocked twice](bugs/1303-a-replay-restocked-twice.md), also without force (1500)
 - [1304. A conflict misled a reconciler](bugs/1304-a-conflict-misled-a-reconciler.md)
 - [1305. A quota's idempotency key served two values](bugs/1305-a-quotas-key-served-two-values.md)
+- [1301. A rejoin condemned sound replicas](bugs/1301-a-rejoin-condemned-sound-replicas.md)
+- [1302. A condemned replica filed writes that were in force](bugs/1302-a-condemned-replica-filed-writes-in-force.md)
 - [1306. A restore skipped a tenant on a guess](bugs/1306-a-restore-skipped-a-tenant-on-a-guess.md)
 - [1315. An admin's answers were charged to nobody](bugs/1315-an-admins-answers-were-charged-to-nobody.md)
 - [1316. A gateway's planned stop failed writes](bugs/1316-a-gateways-stop-failed-writes.md)

@@ -69,6 +69,8 @@ type Config struct {
 	UndoStepEntries    uint32
 	StepTenants        uint32
 	SnapshotPieceBytes int
+	LongestTick        time.Duration
+	FilterDelay        time.Duration
 
 	Version     string
 	NewestLevel release.Level
@@ -105,7 +107,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	link := mirror.New(m, d, l, control, mirror.Config{
 		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
 		UndoStepEntries: c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes, LargeBatchBytes: c.HandoverBytes / 4,
-		WindowBytes: mirror.WindowBytesFor(c.MemoryBytes),
+		WindowBytes: mirror.WindowBytesFor(c.MemoryBytes), LongestTick: c.LongestTick,
 	})
 	mismatches := func() (alarms []string) {
 		if c.Mismatches != nil {
@@ -121,7 +123,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	r := router.New(m, c.Shards, router.Parts{
 		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, Mismatches: mismatches, PassedBytes: c.PassedBytes,
 		TenantCacheBytes: c.TenantCacheBytes, HandoverBytes: c.HandoverBytes, DefaultMaxBytes: c.DefaultMaxBytes, Usage: &quota.Usage{},
-		StepTenants: c.StepTenants,
+		StepTenants: c.StepTenants, FilterDelay: c.FilterDelay,
 	})
 	handicap := func(id replica.GroupID) uint32 {
 		if id == replica.DirectoryGroup && l.MissesWitness() {
@@ -261,8 +263,8 @@ func (c *Core) Vitals() Vitals {
 // Replicas visits this node's replicas of shards, for a look inside. It runs on the loop.
 func (c *Core) Replicas(visit func(*shard.Shard) bool) { c.router.Replicas(visit) }
 
-// DirectoryDiffers reports whether this node's replica of the directory differs from another. It runs on the loop.
-func (c *Core) DirectoryDiffers() bool { return c.directory.Differs() }
+// DirectoryDoubted reports whether this node's replica of the directory differs from another. It runs on the loop.
+func (c *Core) DirectoryDoubted() bool { return c.directory.Doubted() }
 
 // KnowsMember reports whether this node's cluster map has a member of that name, for a look inside.
 func (c *Core) KnowsMember(name string) bool {

@@ -10,7 +10,7 @@ since the odd replica's acknowledged writes then go out of force, and its delete
 
 **Rejected.** To send no snapshot before a second replica backs the leader. The empty one would then never get a state, and the shard would stop for good. With two states and no third, nothing on the region's disks says which is right.
 
-**Cost.** The loss is also listed for a replica that restarted and never led. As after any listed loss, that shard's log must then be followed by mark. The odd replica and its copy answer until the sound one has started.
+**Cost.** The loss was also listed for a replica that restarted and never led, until [bug 1302](1302-a-condemned-replica-filed-writes-in-force.md). As after any listed loss, that shard's log must then be followed by mark. The odd replica and its copy answer until the sound one has started.
 
 **Test.** `TestRebuildingAReplicaThatMayHaveLedListsALoss`.
 

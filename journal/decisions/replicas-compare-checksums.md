@@ -2,6 +2,8 @@
 
 2027-01-09
 
+Partly replaced by [Only a scan condemns a replica](only-a-scan-condemns.md), which also has the present limits.
+
 **The problem.** [Bug 701](../bugs/701-a-replica-diverged-in-a-bulk-replay.md) left a replica serving without acknowledged writes, and nothing noticed. The digest and `verify` read only leaders.
 
 **The choice.** Two checks, both carried by heartbeats:

@@ -23,10 +23,10 @@ func (s setting) drawVouchAfter(plan *rand.Rand) time.Duration {
 
 // correctCalendars lets the standing word end a blackout, from now on.
 func (r *run) correctCalendars() {
-	r.world.Calendar = operatorsDate
+	r.world.Calendar = operatorsDate.Add(r.leapt)
 	for _, p := range r.processes {
 		if p.machine != nil {
-			p.machine.SetCalendar(operatorsDate)
+			p.machine.SetCalendar(r.world.Calendar)
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (c *clients) send(region pb.Region, request *pb.Request, done func(*history
 // operatorsDate is when a run begins, by the calendar of whoever gives the orders. The nodes' calendars are days apart.
 var operatorsDate = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-func (r *run) date() time.Time { return operatorsDate.Add(r.world.Now()) }
+func (r *run) date() time.Time { return operatorsDate.Add(r.world.Now() + r.leapt) }
 
 func (c *clients) sendNode(p *process, request *pb.Request, done func(*history.Call)) *history.Call {
 	if order := request.GetFailover(); order != nil {

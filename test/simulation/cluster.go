@@ -128,6 +128,9 @@ func (r *run) config(p *process) core.Config {
 		Traffic: func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },
 	}
 	c.NewestLevel = r.newestLevelOf(p)
+	if isAged(r.seed) {
+		r.configureAging(p, &c)
+	}
 	if r.damaging {
 		c.MemoryBytes = damagedMemoryBytes
 	}

@@ -21,11 +21,11 @@ func (r *run) checkDivergence() {
 		if p.core == nil || p.machine.Failure != nil || len(r.errs) > 0 {
 			continue
 		}
-		if p.core.DirectoryDiffers() {
+		if p.core.DirectoryDoubted() {
 			r.failf("the checksum of the directory on %s is not its leader's", p.label)
 		}
 		for s := range p.core.Replicas {
-			if s.Differs() {
+			if s.Doubted() {
 				r.failf("the checksum of shard %d on %s is not its leader's", s.ID, p.label)
 			}
 			if !s.Status().Ready {

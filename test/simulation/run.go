@@ -110,7 +110,9 @@ type run struct {
 	keptDown map[pb.Region]int
 	// regionLost is the region that has lost all its disks, if one has.
 	regionLost pb.Region
-	errs       []error
+	// leapt is how far all clocks have leapt ahead of the history's. See aging.go.
+	leapt time.Duration
+	errs  []error
 }
 
 // drawRun returns the cluster of one seed, which has yet to be formed.
@@ -191,6 +193,9 @@ func (r *run) through(ordeals ...func()) (result Result) {
 		if err := result.Report.Err(); err != nil {
 			r.errs = append(r.errs, err)
 		}
+	}
+	if isAged(r.seed) {
+		ordeals = r.withAge(ordeals)
 	}
 	parts := []func(){r.form}
 	for _, ordeal := range ordeals {

@@ -131,6 +131,17 @@ func TestSeedsWithDeletions(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsOfOldClusters(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/20, 1) {
+		kinds := []uint64{0, firstDamagingSeed, firstStorySeed, firstCopiesSeed, deletingSeeds, firstUpgradeSeed}
+		for _, kind := range append(kinds, firstFeedSeed+firstBulkSeed+firstStockSeed+firstAlikeSeed) {
+			list = append(list, agedSeeds+kind+*from+i)
+		}
+	}
+	runAll(t, list)
+}
+
 func TestSeedsWithCopies(t *testing.T) {
 	var list []uint64
 	for i := range *seeds {

@@ -108,7 +108,7 @@ func emptied[T any](list []T) []T {
 func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 	c := s.changeIn(&s.work.batchRoom, b)
 	defer s.applier.decoder.forget()
-	c.effects = written{}
+	c.effects.reset()
 	for e := range entries {
 		c.beginEntry()
 		end := c.shardState.Outbox.End
@@ -129,6 +129,7 @@ func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 		if s.applier.outbox.announceRestart(c); c.holes != nil {
 			s.applier.recovery.replayed(c, end)
 		}
+		c.countUnaligned()
 		if c.Err != nil {
 			return fmt.Errorf("applying to shard %d: %w", s.ID, c.Err)
 		}
@@ -230,12 +231,13 @@ func (ap *applier) command(c *change, data []byte) {
 	if c.Err != nil {
 		return
 	}
+	c.align(command.LeadersState)
 	c.raiseLevel(release.Level(command.Level))
 	c.unixMs, c.defaultMaxBytes = command.UnixMs, command.DefaultMaxBytes
 	c.mayRecount, c.calendarAgreed = command.MayRecount, command.CalendarAgreed
 	c.afterFirstRelease = command.AfterFirstRelease || command.AfterSecondRelease
 	c.beforeThirdRelease = !command.AfterSecondRelease
-	c.effects.counted = c.effects.counted || command.AfterSecondRelease
+	c.effects.Counted = c.effects.Counted || command.AfterSecondRelease
 	c.scope = command.Scope
 	c.LostDictionaries = command.LostDictionaries
 	c.offered = command.Offered.GetStored()
@@ -246,6 +248,7 @@ func (ap *applier) command(c *change, data []byte) {
 	}
 	if t := command.TimePassed; t != nil {
 		c.state.ClockMs, c.state.ClockRaftTerm, c.restated = c.state.ClockMs+t.AtMostMs, t.RaftTerm, true
+		c.noteState()
 	}
 	c.shardState.MetUnixMs = max(c.shardState.MetUnixMs, command.MetUnixMs)
 	if d := command.Delivery; d != nil {

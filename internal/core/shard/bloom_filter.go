@@ -119,7 +119,11 @@ func (s *Shard) sift(t schema.Table, add func(to *bloomFilter, key, value []byte
 			return true
 		})
 	}, func() {
-		if src.Err == nil {
+		switch {
+		case src.Err != nil:
+		case s.FilterDelay > 0:
+			s.m.After(s.FilterDelay, func() { live.complete(stored) })
+		default:
 			live.complete(stored)
 		}
 	})

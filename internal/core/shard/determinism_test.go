@@ -12,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -133,4 +134,45 @@ func TestUndoingARetryDoesNotGoByTheBloomFilter(t *testing.T) {
 			t.Error("it is still kept, as it would not be on a replica that has just restarted")
 		}
 	})
+}
+
+// effectsOf returns what some work adds to the running checksum.
+func (l *lone) effectsOf(work func(*change)) (effects replica.Effects) {
+	l.inOneBatch(func(c *change) {
+		c.effects.reset()
+		work(c)
+		effects = l.TakeEffects()
+	})
+	return effects
+}
+
+func TestTheChecksumOfAnUndoDoesNotGoByTheBloomFilter(t *testing.T) {
+	checksum := func(restarted bool) uint64 {
+		east, _ := peerShards(t)
+		east.world.Run(time.Second)
+		east.write("early")
+		age := uint64(generationAge.Milliseconds())
+		east.do(east.Tick(&shardpb.Tick{Term: east.ShardState().Term, ElapsedMs: age, RetentionMs: 1 << 40}))
+		east.write("late")
+		if restarted {
+			east.reload()
+		}
+		return east.effectsOf(func(c *change) { c.dropIdempotencyRecord("acme", "late") }).Checksum
+	}
+	if steady, restarted := checksum(false), checksum(true); steady != restarted || steady == 0 {
+		t.Errorf("it added %x to the checksum, and after a restart %x", steady, restarted)
+	}
+}
+
+func TestTheRunningChecksumHasTheRowsThatAnEntryChanged(t *testing.T) {
+	checksum := func(bytes int64) uint64 {
+		east, _ := peerShards(t)
+		return east.effectsOf(func(c *change) {
+			c.raiseLevel(release.Rolling)
+			c.edit("acme").Size.Bytes = bytes
+		}).Checksum
+	}
+	if checksum(1) == checksum(2) {
+		t.Error("two rows gave one checksum")
+	}
 }

@@ -14,10 +14,8 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A replica that has diverged sets aside all its writes (salvage/diverged.go), and its group has nearly all of them.
-// The leader looks for each among the requests of its outbox, at whatever offset. Once that has been trimmed, only the
-// records can tell. If one differs, nothing says which of the two replicas has missed a write, so the item says that it
-// may be in force.
+// A replica that has diverged, and may have led, lists a possible loss. Of its writes, those that the group is seen to
+// lack go to the ledger (diverged_writes.go).
 
 const causeDivergence = "divergence"
 
@@ -38,46 +36,6 @@ func (r *reading) unlistedDivergences(setAside []*shardpb.Item, unixMs int64) (r
 		records = append(records, &shardpb.LossRecord{Loss: loss, Serial: nextSerial(r.view.losses)})
 	}
 	return records
-}
-
-// withoutShared leaves out those items of a diverged replica whose writes the group has made too.
-func (r *reading) withoutShared(items []*shardpb.Item) []*shardpb.Item {
-	lacked := map[uint64]bool{}
-	for _, item := range items {
-		if item.Diverged != nil && !r.showsEffectOf(item) {
-			lacked[ledger.RequestOf(item.Write)] = true
-		}
-	}
-	if len(lacked) > 0 {
-		s := sourceOf(r.Apart()) // Damage must hold up no item.
-		s.WritesIn(r.shard.region, r.view.Outbox.Trimmed+1, func(_ uint64, e *shardpb.Entry) {
-			delete(lacked, ledger.RequestOf(e))
-		})
-	}
-	items = slices.DeleteFunc(items, func(item *shardpb.Item) bool {
-		return item.Diverged != nil && !lacked[ledger.RequestOf(item.Write)]
-	})
-	for _, item := range items {
-		item.Diverged = nil
-	}
-	return items
-}
-
-// showsEffectOf reports whether each record that still showed a write on the diverged replica shows it here too, or has
-// been written since that replica stopped. If none did, the outbox decides for as long as it reaches that far.
-func (r *reading) showsEffectOf(item *shardpb.Item) bool {
-	s, w, d := sourceOf(r.Apart()), item.Write, item.Diverged
-	for i, op := range w.Ops {
-		if !slices.Contains(d.ShownOps, uint32(i)) {
-			continue
-		}
-		now := keyspace.ParseRecord(s.Get(s.Record(w.Tenant, op.Key)))
-		writtenSince := now.Origin == item.Origin && now.Offset > d.GroupEnd
-		if s.Err != nil || !writtenSince && !s.SameDocument(w.Tenant, now.Compressed, op.Value) {
-			return false
-		}
-	}
-	return len(d.ShownOps) > 0 || item.LogOffset <= r.view.Outbox.Trimmed && !ledger.IsCreation(item)
 }
 
 // isDivergedToken reports whether only a diverged leader can have given a tenant a token for a place that is in force:

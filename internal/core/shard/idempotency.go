@@ -6,6 +6,8 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // Idempotency records are stored by generation, so that the oldest go in one range deletion, and compaction only
@@ -128,11 +130,26 @@ func (c *change) keepIdempotencyRecord(tenant, key string, r keyspace.Idempotenc
 	}
 }
 
+// dropIdempotencyRecord deletes only what is there. The running checksum counts each deletion, and replicas differ in
+// what their filters let through. Release 0.3.0 deleted wherever its filter did.
 func (c *change) dropIdempotencyRecord(tenant, key string) {
+	c.effects.Unsure = !c.Allows(release.Rolling)
 	h := keyspace.HashKey(tenant, key)
 	for generation := range c.bloomFilter.generationsWith(h, c.state) {
-		c.delete(c.IdempotencyRecord(generation, h))
+		if under := c.IdempotencyRecord(generation, h); c.isStored(under) {
+			c.delete(under)
+		}
 	}
+}
+
+// isStored reports whether the store has a key, even if its value is damaged.
+func (c *change) isStored(key []byte) bool {
+	value, err := c.From.Get(key)
+	if engine.DamagedValue(err) != nil {
+		return true
+	}
+	c.Check(err)
+	return value != nil
 }
 
 // holdGenerations begins, extends or ends the hold for a deposed region's writes. No hold ends while an expiry is under way.

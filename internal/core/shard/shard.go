@@ -30,6 +30,8 @@ type Shard struct {
 	DefaultMaxBytes uint64
 	// StepTenants, unless zero, replaces the constant of that name. It never changes.
 	StepTenants uint32
+	// FilterDelay is how much longer a Bloom filter takes to rebuild. It never changes.
+	FilterDelay time.Duration
 	// TrialBytes is the memory for trying the replays of one tenant (summary.go). It never changes.
 	TrialBytes int
 	// Moments are shared by the node's shards. It never changes.
@@ -234,6 +236,7 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, need replica.Need, done
 	c.CalendarAgreed, c.RestartId = s.group.CalendarAgreed(wall, now), s.group.HistoryTag()
 	c.AfterSecondRelease = true
 	c.Level = s.levelToAnnounce()
+	c.LeadersState = s.stateToAlignWith()
 	c.Delivery, s.delivery = s.delivery, nil
 	c.DefaultMaxBytes = s.DefaultMaxBytes // Replicas must agree on it, even while their settings differ.
 	s.clock.attach(c, now, s.status.RaftTerm)

@@ -36,6 +36,7 @@ type tenant struct {
 	behind, ahead atomic.Pointer[keyspace.Row]
 	// draft is the row as the batch being applied has changed it. The entry is pinned for as long as it has one.
 	draft        *keyspace.Row
+	edited       bool // it is listed in the effects of the Raft entry that is being applied
 	pinned, used atomic.Bool
 	evicted      bool // under the cache's lock
 }

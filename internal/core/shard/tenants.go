@@ -108,6 +108,7 @@ func (c *change) edit(name string) *keyspace.Row {
 	if c.isLeftover(t.draft) {
 		*t.draft = keyspace.Row{}
 	}
+	c.noteEdited(t)
 	return t.draft
 }
 

@@ -191,6 +191,14 @@ func (m *Market) resolveOne(items []*pb.StrandedWrite) {
 	}
 }
 
+// ForgetWrites has the buyers repeat no write that they have sent so far, since its idempotency key is about to expire.
+func (m *Market) ForgetWrites() {
+	m.past = nil
+	for _, s := range m.sides {
+		s.queued = nil
+	}
+}
+
 func (m *Market) queue(region pb.Region, request *pb.Request) {
 	if s := m.sides[region]; len(s.queued) < remembered {
 		s.queued = append(s.queued, request)

@@ -50,6 +50,7 @@ func TestAReplicaThatDiffersFallsSilentKeepsItsFilesAndIsRebuilt(t *testing.T) {
 		c.RestartNode(East, odd)
 	}
 	c.Heal()
+	c.Eventually("it is rebuilt", odd.Core.Ready)
 	c.Converge()
 	c.ReadsEverywhere(East, "right", "1")
 	Equal(c, "that it still differs", c.HasAlarm(East, "replica_differs"), false)
@@ -110,24 +111,82 @@ func TestAReplicaOfTheDirectoryThatDiffersIsNamedAndRebuilt(t *testing.T) {
 	Equal(c, "what a comparison then finds", compare().String(), "")
 }
 
-// misinformAfterAnOutage has a follower miss some writes, and catch up with "wrong" wherever they say "right".
+// misinformAfterAnOutage has the leader miss some writes, and catch up with "wrong" wherever they say "right". It
+// cannot tell whether it has differed since before it led.
 func misinformAfterAnOutage(c *Cluster, missed func()) {
-	_, followers := c.LeaderOf(East, "acme")
-	odd := followers[0]
+	leader, _ := c.LeaderOf(East, "acme")
+	misinformOnItsReturn(c, leader, missed)
+}
+
+func misinformOnItsReturn(c *Cluster, odd *Node, missed func()) {
 	odd.Kill()
+	c.Run(3 * time.Second)
 	missed()
 	misinform(c, "right", "wrong", odd)
 	c.RestartNode(East, odd)
 	found := c.RunUntil(time.Minute, func() bool {
-		return slices.ContainsFunc(slices.Collect(odd.Core.Replicas), (*shard.Shard).Differs)
+		return slices.ContainsFunc(slices.Collect(odd.Core.Replicas), (*shard.Shard).Doubted)
 	})
 	Equal(c, "that it is found to differ", found, true)
 	c.Sent = nil // The commands that file its writes have the text too, and would make it differ a second time.
 	c.Run(time.Minute)
 	c.Converge()
+	Equal(c, "that it was rebuilt", c.HasAlarm(East, "files_kept: "+odd.Name), true)
 }
 
-// A replica that has restarted cannot tell since when it differs, nor whether it has led since.
+func TestAReplicaThatNeverLedFilesNothingAndListsNoLoss(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	c.Create("acme", East)
+	token := c.Must(East, Put("acme", "wrong", "1", "")).GetCommit().Token
+	etag := c.Must(East, Get("acme", "wrong", token)).GetGet().Etag
+	c.Run(time.Second)
+	_, followers := c.LeaderOf(East, "acme")
+	misinformOnItsReturn(c, followers[0], func() {
+		// Only the odd replica makes this write, so its outbox is the longer.
+		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, Conditionally(Put("acme", "right", "2", ""), etag))
+	})
+	for _, region := range []pb.Region{East, West} {
+		Equal(c, "the items of the ledger", len(c.Ledger(region)), 0)
+		Equal(c, "the losses", len(c.Losses(region)), 0)
+		Equal(c, "that the ledger is complete", c.Status(region).StrandedComplete, true)
+	}
+}
+
+// Each of these writes is in force, and only its record on the odd replica is left of it.
+func TestNoWriteThatIsInForceGoesToTheLedger(t *testing.T) {
+	c := NewCluster(t, WithOneLog, func(config *core.Config) { config.LogRetention = time.Second })
+	c.Create("acme", East)
+	c.Create("shop", East)
+	for _, key := range []string{"kept", "replaced", "replaced-in-west", "deleted", "deleted-in-west"} {
+		c.Must(East, Put("acme", key, "1", ""))
+	}
+	c.Run(40 * time.Second)
+	odd, _ := c.LeaderOf(East, "acme")
+	odd.Kill()
+	c.Run(3 * time.Second)
+	c.Must(East, Put("shop", "right", "1", ""))
+	misinform(c, "right", "wrong", odd)
+	c.RestartNode(East, odd)
+	c.RunUntil(time.Minute, func() (doubted bool) {
+		for s := range odd.Core.Replicas {
+			doubted = s.Doubted()
+		}
+		return doubted
+	})
+	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicGap })
+	c.Eventually("it has set its writes aside", func() bool { return c.HasAlarm(East, "files_kept") })
+
+	c.Must(East, Put("acme", "replaced", "2", ""))
+	c.Must(East, Put("acme", "deleted", "", ""))
+	c.Done(East, c.Begin(East, Move(West, "acme")), 1)
+	c.Must(West, Put("acme", "replaced-in-west", "2", ""))
+	c.Must(West, Put("acme", "deleted-in-west", "", ""))
+	c.Heal()
+	c.Eventually("its write is filed", func() bool { return len(c.Ledger(West)) > 0 })
+	c.Run(time.Minute)
+	Equal(c, "the ledger", doubtedPuts(c), "wrong=1")
+}
+
 func TestTheWritesThatOnlyADivergedReplicaHasGoToTheLedger(t *testing.T) {
 	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
 	c.Create("acme", East)

@@ -13,6 +13,7 @@ package router
 
 import (
 	"sync/atomic"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/call"
 	"tidewell.dev/homeport/internal/core/frontdoor/feed"
@@ -50,6 +51,8 @@ type Parts struct {
 	DefaultMaxBytes uint64
 	// StepTenants is set by the simulator, whose runs have too few tenants to fill the usual step.
 	StepTenants uint32
+	// FilterDelay is set by the simulator, whose stores are so small that a filter is rebuilt at once.
+	FilterDelay time.Duration
 	// Usage is charged for the work that is done here for callers, and orders it.
 	Usage *quota.Usage
 	// Traffic, if set, reports the node's traffic for the region's status.
@@ -198,6 +201,7 @@ func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	s := shard.New(r.m, g, r, &r.library, &r.tenantMemory)
 	s.DefaultMaxBytes = r.DefaultMaxBytes
 	s.StepTenants = r.StepTenants
+	s.FilterDelay = r.FilterDelay
 	s.Moments = r.moments
 	s.ClusterLevel = r.Directory.Level
 	s.TrialBytes = max(r.PassedBytes, leastPassedBytes)

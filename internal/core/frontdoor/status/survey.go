@@ -336,9 +336,13 @@ func (r *Region) keptFileAlarm(f replica.KeptFile) string {
 	if f.Diverged {
 		what = "the files of a replica that differed from the others"
 	}
+	worth := "They may have the only copy of writes that the ledger lacks"
+	if f.OnlyEvidence {
+		worth = "They have no write of their own, and serve only to find the cause"
+	}
 	if f.IsLog {
 		what, remedy = "the commands of a damaged shard", "Copy that file to a safe place, and then truncate it"
 	}
-	return alarm.FilesKept.Sayf("%s has kept %s in %s. They may have the only copy of writes that the ledger lacks. "+
-		"%s, which ends this alarm; see docs/runbooks/damaged-data.md", r.m.Self().Name, what, f.Path, remedy)
+	return alarm.FilesKept.Sayf("%s has kept %s in %s. %s. %s, which ends this alarm; see docs/runbooks/damaged-data.md",
+		r.m.Self().Name, what, f.Path, worth, remedy)
 }

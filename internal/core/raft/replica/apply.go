@@ -54,7 +54,7 @@ type applyJob struct {
 	failedOn proposalID
 	diverged bool // see void.go
 
-	checksums  []checksumAt
+	effects    []effectsAt
 	comparison uint64 // the nonce of its last entry, if that is one
 }
 
@@ -156,8 +156,9 @@ func (j *applyJob) run() {
 	j.applied = &replicapb.Applied{
 		Index: j.applied.Index, Term: j.applied.Term, Membership: j.applied.Membership, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
 		Heeded: j.applied.Heeded, Marker: j.applied.Marker, TermEnds: j.applied.TermEnds, Summary: j.applied.Summary,
-		LineageIndexes: j.applied.LineageIndexes, Checksum: j.applied.Checksum,
-		SettledEnds: j.applied.SettledEnds, UnsettledEnds: j.applied.UnsettledEnds, Reassembled: j.applied.Reassembled, Extents: j.applied.Extents,
+		LineageIndexes: j.applied.LineageIndexes,
+		SettledEnds:    j.applied.SettledEnds, UnsettledEnds: j.applied.UnsettledEnds,
+		Reassembled: j.applied.Reassembled, Extents: j.applied.Extents,
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
 		for i, e := range j.offered {
@@ -244,8 +245,8 @@ func (j *applyJob) finish() {
 	if wal.LastRestartID(j.applied.Lineage) != wal.LastRestartID(g.applied.Lineage) {
 		g.log.saveHeadWith(j.applied)
 	}
+	g.checker.count(j)
 	g.applied = j.applied
-	g.checker.remember(j.checksums)
 	if g.membership() != before && g.node != nil {
 		g.memberKeeper.switchMembership(before)
 	}

@@ -100,11 +100,11 @@ func (cp *checkpointer) settle(settled func()) {
 
 // seal begins a checkpoint, which awaitSaved makes durable.
 func (cp *checkpointer) seal() {
-	if cp.snapshotter.installing || cp.applied.Index == cp.sealed.applied.Index {
+	if cp.snapshotter.installing || cp.isSealed() {
 		return
 	}
 	cp.settle(func() {
-		if cp.applied.Index == cp.sealed.applied.Index {
+		if cp.isSealed() {
 			return // another was queued before this one
 		}
 		cp.repairer.logSummary()
@@ -116,6 +116,12 @@ func (cp *checkpointer) seal() {
 		cp.keys.Seal()
 		cp.sealed = checkpoint{cp.applied, cp.host.now}
 	})
+}
+
+// isSealed reports whether the last checkpoint has all that the replica has applied, and any checksum that it has
+// adopted.
+func (cp *checkpointer) isSealed() bool {
+	return cp.applied.Index == cp.sealed.applied.Index && cp.applied.Checksum == cp.sealed.applied.Checksum
 }
 
 func (cp *checkpointer) awaitsRoom() bool { return cp.retryAt != 0 }

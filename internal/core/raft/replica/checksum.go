@@ -12,18 +12,48 @@ import (
 // notice. So each keeps a running checksum of what its entries have written. It is part of Applied, and so goes with
 // every checkpoint and snapshot. A leader's heartbeats carry its own. A follower that had another at the same entry is
 // no longer current, and so answers nobody. It asks for a comparison, which finds the odd one (divergence.go).
+//
+// The running checksum only raises a doubt. If the comparison finds the same state, the replica adopts the other's
+// checksum, and goes on (acquittal.go).
 
 // Checksummer is a state machine whose replicas are compared.
 type Checksummer interface {
-	// TakeEffects runs inside Apply, between entries. It returns a checksum of what they have written since the last
-	// call. The running checksum begins with the first entry that is counted. None of an earlier release may be, since
-	// some replicas have those in a checkpoint.
-	TakeEffects() (checksum uint64, counted bool)
+	// TakeEffects runs inside Apply, between entries. It describes what they have done since the last call.
+	TakeEffects() Effects
 	// ChecksumOf is safe from any goroutine. It leaves out whatever sound replicas may store differently.
 	// The value is nil if it is damaged.
 	ChecksumOf(key, value []byte) uint64
 	// ChecksumOfMemory runs on the loop, and covers the state that only Settle would store.
 	ChecksumOfMemory() uint64
+	// ChecksumOfLogs runs on the loop. It returns a function like ChecksumOf for the state machine's own logs, as they
+	// are now, or nil if there are none. That function also reports whether the key belongs to a log.
+	ChecksumOfLogs() func(key, value []byte) (checksum uint64, isLog bool)
+}
+
+// Effects is what one Raft entry adds to the running checksum.
+type Effects struct {
+	// Checksum covers what the entry changed, and nothing that it merely tried.
+	Checksum uint64
+	// Counted begins the running checksum. It is false for an entry of release 0.2.0 or earlier, since some replicas
+	// have those in a checkpoint.
+	Counted bool
+	// Unsure says that a sound replica of release 0.3.0 may get another checksum for the entry.
+	Unsure bool
+}
+
+// after returns the running checksum that follows one.
+func (e Effects) after(running uint64) uint64 {
+	if !e.Counted && running == 0 {
+		return 0
+	}
+	const oddMultiplier = 0x9e3779b97f4a7c15 // so that no later entry cancels a difference
+	return max(1, bits.RotateLeft64(running*oddMultiplier, 31)+e.Checksum)
+}
+
+// effectsAt is the effects of one entry.
+type effectsAt struct {
+	position
+	Effects
 }
 
 // PairChecksum is what a key and its value add to a checksum.
@@ -47,15 +77,8 @@ type checksums struct {
 
 // addEffects follows each Raft entry.
 func (j *applyJob) addEffects() {
-	state, can := j.group.state.(Checksummer)
-	if !can {
-		return
-	}
-	effects, counted := state.TakeEffects()
-	if a := j.applied; counted || a.Checksum != 0 {
-		const oddMultiplier = 0x9e3779b97f4a7c15 // so that no later entry cancels a difference
-		a.Checksum = max(1, bits.RotateLeft64(a.Checksum*oddMultiplier, 31)+effects)
-		j.checksums = append(j.checksums, runningChecksum(a))
+	if state, can := j.group.state.(Checksummer); can {
+		j.effects = append(j.effects, effectsAt{position{j.applied.Term, j.applied.Index}, state.TakeEffects()})
 	}
 }
 
@@ -65,9 +88,24 @@ func runningChecksum(a *replicapb.Applied) checksumAt {
 
 func (c *checksums) slot(index uint64) *checksumAt { return &c.recent[index%uint64(len(c.recent))] }
 
-func (c *checksums) remember(applied []checksumAt) {
-	for _, at := range applied {
-		*c.slot(at.index) = at
+// extend adds some entries to a running checksum, and returns the result.
+func (c *checksums) extend(running uint64, entries []effectsAt) uint64 {
+	for _, e := range entries {
+		running = e.after(running)
+		*c.slot(e.index) = checksumAt{e.position, running}
+	}
+	return running
+}
+
+// count gives a finished job its running checksum. That is done on the loop, since the replica may have adopted another
+// checksum while the job ran.
+func (ck *checker) count(j *applyJob) {
+	j.applied.Checksum = ck.extend(ck.applied.Checksum, j.effects)
+	ck.sequel.add(j.effects)
+	for _, e := range j.effects {
+		if e.Unsure {
+			ck.unsureAt = e.index
+		}
 	}
 }
 
@@ -86,6 +124,7 @@ func (ck *checker) followChecksums(leader *replicapb.Standing) {
 		ck.differs = own.checksum != claim.checksum
 		if !ck.wantsComparison() && !leader.WantsComparison {
 			ck.agreedIn = claim.term
+			ck.noteFollowing()
 		}
 	}
 	if ck.awaited.index <= ck.applied.Index || ck.awaited.term != leader.Term {

@@ -77,8 +77,8 @@ func (ck *checker) outcome() (found Compared, ended bool) {
 		s, _ := ck.prover.standingOf(node)
 		theirs := ck.partIn(s)
 		switch {
-		case alike(own, theirs):
-		case s.GetDiverged(), theirs != nil && (theirs.Running != own.Running || theirs.Keys != 0 && own.Keys != 0):
+		case alike(own, reconciled(own, theirs)):
+		case s.GetDiverged(), likenessOf(own, theirs) == otherState:
 			found.Differing = append(found.Differing, node)
 		case ck.host.Up(node) && (theirs == nil && mayJoin || theirs.GetScanning()):
 			return Compared{}, false
@@ -92,7 +92,7 @@ func (ck *checker) outcome() (found Compared, ended bool) {
 // compareIfWanted repeats a comparison unasked only if it may end otherwise than the last one did: every voter is up,
 // or one has missed the last, or could not read all its keys then.
 func (ck *checker) compareIfWanted() {
-	wanted, allUp := ck.wantsComparison(), true
+	wanted, allUp := ck.wantsComparison() || ck.unsureAt != 0, true
 	missed, unread := false, wasUnread(ck.compared)
 	for _, node := range ck.membership().GetVoters() {
 		if node != ck.host.name {
@@ -141,8 +141,9 @@ func (ck *checker) takePart(nonce uint64) {
 	ck.endScan()
 	memory := state.ChecksumOfMemory()
 	ck.compared = &replicapb.Comparison{
-		Nonce: nonce, Running: max(1, ck.applied.Checksum+memory), Scanning: true,
+		Nonce: nonce, Running: max(1, ck.applied.Checksum+memory), Scanning: true, Adopts: true,
 		Proposed: ck.lead != nil && ck.lead.comparisons.nonce == nonce, Agreed: ck.agreedIn == ck.applied.Term,
 	}
+	ck.sequel = &sequel{from: runningChecksum(ck.applied), keepUntil: ck.host.now + joinWait}
 	ck.beginScan(state, memory)
 }

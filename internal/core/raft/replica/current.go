@@ -157,6 +157,7 @@ func (h *Host) standingsFor(p *peer) (list []*replicapb.Standing) {
 		if _, member := changeFor(g.membership(), p.name); member {
 			if s := g.prover.standing(); s != nil {
 				s.Missing = g.prover.missingVoters(p.name)
+				g.checker.tellThirdRelease(s, p.name)
 				list = append(list, s)
 			}
 		}
@@ -181,6 +182,7 @@ func (p *peer) hearStandings(heartbeat *replicapb.NodeHeartbeat) {
 	}
 	p.standings.after, p.standings.groups = machine.Instant(heartbeat.Echo), make(map[GroupID]*replicapb.Standing, len(heartbeat.Standings))
 	for _, s := range heartbeat.Standings {
+		hearThirdRelease(s)
 		p.standings.groups[GroupID(s.Group)] = s
 		if g := p.host.groups[GroupID(s.Group)]; g != nil {
 			g.prover.proveCurrent()

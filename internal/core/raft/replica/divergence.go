@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,7 +9,8 @@ import (
 )
 
 // A comparison is an entry at which each replica notes its running checksum (checksum.go), and begins to sum up all its
-// keys (key_scan.go). Heartbeats carry the results, and each replica judges only itself. It has diverged if:
+// keys (key_scan.go). Heartbeats carry the results, and each replica judges only itself. Two running checksums count as
+// different only once the scans have shown that the states are (acquittal.go). A replica has diverged if:
 //
 //   - Its running checksum differs from the proposer's, and was the same earlier in that term. Clients and the other
 //     region have had the leader's outcomes since, so the leader is right even against all its followers.
@@ -24,8 +24,8 @@ import (
 // another voter like it.
 //
 // A replica that has diverged records that in its log's head, and is held until a snapshot replaces it (hold.go). It
-// may once have led, and then have writes that the others lack under the same offsets. So it keeps its files
-// (unindexed.go). Unless it has agreed with its present leader, it also sets its writes aside (unfiled.go).
+// keeps its files (unindexed.go). If it may have led since it was last like a leader (following.go), it may have
+// acknowledged writes that the others lack under the same offsets. Only then does it set its writes aside (unfiled.go).
 
 var errDiffers = fmt.Errorf("%w: %w: its checksum differs", engine.ErrDamaged, errDiverged)
 
@@ -37,6 +37,12 @@ type checker struct {
 	// compared is its part in the last comparison.
 	compared *replicapb.Comparison
 	scan     *keyScan
+	sequel   *sequel // or nil
+	// unsureAt is the last entry whose effects were unsure, until all voters are found alike after it. See
+	// third_release.go.
+	unsureAt uint64
+	// stateDiffers says that the last comparison found a voter with another state.
+	stateDiffers bool
 	// keysDiffer says that its keys were last found not to be its leader's.
 	keysDiffer bool
 	// contradicted says that it is unbacked because a voter differs from it.
@@ -72,9 +78,14 @@ func (ck *checker) wantsComparison() bool { return ck.disputed() || ck.log.head.
 // comparable spares an unbacked replica that is catching up the wait for a second comparison.
 func (ck *checker) comparable() bool { return ck.status.Ready || ck.unbacked && ck.usable() }
 
-// Differs reports whether the replica answers nobody because its state is not its leader's, or not its group's.
-func (g *Group) Differs() bool {
+// Doubted reports whether the replica answers nobody because its checksums are not its leader's, or not its group's.
+func (g *Group) Doubted() bool {
 	return g.checker.disputed() || g.checker.contradicted || g.log.head.Diverged
+}
+
+// Differs reports whether scans have confirmed that doubt.
+func (g *Group) Differs() bool {
+	return g.log.head.Diverged || g.Doubted() && (g.checker.stateDiffers || g.checker.keysDiffer)
 }
 
 func (ck *checker) describe(s *replicapb.Standing) {
@@ -140,17 +151,27 @@ func (ck *checker) tendChecks() {
 	if ck.compared == nil {
 		return
 	}
-	var others []*replicapb.Comparison
+	ck.adoptChecksum()
+	var scanned, suspected []*replicapb.Comparison
+	ck.stateDiffers = false
 	for _, node := range without(ck.membership().GetVoters(), ck.host.name) {
 		s, _ := ck.prover.standingOf(node)
-		others = append(others, ck.partIn(s))
+		theirs := ck.partIn(s)
+		ck.stateDiffers = ck.stateDiffers || likenessOf(ck.compared, theirs) == otherState
+		judged := reconciled(ck.compared, theirs)
+		scanned = append(scanned, judged)
+		if judged == nil && theirs.GetAdopts() {
+			// A running checksum that is yet to be confirmed may silence a replica, though not condemn it.
+			judged = theirs
+		}
+		suspected = append(suspected, judged)
 	}
-	if hasDiverged(ck.compared, others) {
+	if hasDiverged(ck.compared, scanned) {
 		ck.diverge()
 		return
 	}
-	ck.reviewBacking(others)
-	if !slices.ContainsFunc(others, func(c *replicapb.Comparison) bool { return !alike(ck.compared, c) }) {
+	ck.reviewBacking(suspected)
+	if !slices.ContainsFunc(scanned, func(c *replicapb.Comparison) bool { return !alike(ck.compared, c) }) {
 		ck.log.head.Uncompared = ck.differs // which may be of a later entry
 		ck.keysDiffer = false
 	}
@@ -191,9 +212,8 @@ func isContradicted(own *replicapb.Comparison, others []*replicapb.Comparison) b
 // isBacked reports whether another voter was found to be like a replica. Values that are damaged on both are left out,
 // since one that is lost must not silence them. A scan that has not reached the last key shows nothing.
 func isBacked(own *replicapb.Comparison, others []*replicapb.Comparison) bool {
-	read := func(c *replicapb.Comparison) uint64 { return cmp.Or(c.GetKeys(), c.GetSoundKeys()) }
-	return len(others) == 0 || read(own) != 0 && slices.ContainsFunc(others, func(other *replicapb.Comparison) bool {
-		return read(own) == read(other) && own.Running == other.Running
+	return len(others) == 0 || keysRead(own) != 0 && slices.ContainsFunc(others, func(other *replicapb.Comparison) bool {
+		return keysRead(own) == keysRead(other) && own.Running == other.Running
 	})
 }
 
@@ -201,7 +221,7 @@ func alike(a, b *replicapb.Comparison) bool {
 	return a.GetKeys() != 0 && a.Keys == b.GetKeys() && a.Running == b.Running
 }
 
-// hasDiverged applies the rules above. It is given nil for a voter that has not taken part.
+// hasDiverged applies the rules above. It is given each voter's part as reconciled returns it.
 func hasDiverged(own *replicapb.Comparison, others []*replicapb.Comparison) bool {
 	checksum := (*replicapb.Comparison).GetKeys
 	for _, other := range others {
@@ -212,7 +232,7 @@ func hasDiverged(own *replicapb.Comparison, others []*replicapb.Comparison) bool
 		case own.Proposed && other.Agreed:
 			return false
 		default:
-			checksum = (*replicapb.Comparison).GetRunning // which needs no wait for the scans
+			checksum = (*replicapb.Comparison).GetRunning
 		}
 	}
 	unanimous := len(others) > 1
@@ -228,7 +248,7 @@ func hasDiverged(own *replicapb.Comparison, others []*replicapb.Comparison) bool
 // diverge makes a last checkpoint, so that the files which are kept have all that the replica has applied.
 func (ck *checker) diverge() {
 	ck.logger().Error("the replica differs from the others, and will be rebuilt; see docs/runbooks/damaged-data.md")
-	ck.log.head.Diverged, ck.log.head.MayHaveLed = true, !ck.compared.Agreed
+	ck.log.head.Diverged, ck.log.head.MayHaveLed = true, !ck.onlyFollowed()
 	ck.syncHead()
 	ck.publish()
 	ck.checkpointer.seal()

@@ -12,20 +12,37 @@ import (
 )
 
 // summedList is a list whose replicas are compared. A test can have it misapply its next entry, or be different
-// without having written anything. Either lasts until it is loaded again.
+// without having written anything. Either lasts until it is loaded again. It can also miscount an entry that it
+// applies rightly.
 type summedList struct {
 	*list
 	misapplied, different uint64
+	miscounted            uint64
+	unsure                bool
+	logs                  uint64
 	beforeScan            func()
 }
 
-func (l *summedList) TakeEffects() (checksum uint64, counted bool) {
-	checksum, l.misapplied = l.misapplied, 0
-	return checksum, true
+func (l *summedList) TakeEffects() Effects {
+	effects := Effects{Checksum: l.misapplied + l.miscounted, Counted: true, Unsure: l.unsure}
+	l.different += l.misapplied
+	l.misapplied, l.miscounted, l.unsure = 0, 0, false
+	return effects
+}
+
+func (l *summedList) ChecksumOfLogs() func(key, value []byte) (uint64, bool) {
+	return func(_, _ []byte) (uint64, bool) { return l.logs, true }
 }
 
 func (l *summedList) ChecksumOf(_, value []byte) uint64 { return xxh3.Hash(value) + l.different }
-func (l *summedList) Loaded()                           { l.different = 0 }
+
+// Loaded follows a snapshot, which brings the leader's state.
+func (l *summedList) Loaded() {
+	l.different, l.logs = 0, 0
+	if leader := l.cluster.leader(l.group.ID()); leader != nil {
+		l.different = leader.group.state.(*summedList).different
+	}
+}
 
 func (l *summedList) ChecksumOfMemory() uint64 {
 	if l.beforeScan != nil {
@@ -70,7 +87,7 @@ func (c *cluster) wantRebuilt(want ...string) {
 			if g.log.head.Diverged {
 				diverged = union(diverged, []string{n.name})
 			}
-			if g.Differs() && g.Current(n.m.Now()) {
+			if g.Doubted() && g.Current(n.m.Now()) {
 				c.t.Fatalf("%s differs, and would answer", n.name)
 			}
 		}
@@ -118,6 +135,55 @@ func TestALeaderThatDivergedBeforeItLedIsRebuilt(t *testing.T) {
 	c.place(0, "b", "a", "c")
 	c.await("b's lead", 5*time.Second, func() bool { return c.summed("b").status.Leading })
 	c.wantRebuilt("b")
+}
+
+func TestAReplicaThatOnlyMiscountsIsNotRebuilt(t *testing.T) {
+	for _, odd := range []string{"a", "c"} {
+		c := compared(t)
+		c.summed(odd).miscounted = 7
+		c.delayScans("c", 500*time.Millisecond)
+		for range 2000 { // Writes go on while the scans run.
+			c.write(1)
+			c.Run(time.Millisecond)
+			if c.summed("b").group.Differs() || c.summed("c").group.Differs() {
+				t.Fatal("an alarm would be raised")
+			}
+		}
+		c.wantRebuilt()
+		c.killProcess(c.node("c"))
+		c.start(c.node("c"))
+		c.await("its answers", 5*time.Second, func() bool { return c.answers("c") })
+		if a, c := c.summed("a").group.applied, c.summed("c").group.applied; a.Checksum != c.Checksum {
+			t.Fatalf("after a restart, they have applied %v and %v", a, c)
+		}
+	}
+}
+
+func TestAReplicaThatDiffersOnlyInItsLogsIsRebuilt(t *testing.T) {
+	c := compared(t)
+	c.summed("c").miscounted, c.summed("c").logs = 7, 7
+	c.write(1)
+	c.wantRebuilt("c")
+}
+
+func TestOnlyAReplicaThatHasLedSinceItAgreedMayHaveOwnWrites(t *testing.T) {
+	c := compared(t)
+	wantMayHaveLed := func(want string) {
+		t.Helper()
+		for _, n := range c.nodes {
+			if only := c.summed(n.name).group.checker.onlyFollowed(); only == (n.name == want) {
+				t.Fatalf("%s has only followed: %v", n.name, only)
+			}
+		}
+	}
+	wantMayHaveLed("a")
+	c.kill(c.node("c"))
+	c.start(c.node("c"))
+	wantMayHaveLed("a")
+	c.place(0, "b", "a", "c")
+	c.await("b's lead", 5*time.Second, func() bool { return c.summed("b").status.Leading })
+	c.Run(time.Second)
+	wantMayHaveLed("b")
 }
 
 func TestTwoThatDifferWaitForTheThird(t *testing.T) {
@@ -196,7 +262,7 @@ func TestAFollowerThatMisappliedAnEntryAndIsThenElectedAnswersNobody(t *testing.
 	c.isolate(c.node("c"))
 	c.summed("b").misapplied = 7
 	c.write(1)
-	c.await("b's doubt", time.Second, c.summed("b").group.Differs)
+	c.await("b's doubt", time.Second, c.summed("b").group.Doubted)
 	c.heal()
 	c.isolate(c.node("a"))
 	c.wantSilence("b", 20*time.Second)
@@ -204,7 +270,9 @@ func TestAFollowerThatMisappliedAnEntryAndIsThenElectedAnswersNobody(t *testing.
 	c.wantRebuilt("b")
 }
 
-func TestAComparisonCondemnsSomeThatDifferAndNeverAll(t *testing.T) {
+// everyComparison yields the parts of three voters, of which the first has proposed it. Each has one of three running
+// checksums and one of three states.
+func everyComparison(yield func([]*replicapb.Comparison) bool) {
 	for n := range 27 * 27 * 4 {
 		pick := func(choices int) (choice uint64) {
 			choice, n = uint64(n%choices), n/choices
@@ -213,18 +281,92 @@ func TestAComparisonCondemnsSomeThatDifferAndNeverAll(t *testing.T) {
 		var parts []*replicapb.Comparison
 		for i := range 3 {
 			parts = append(parts, &replicapb.Comparison{
-				Running: pick(3), Keys: pick(3), Proposed: i == 0, Agreed: i != 0 && pick(2) == 1,
+				Running: pick(3), Keys: pick(3), Proposed: i == 0, Agreed: i != 0 && pick(2) == 1, Adopts: true,
 			})
 		}
-		condemned := 0
-		for i, own := range parts {
-			if hasDiverged(own, slices.Delete(slices.Clone(parts), i, i+1)) {
-				condemned++
+		if !yield(parts) {
+			return
+		}
+	}
+}
+
+// condemnedAmong counts those that find themselves diverged. A part that does not adopt is of release 0.3.0, which has
+// the same hasDiverged, and gives it the parts as they come.
+func condemnedAmong(parts []*replicapb.Comparison) (condemned int) {
+	for _, own := range parts {
+		var others []*replicapb.Comparison
+		for _, other := range parts {
+			switch {
+			case other == own:
+			case own.Adopts:
+				others = append(others, reconciled(own, other))
+			case other.Adopts:
+				others = append(others, partForThirdRelease(own, other))
+			default:
+				others = append(others, other)
 			}
 		}
-		if same := alike(parts[0], parts[1]) && alike(parts[0], parts[2]); condemned == 3 || same != (condemned == 0) {
+		if hasDiverged(own, others) {
+			condemned++
+		}
+	}
+	return condemned
+}
+
+func TestAComparisonCondemnsSomeThatDifferAndNeverAll(t *testing.T) {
+	for parts := range everyComparison {
+		same := parts[0].Keys == parts[1].Keys && parts[0].Keys == parts[2].Keys
+		// Two with one state first settle on one running checksum, and are then judged again.
+		for _, pair := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
+			if condemned := condemnedAmong(parts); condemned == 3 || same && condemned != 0 {
+				t.Fatalf("%d of these have diverged: %v", condemned, parts)
+			}
+			if model, other := parts[pair[0]], parts[pair[1]]; model.Keys == other.Keys {
+				other.Running = model.Running
+			}
+		}
+		if condemned := condemnedAmong(parts); condemned == 3 || same != (condemned == 0) {
 			t.Fatalf("%d of these have diverged: %v", condemned, parts)
 		}
+	}
+}
+
+func TestTheThirdReleaseCondemnsNoSoundReplicaBesideThisOne(t *testing.T) {
+	for sound := range everyComparison {
+		for choice := range 8 * 8 {
+			var parts []*replicapb.Comparison
+			var ofThirdRelease []uint64
+			for i, part := range sound {
+				part = part.CloneVT()
+				part.Adopts = choice>>i&1 == 0
+				if !part.Adopts {
+					ofThirdRelease = append(ofThirdRelease, part.Running)
+				}
+				if choice>>(3+i)&1 == 1 {
+					part.Keys, part.Scanning = 0, true
+				}
+				parts = append(parts, part)
+			}
+			same := sound[0].Keys == sound[1].Keys && sound[0].Keys == sound[2].Keys
+			// Nothing can keep two replicas of that release from condemning each other.
+			peaceful := len(slices.Compact(ofThirdRelease)) <= 1
+			if condemned := condemnedAmong(parts); condemned == 3 || same && peaceful && condemned != 0 {
+				t.Fatalf("%d of these have diverged: %v", condemned, parts)
+			}
+		}
+	}
+}
+
+func TestALeaderComparesAfterAnEntryThatTheThirdReleaseMayMiscount(t *testing.T) {
+	c := compared(t)
+	leader := c.summed("a")
+	leader.unsure = true
+	c.write(1)
+	c.Run(5 * time.Second)
+	first := leader.group.checker.compared.GetNonce()
+	c.Run(time.Minute)
+	if last := leader.group.checker.compared.GetNonce(); first == 0 || last != first {
+		t.Fatalf("want one comparison, and it had %x and then %x", first, last)
 	}
 }
 
@@ -273,10 +415,12 @@ func TestTwoReplicasOfAnEarlierReleaseBackEachOther(t *testing.T) {
 	c.await("the third's answers", 15*time.Second, func() bool { return c.answers("c") })
 }
 
-func (c *cluster) hangScans(node string) {
+func (c *cluster) hangScans(node string) { c.delayScans(node, time.Hour) }
+
+func (c *cluster) delayScans(node string, by time.Duration) {
 	c.summed(node).beforeScan = func() {
 		n := c.node(node)
-		n.syncTime = time.Hour
+		n.syncTime = by
 		n.m.Soon(func() { n.syncTime = 0 })
 	}
 }

@@ -66,7 +66,7 @@ func (er *eraser) destroy(next successor, done func(destroyed bool)) {
 	er.stopRaft()
 	er.snapshotter.installing = true
 	er.publish()
-	if !er.mayOwe(next.holdings) {
+	if !er.mustKeep(next.holdings) {
 		replace()
 		return
 	}
@@ -101,7 +101,7 @@ func (er *eraser) occupied() bool { return er.erasing || er.snapshotter.installi
 // hasSetAside reports whether a replica that has moved away has set aside what it owes. If not, it begins to. That
 // cannot wait for destroy, since the replica stays for as long as its leader has damage, which may be for ever.
 func (er *eraser) hasSetAside(holdings []byte) bool {
-	if er.setAside || !er.mayOwe(holdings) {
+	if er.setAside || !er.mustKeep(holdings) {
 		return true
 	}
 	if !er.occupied() && !er.waiting() {

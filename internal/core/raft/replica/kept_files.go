@@ -21,15 +21,19 @@ type KeptFile struct {
 	IsLog bool
 	// Diverged says that it has a replica which differed from the others.
 	Diverged bool
+	// OnlyEvidence says that the replica had no write of its own. The ledger is complete without it.
+	OnlyEvidence bool
 }
 
 // KeptFiles returns those that this node has.
 func (h *Host) KeptFiles() []KeptFile { return slices.Clone(h.keptFiles) }
 
-// Keeping returns their groups.
+// Keeping returns the groups of those that may have the only copy of a write.
 func (h *Host) Keeping() (ids []GroupID) {
 	for _, f := range h.keptFiles {
-		ids = append(ids, f.Group)
+		if !f.OnlyEvidence {
+			ids = append(ids, f.Group)
+		}
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
@@ -38,6 +42,7 @@ func (h *Host) Keeping() (ids []GroupID) {
 func (h *Host) noteKeptFile(path string) {
 	f := KeptFile{Path: path, IsLog: filepath.Dir(path) == h.folder.Path(preservedFolder)}
 	f.Diverged = strings.Contains(filepath.Base(path), divergedInfix)
+	f.OnlyEvidence = strings.Contains(filepath.Base(path), followerInfix)
 	_, err := fmt.Sscanf(filepath.Base(path), "%d-", &f.Group)
 	if err == nil && !slices.Contains(h.keptFiles, f) {
 		h.keptFiles = append(h.keptFiles, f)

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
@@ -21,12 +22,17 @@ const (
 type keyScan struct {
 	of       *checker
 	state    Checksummer
+	ofLogs   func(key, value []byte) (checksum uint64, isLog bool) // or nil
 	view     *storage.Snapshot
 	next     []byte // nil after the last key
 	end      []byte
 	checksum uint64
-	damaged  bool // some keys were summed up without their values
-	reading  bool // off the loop
+	logs     uint64
+	// damaged says that some keys were summed up without their values, and damagedKeys is what those added.
+	damaged     bool
+	damagedKeys uint64
+	logsDamaged bool
+	reading     bool // off the loop
 }
 
 // keyScans are those of one node.
@@ -41,6 +47,7 @@ func (s *keyScan) ended() bool { return s.of.scan != s }
 func (ck *checker) beginScan(state Checksummer, memory uint64) {
 	ck.scan = &keyScan{
 		of: ck, state: state, view: ck.keys.Snapshot(), next: ck.id.Prefix(), end: ck.id.prefixEnd(), checksum: memory,
+		ofLogs: state.ChecksumOfLogs(),
 	}
 	ck.host.scans.waiting = append(ck.host.scans.waiting, ck.scan)
 	if ck.host.scans.turn == nil {
@@ -92,10 +99,37 @@ func (s *keyScan) step() error {
 			return false
 		}
 		left -= len(key) + len(value)
-		s.checksum += s.state.ChecksumOf(key, value)
-		s.damaged = s.damaged || damage != nil
+		s.add(key, value, damage != nil)
 		return true
 	})
+}
+
+func (s *keyScan) add(key, value []byte, damaged bool) {
+	checksum := s.state.ChecksumOf(key, value)
+	s.checksum += checksum
+	if damaged {
+		s.damaged = true
+		s.damagedKeys += checksum
+	}
+	if s.ofLogs == nil {
+		return
+	}
+	if checksum, isLog := s.ofLogs(key, value); isLog {
+		s.logs += checksum
+		s.logsDamaged = s.logsDamaged || damaged
+	}
+}
+
+// report writes what a whole scan has found into the replica's part.
+func (s *keyScan) report(part *replicapb.Comparison) {
+	if s.damaged {
+		part.SoundKeys, part.DamagedKeys = max(1, s.checksum), s.damagedKeys
+	} else {
+		part.Keys = max(1, s.checksum)
+	}
+	if !s.logsDamaged {
+		part.Logs = max(1, s.logs)
+	}
 }
 
 func (s *keyScan) stepped(err error) {
@@ -105,12 +139,9 @@ func (s *keyScan) stepped(err error) {
 		s.view.Close()
 	case err != nil: // The store has noted the damage, and repair.go sees to it.
 		ck.endScan()
-	case s.next == nil && s.damaged:
-		ck.endScan()
-		ck.compared.SoundKeys = max(1, s.checksum)
 	case s.next == nil:
 		ck.endScan()
-		ck.compared.Keys = max(1, s.checksum)
+		s.report(ck.compared)
 	default:
 		ck.host.scans.waiting = append(ck.host.scans.waiting, s)
 	}

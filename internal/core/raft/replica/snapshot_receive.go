@@ -203,6 +203,7 @@ func (sn *snapshotter) installed(in *incoming, loadErr error) {
 	sn.log.head.Abandoned = false
 	sn.checker.forget()
 	sn.log.adoptTerm(in.offer.Term)
+	sn.log.head.FollowedIn = sn.term()
 	if sn.log.holds(at) && at.index+1 >= sn.log.firstRecent() && !in.offer.Seed {
 		sn.log.head.Commit = max(sn.log.head.Commit, at.index) // it was held, and keeps the entries that it has acknowledged
 		sn.log.release(at.index, at.index)

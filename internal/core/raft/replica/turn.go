@@ -107,6 +107,7 @@ func (pl *pipeline) collect() {
 
 func (pl *pipeline) persist(ready raft.Ready) {
 	if hard := ready.HardState; hard != nil {
+		pl.checker.noteVote(hard.GetTerm(), hard.GetVote())
 		pl.log.head.Term, pl.log.head.Vote, pl.log.head.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 	}
 	if !ready.MustSync {

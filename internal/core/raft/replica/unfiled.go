@@ -86,13 +86,19 @@ func (er *eraser) holdings() []byte {
 	return nil
 }
 
+// mustKeep reports whether setAsideOwed must come before the keys are destroyed.
+func (er *eraser) mustKeep(holdings []byte) bool {
+	_, can := er.state.(Auditor)
+	return can && er.log.head.Diverged || er.mayOwe(holdings)
+}
+
 // mayOwe reports whether the keys may have writes that the holdings lack. Keys of the group's own history have only
 // what the group has applied too, so they owe nothing unless it has lost some of that. A reassembly does so if no index
 // locates an entry, and cannot yet say which (reassemble.go). So keys whose index is in doubt owe whatever their
 // successor is not sure to have.
 func (er *eraser) mayOwe(holdings []byte) bool {
 	a, can := er.state.(Auditor)
-	if er.abandoned() || er.log.head.Diverged {
+	if er.abandoned() || er.log.head.MayHaveLed {
 		return can
 	}
 	if !can || er.applied.Index == 0 && er.log.last().index == 0 {
@@ -101,9 +107,10 @@ func (er *eraser) mayOwe(holdings []byte) bool {
 	return a.HasGaps(holdings) || holdings != nil && er.indexInDoubt() && a.Lacks(holdings, er.log.state.GetSummary())
 }
 
-// setAsideOwed writes what the keys owe to a file. The replica must be out of Raft and not ready.
+// setAsideOwed writes what the keys owe to a file, and keeps a copy of keys that have diverged. The replica
+// must be out of Raft and not ready.
 func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
-	h, l := er.host, er.log
+	h, l, owes := er.host, er.log, er.mayOwe(holdings)
 	er.whenIdle(func() {
 		var ownLog *wal.Fragment
 		var kept *replicapb.Kept
@@ -121,11 +128,19 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 		file := h.newUnfiled(er.id)
 		diverged := l.head.Diverged
 		whole, keep := false, diverged
+		infix := unindexedInfix
+		if diverged {
+			infix = divergedInfix
+		}
 		unindexed, reassembled := "", l.state.GetReassembled()
 		old := OldKeys{Summary: l.state.GetSummary(), Unindexed: er.indexDamaged, SearchLabels: er.searchLabels}
 		old.Diverged = l.head.MayHaveLed
 		er.keys.Rewind()
 		er.occupy(h.m.Go, func() (err error) {
+			if !owes {
+				unindexed, err = er.copyFiles(followerInfix)
+				return err
+			}
 			var fragments []*wal.Fragment
 			if ownLog != nil {
 				reader.Fill(ownLog)
@@ -152,7 +167,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 				file.addChecked(withSource(write, sources[order>>placeBits]))
 			})
 			if err == nil && (keep || !whole && er.repairer.savedKeys().Damaged(nil)) {
-				unindexed, err = er.copyFiles(diverged)
+				unindexed, err = er.copyFiles(infix)
 			}
 			return file.finish(err)
 		}, func(err error) {

@@ -9,8 +9,12 @@ import "fmt"
 // unindexedInfix is in the name of each such copy, after its group. They are folders in unfiledFolder.
 const unindexedInfix = "-unindexed-"
 
-// divergedInfix follows that, if the keys were copied because they differed from the group's (divergence.go).
-const divergedInfix = "diverged-"
+const (
+	// divergedInfix takes its place, if the keys were copied because they differed from the group's (divergence.go).
+	divergedInfix = unindexedInfix + "diverged-"
+	// followerInfix takes its place, if those keys had no write of their own.
+	followerInfix = divergedInfix + "follower-"
+)
 
 // indexInDoubt also holds while a scrub is yet to tell.
 func (er *eraser) indexInDoubt() bool {
@@ -26,10 +30,7 @@ func (er *eraser) searchLabels(yield func(key, value []byte)) error {
 }
 
 // copyFiles returns the copy's folder, or nothing if there are no files. It blocks.
-func (er *eraser) copyFiles(diverged bool) (string, error) {
-	prefix := er.host.folder.Path(fmt.Sprintf("%s/%d%s", unfiledFolder, er.id, unindexedInfix))
-	if diverged {
-		prefix += divergedInfix
-	}
+func (er *eraser) copyFiles(infix string) (string, error) {
+	prefix := er.host.folder.Path(fmt.Sprintf("%s/%d%s", unfiledFolder, er.id, infix))
 	return er.repairer.savedKeys().CopyFiles(prefix)
 }

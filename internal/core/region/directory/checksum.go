@@ -13,28 +13,25 @@ import (
 
 var _ replica.Checksummer = (*state)(nil)
 
-// written is a checksum of what some entries have written, in whatever order.
-type written struct {
-	checksum uint64
-	counted  bool
-}
-
 func (s *state) set(b storage.Batch, key, value []byte) {
-	s.effects.checksum += s.ChecksumOf(key, value)
+	s.effects.Checksum += s.ChecksumOf(key, value)
 	b.Set(key, value)
 }
 
 func (s *state) delete(b storage.Batch, key []byte) {
-	s.effects.checksum += s.ChecksumOf(key, nil)
+	s.effects.Checksum += s.ChecksumOf(key, nil)
 	b.Delete(key)
 }
 
-// TakeEffects implements replica.Checksummer, as do ChecksumOf and ChecksumOfMemory.
-func (s *state) TakeEffects() (checksum uint64, counted bool) {
+// TakeEffects implements replica.Checksummer, as do ChecksumOf, ChecksumOfMemory and ChecksumOfLogs.
+func (s *state) TakeEffects() replica.Effects {
 	taken := s.effects
-	s.effects = written{}
-	return taken.checksum + s.ChecksumOfMemory(), taken.counted
+	taken.Checksum += s.ChecksumOfMemory()
+	s.effects = replica.Effects{}
+	return taken
 }
+
+func (*state) ChecksumOfLogs() func(key, value []byte) (uint64, bool) { return nil }
 
 func (s *state) ChecksumOf(key, value []byte) uint64 {
 	switch key[len(replica.DirectoryGroup.Prefix())] {
@@ -58,5 +55,5 @@ func (s *state) compareReplicas(reply func(*pb.Response)) {
 	})
 }
 
-// Differs is replica.Group.Differs, for this node's replica of the directory.
-func (s *Service) Differs() bool { return s.state != nil && s.state.group.Differs() }
+// Doubted is replica.Group.Doubted, for this node's replica of the directory.
+func (s *Service) Doubted() bool { return s.state != nil && s.state.group.Doubted() }

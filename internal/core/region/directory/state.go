@@ -37,7 +37,7 @@ type state struct {
 	counters   *directorypb.Counters
 	// outcomes are those of the commands in the batch being applied.
 	outcomes []outcome
-	effects  written
+	effects  replica.Effects
 	loaded   *state // between Load and Loaded
 }
 
@@ -102,7 +102,7 @@ func (s *state) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 		if err := c.UnmarshalVT(e.Data); err != nil {
 			return fmt.Errorf("directory: command: %w", err)
 		}
-		s.effects.counted = s.effects.counted || c.AfterSecondRelease
+		s.effects.Counted = s.effects.Counted || c.AfterSecondRelease
 		s.outcomes = append(s.outcomes, outcome{c.Id, s.execute(b, c)})
 	}
 	b.Set(key(keyCounters, nil), codec.Encode(s.counters))

@@ -49,6 +49,8 @@ type Config struct {
 	LargeBatchBytes int
 	// UndoStepEntries is set by the simulator, whose runs strand too little to fill the usual step.
 	UndoStepEntries uint32
+	// LongestTick is set by the simulator, whose clocks leap ahead to age a shard.
+	LongestTick time.Duration
 	// SnapshotPieceBytes is set by the simulator too, whose shards would fit in one piece of the usual size.
 	SnapshotPieceBytes int
 }

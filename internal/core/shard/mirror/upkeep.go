@@ -313,10 +313,12 @@ func (s *stream) outboxLost() bool {
 
 func (s *stream) tick() {
 	now, a := s.m.Now(), s.shard.ShardState()
+	elapsed := min(now.Sub(s.ticked), max(longestTick, s.mirror.config.LongestTick))
 	tick := &shardpb.Tick{
-		Term: a.Term, ElapsedMs: uint64(min(now.Sub(s.ticked), longestTick).Milliseconds()), RetentionMs: uint64(s.mirror.retention().Milliseconds()),
-		Delivered:  s.delivered,
-		OutboxLost: s.outboxLost(),
+		Term: a.Term, ElapsedMs: uint64(elapsed.Milliseconds()),
+		RetentionMs: uint64(s.mirror.retention().Milliseconds()),
+		Delivered:   s.delivered,
+		OutboxLost:  s.outboxLost(),
 	}
 	s.ticked = now
 	s.countOwed(tick)

@@ -15,7 +15,7 @@ import (
 
 func (a *Audit) auditDiverged() {
 	logs := a.withLogs(&shardpb.Entry{})
-	logs.Diverged = &shardpb.Diverged{GroupEnd: a.group.Outbox.End}
+	logs.Diverged = a.diverged()
 	a.SetAside(logs)
 	log, entries := a.own.Outbox, &keyspace.Cursor{Series: a.Log(a.own.Region)}
 	for offset := log.Trimmed + 1; offset <= log.End && a.failure == nil; offset++ {
@@ -29,10 +29,15 @@ func (a *Audit) auditDiverged() {
 		r := keyspace.ParseRecord(value)
 		if p, doubted := a.doubtedPlace(r.Offset); doubted && r.Origin == p.Origin && r.Offset <= log.Trimmed {
 			item := a.itemOfRecord(p, key, r)
-			item.Diverged = &shardpb.Diverged{GroupEnd: a.group.Outbox.End, ShownOps: []uint32{0}}
+			item.Diverged = a.diverged()
+			item.Diverged.ShownOps = []uint32{0}
 			a.setAsideWrite(item, nil)
 		}
 	})
+}
+
+func (a *Audit) diverged() *shardpb.Diverged {
+	return &shardpb.Diverged{GroupEnd: a.group.Outbox.End, OutboxEnd: a.own.Outbox.End, InboxEnd: a.own.Inbox.End}
 }
 
 // doubtedPlace reports whether both outboxes have an offset in force. The rest of the audit sees to the others.
@@ -50,7 +55,7 @@ func (a *Audit) setAsideDiverged(p ownership.Position, e *shardpb.Entry) {
 		return
 	}
 	item := ledger.PlacedItem(p, e)
-	item.Diverged = &shardpb.Diverged{GroupEnd: a.group.Outbox.End}
+	item.Diverged = a.diverged()
 	for i, op := range e.Ops {
 		now := keyspace.ParseRecord(a.Get(a.Record(e.Tenant, op.Key)))
 		shown := a.SameDocument(e.Tenant, now.Compressed, op.Value)

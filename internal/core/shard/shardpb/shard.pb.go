@@ -248,6 +248,8 @@ type Command struct {
 	AfterSecondRelease bool `protobuf:"varint,601,opt,name=after_second_release,json=afterSecondRelease,proto3" json:"after_second_release,omitempty"`
 	// A higher feature level for the shard, from this command on. See level.go.
 	Level uint32 `protobuf:"varint,602,opt,name=level,proto3" json:"level,omitempty"`
+	// The proposer's encoded State, until that is aligned. See alignment.go.
+	LeadersState []byte `protobuf:"bytes,1480,opt,name=leaders_state,json=leadersState,proto3" json:"leaders_state,omitempty"`
 	// Rides with a leader's first command, and then with one every few seconds.
 	TimePassed *TimePassed `protobuf:"bytes,300,opt,name=time_passed,json=timePassed,proto3" json:"time_passed,omitempty"`
 	// Another of the shard's machines has the same calendar as the one that gave unix_ms. See key_doubts.go.
@@ -756,6 +758,13 @@ func (x *Command) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Command) GetLeadersState() []byte {
+	if x != nil {
+		return x.LeadersState
+	}
+	return nil
 }
 
 func (x *Command) GetTimePassed() *TimePassed {
@@ -5663,7 +5672,10 @@ type Diverged struct {
 	// Where the group's outbox ended, once the replica had stopped.
 	GroupEnd uint64 `protobuf:"varint,1,opt,name=group_end,json=groupEnd,proto3" json:"group_end,omitempty"`
 	// The operations whose records were still as they had left them.
-	ShownOps      []uint32 `protobuf:"varint,2,rep,packed,name=shown_ops,json=shownOps,proto3" json:"shown_ops,omitempty"`
+	ShownOps []uint32 `protobuf:"varint,2,rep,packed,name=shown_ops,json=shownOps,proto3" json:"shown_ops,omitempty"`
+	// Where the replica's own logs ended. Release 0.3.0 did not say.
+	OutboxEnd     uint64 `protobuf:"varint,3,opt,name=outbox_end,json=outboxEnd,proto3" json:"outbox_end,omitempty"`
+	InboxEnd      uint64 `protobuf:"varint,4,opt,name=inbox_end,json=inboxEnd,proto3" json:"inbox_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5710,6 +5722,20 @@ func (x *Diverged) GetShownOps() []uint32 {
 		return x.ShownOps
 	}
 	return nil
+}
+
+func (x *Diverged) GetOutboxEnd() uint64 {
+	if x != nil {
+		return x.OutboxEnd
+	}
+	return 0
+}
+
+func (x *Diverged) GetInboxEnd() uint64 {
+	if x != nil {
+		return x.InboxEnd
+	}
+	return 0
 }
 
 // ItemOutline reads a stored Item's state, and leaves its write undecoded.
@@ -6172,6 +6198,10 @@ type State struct {
 	// Set until every tenant of this region's is raised for the last epoch bump. Those before this name are.
 	RaiseFrom *string     `protobuf:"bytes,620,opt,name=raise_from,json=raiseFrom,proto3,oneof" json:"raise_from,omitempty"`
 	Leftovers []*Leftover `protobuf:"bytes,994,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	// The replicas have all taken one leader's state, and so compare all of it. See alignment.go.
+	Aligned bool `protobuf:"varint,1480,opt,name=aligned,proto3" json:"aligned,omitempty"`
+	// Until then, this counts the entries that were applied at level 4 or higher.
+	EntriesUnaligned uint64 `protobuf:"varint,1481,opt,name=entries_unaligned,json=entriesUnaligned,proto3" json:"entries_unaligned,omitempty"`
 	// The feature level by whose rules commands are applied. It is zero below level 4. See level.go.
 	Level         uint32 `protobuf:"varint,995,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6682,6 +6712,20 @@ func (x *State) GetLeftovers() []*Leftover {
 		return x.Leftovers
 	}
 	return nil
+}
+
+func (x *State) GetAligned() bool {
+	if x != nil {
+		return x.Aligned
+	}
+	return false
+}
+
+func (x *State) GetEntriesUnaligned() uint64 {
+	if x != nil {
+		return x.EntriesUnaligned
+	}
+	return 0
 }
 
 func (x *State) GetLevel() uint32 {
@@ -7919,7 +7963,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x96\x17\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xbc\x17\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -7981,7 +8025,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fproposed_for\x18\x9d\x03 \x01(\v2\x18.homeport.v1.TenantScopeR\vproposedFor\x12/\n" +
 	"\x13after_first_release\x18\xd8\x04 \x01(\bR\x11afterFirstRelease\x121\n" +
 	"\x14after_second_release\x18\xd9\x04 \x01(\bR\x12afterSecondRelease\x12\x15\n" +
-	"\x05level\x18\xda\x04 \x01(\rR\x05level\x12<\n" +
+	"\x05level\x18\xda\x04 \x01(\rR\x05level\x12$\n" +
+	"\rleaders_state\x18\xc8\v \x01(\fR\fleadersState\x12<\n" +
 	"\vtime_passed\x18\xac\x02 \x01(\v2\x1a.homeport.shard.TimePassedR\n" +
 	"timePassed\x12(\n" +
 	"\x0fcalendar_agreed\x18\xca\x03 \x01(\bR\x0ecalendarAgreed\x12\x1e\n" +
@@ -8439,10 +8484,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"base_epoch\x18\xaf\x03 \x01(\x04R\tbaseEpoch\x12$\n" +
 	"\rwritten_epoch\x18\xcc\x03 \x01(\x04R\fwrittenEpoch\x125\n" +
 	"\bdiverged\x18\xcd\x03 \x01(\v2\x18.homeport.shard.DivergedR\bdivergedB\x16\n" +
-	"\x14_stranded_discard_byJ\x06\b\xd4\x01\x10\xd5\x01\"D\n" +
+	"\x14_stranded_discard_byJ\x06\b\xd4\x01\x10\xd5\x01\"\x80\x01\n" +
 	"\bDiverged\x12\x1b\n" +
 	"\tgroup_end\x18\x01 \x01(\x04R\bgroupEnd\x12\x1b\n" +
-	"\tshown_ops\x18\x02 \x03(\rR\bshownOps\"k\n" +
+	"\tshown_ops\x18\x02 \x03(\rR\bshownOps\x12\x1d\n" +
+	"\n" +
+	"outbox_end\x18\x03 \x01(\x04R\toutboxEnd\x12\x1b\n" +
+	"\tinbox_end\x18\x04 \x01(\x04R\binboxEnd\"k\n" +
 	"\vItemOutline\x12\x14\n" +
 	"\x05write\x18\x01 \x01(\fR\x05write\x120\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x14\n" +
@@ -8465,7 +8513,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xe2\x18\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xab\x19\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -8554,7 +8602,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flost_entries\x18o \x03(\v2\x1b.homeport.shard.LostEntriesR\vlostEntries\x12#\n" +
 	"\n" +
 	"raise_from\x18\xec\x04 \x01(\tH\x03R\traiseFrom\x88\x01\x01\x127\n" +
-	"\tleftovers\x18\xe2\a \x03(\v2\x18.homeport.shard.LeftoverR\tleftovers\x12\x15\n" +
+	"\tleftovers\x18\xe2\a \x03(\v2\x18.homeport.shard.LeftoverR\tleftovers\x12\x19\n" +
+	"\aaligned\x18\xc8\v \x01(\bR\aaligned\x12,\n" +
+	"\x11entries_unaligned\x18\xc9\v \x01(\x04R\x10entriesUnaligned\x12\x15\n" +
 	"\x05level\x18\xe3\a \x01(\rR\x05levelB\x14\n" +
 	"\x12_review_watches_atB\r\n" +
 	"\v_match_fromB\x1e\n" +

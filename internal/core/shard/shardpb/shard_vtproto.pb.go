@@ -82,6 +82,11 @@ func (m *Command) CloneVT() *Command {
 			r.ProposedFor = proto.Clone(rhs).(*homeportv1.TenantScope)
 		}
 	}
+	if rhs := m.LeadersState; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LeadersState = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1977,6 +1982,8 @@ func (m *Diverged) CloneVT() *Diverged {
 	}
 	r := new(Diverged)
 	r.GroupEnd = m.GroupEnd
+	r.OutboxEnd = m.OutboxEnd
+	r.InboxEnd = m.InboxEnd
 	if rhs := m.ShownOps; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2182,6 +2189,8 @@ func (m *State) CloneVT() *State {
 	r.PartsSetAside = m.PartsSetAside
 	r.OldBankKept = m.OldBankKept
 	r.CommonRequest = m.CommonRequest
+	r.Aligned = m.Aligned
+	r.EntriesUnaligned = m.EntriesUnaligned
 	r.Level = m.Level
 	if rhs := m.ShardState; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.ShardState }); ok {
@@ -2732,6 +2741,15 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.LeadersState) > 0 {
+		i -= len(m.LeadersState)
+		copy(dAtA[i:], m.LeadersState)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeadersState)))
+		i--
+		dAtA[i] = 0x5c
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.StepTenants != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StepTenants))
@@ -8343,6 +8361,16 @@ func (m *Diverged) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InboxEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InboxEnd))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.OutboxEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutboxEnd))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.ShownOps) > 0 {
 		var pksize2 int
 		for _, num := range m.ShownOps {
@@ -8687,6 +8715,25 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EntriesUnaligned != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntriesUnaligned))
+		i--
+		dAtA[i] = 0x5c
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Aligned {
+		i--
+		if m.Aligned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5c
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Level != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
@@ -10501,6 +10548,10 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.StepTenants != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StepTenants))
+	}
+	l = len(m.LeadersState)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12757,6 +12808,12 @@ func (m *Diverged) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.OutboxEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutboxEnd))
+	}
+	if m.InboxEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InboxEnd))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13153,6 +13210,12 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
+	if m.Aligned {
+		n += 3
+	}
+	if m.EntriesUnaligned != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EntriesUnaligned))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15591,6 +15654,40 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Command_ExtendHistories{ExtendHistories: v}
+			}
+			iNdEx = postIndex
+		case 1480:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadersState", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeadersState = append(m.LeadersState[:0], dAtA[iNdEx:postIndex]...)
+			if m.LeadersState == nil {
+				m.LeadersState = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -26337,6 +26434,44 @@ func (m *Diverged) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShownOps", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboxEnd", wireType)
+			}
+			m.OutboxEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutboxEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxEnd", wireType)
+			}
+			m.InboxEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InboxEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28855,6 +28990,45 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Aligned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Aligned = bool(v != 0)
+		case 1481:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntriesUnaligned", wireType)
+			}
+			m.EntriesUnaligned = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntriesUnaligned |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -33322,6 +33496,37 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Body = &Command_ExtendHistories{ExtendHistories: v}
 			}
+			iNdEx = postIndex
+		case 1480:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadersState", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeadersState = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -44084,6 +44289,44 @@ func (m *Diverged) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShownOps", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboxEnd", wireType)
+			}
+			m.OutboxEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutboxEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxEnd", wireType)
+			}
+			m.InboxEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InboxEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -46597,6 +46840,45 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Aligned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Aligned = bool(v != 0)
+		case 1481:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntriesUnaligned", wireType)
+			}
+			m.EntriesUnaligned = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntriesUnaligned |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

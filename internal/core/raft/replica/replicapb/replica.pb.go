@@ -515,6 +515,8 @@ type Head struct {
 	Uncompared bool `protobuf:"varint,81,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	// Set with diverged: it may have led since, and so have acknowledged writes that the group lacks.
 	MayHaveLed bool `protobuf:"varint,82,opt,name=may_have_led,json=mayHaveLed,proto3" json:"may_have_led,omitempty"`
+	// If this equals term, the replica has not stood for election since its keys were last known to be a leader's.
+	FollowedIn uint64 `protobuf:"varint,83,opt,name=followed_in,json=followedIn,proto3" json:"followed_in,omitempty"`
 	// That of the last Restart in the log, or else the last of that lineage. Every head has it.
 	RestartId uint64 `protobuf:"fixed64,7,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
 	// The same, as disk format 16 has it. See widen.go.
@@ -649,6 +651,13 @@ func (x *Head) GetMayHaveLed() bool {
 		return x.MayHaveLed
 	}
 	return false
+}
+
+func (x *Head) GetFollowedIn() uint64 {
+	if x != nil {
+		return x.FollowedIn
+	}
+	return 0
 }
 
 func (x *Head) GetRestartId() uint64 {
@@ -1490,14 +1499,17 @@ type Standing struct {
 	// Of the last Restart in its log that may have lost entries.
 	RestartId uint64 `protobuf:"fixed64,7,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
 	// Set with commit: its running checksum, and the entry that this follows. See checksum.go.
-	Checksum     uint64 `protobuf:"fixed64,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum     uint64 `protobuf:"fixed64,13,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,9,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// See divergence.go.
-	Comparison      *Comparison `protobuf:"bytes,10,opt,name=comparison,proto3" json:"comparison,omitempty"`
-	WantsComparison bool        `protobuf:"varint,11,opt,name=wants_comparison,json=wantsComparison,proto3" json:"wants_comparison,omitempty"`
-	Diverged        bool        `protobuf:"varint,12,opt,name=diverged,proto3" json:"diverged,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Comparison *Comparison `protobuf:"bytes,14,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	// What release 0.3.0 has in place of checksum and comparison. See third_release.go.
+	ThirdReleaseChecksum   uint64      `protobuf:"fixed64,8,opt,name=third_release_checksum,json=thirdReleaseChecksum,proto3" json:"third_release_checksum,omitempty"`
+	ThirdReleaseComparison *Comparison `protobuf:"bytes,10,opt,name=third_release_comparison,json=thirdReleaseComparison,proto3" json:"third_release_comparison,omitempty"`
+	WantsComparison        bool        `protobuf:"varint,11,opt,name=wants_comparison,json=wantsComparison,proto3" json:"wants_comparison,omitempty"`
+	Diverged               bool        `protobuf:"varint,12,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
@@ -1600,6 +1612,20 @@ func (x *Standing) GetComparison() *Comparison {
 	return nil
 }
 
+func (x *Standing) GetThirdReleaseChecksum() uint64 {
+	if x != nil {
+		return x.ThirdReleaseChecksum
+	}
+	return 0
+}
+
+func (x *Standing) GetThirdReleaseComparison() *Comparison {
+	if x != nil {
+		return x.ThirdReleaseComparison
+	}
+	return nil
+}
+
 func (x *Standing) GetWantsComparison() bool {
 	if x != nil {
 		return x.WantsComparison
@@ -1627,7 +1653,13 @@ type Comparison struct {
 	// Its running checksum was the proposer's, earlier in that term.
 	Agreed bool `protobuf:"varint,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	// Set in place of keys, if some values were damaged. It covers all but those values.
-	SoundKeys     uint64 `protobuf:"fixed64,7,opt,name=sound_keys,json=soundKeys,proto3" json:"sound_keys,omitempty"`
+	SoundKeys uint64 `protobuf:"fixed64,7,opt,name=sound_keys,json=soundKeys,proto3" json:"sound_keys,omitempty"`
+	// Set with sound_keys: a checksum of the keys that those values have.
+	DamagedKeys uint64 `protobuf:"fixed64,8,opt,name=damaged_keys,json=damagedKeys,proto3" json:"damaged_keys,omitempty"`
+	// A checksum of the state machine's own logs, which keys leaves out. Zero if they could not be read.
+	Logs uint64 `protobuf:"fixed64,9,opt,name=logs,proto3" json:"logs,omitempty"`
+	// It can take another replica's running checksum. One of release 0.3.0 cannot.
+	Adopts        bool `protobuf:"varint,10,opt,name=adopts,proto3" json:"adopts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1741,27 @@ func (x *Comparison) GetSoundKeys() uint64 {
 		return x.SoundKeys
 	}
 	return 0
+}
+
+func (x *Comparison) GetDamagedKeys() uint64 {
+	if x != nil {
+		return x.DamagedKeys
+	}
+	return 0
+}
+
+func (x *Comparison) GetLogs() uint64 {
+	if x != nil {
+		return x.Logs
+	}
+	return 0
+}
+
+func (x *Comparison) GetAdopts() bool {
+	if x != nil {
+		return x.Adopts
+	}
+	return false
 }
 
 // Handicap is what makes a replica a poor leader. See package succession.
@@ -3150,7 +3203,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd3\x04\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -3169,7 +3222,9 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"uncompared\x18Q \x01(\bR\n" +
 	"uncompared\x12 \n" +
 	"\fmay_have_led\x18R \x01(\bR\n" +
-	"mayHaveLed\x12\x1d\n" +
+	"mayHaveLed\x12\x1f\n" +
+	"\vfollowed_in\x18S \x01(\x04R\n" +
+	"followedIn\x12\x1d\n" +
 	"\n" +
 	"restart_id\x18\a \x01(\x06R\trestartId\x12*\n" +
 	"\x11narrow_restart_id\x18F \x01(\aR\x0fnarrowRestartId\"\xa8\x02\n" +
@@ -3261,7 +3316,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\"S\n" +
 	"\x05Disks\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12.\n" +
-	"\x06latest\x18\x02 \x03(\v2\x16.homeport.replica.DiskR\x06latest\"\x96\x03\n" +
+	"\x06latest\x18\x02 \x03(\v2\x16.homeport.replica.DiskR\x06latest\"\xa4\x04\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12/\n" +
 	"\x13recovery_generation\x18\x02 \x01(\x04R\x12recoveryGeneration\x12\x12\n" +
@@ -3271,14 +3326,16 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\amissing\x18\x06 \x03(\tR\amissing\x12\x1d\n" +
 	"\n" +
 	"restart_id\x18\a \x01(\x06R\trestartId\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\x06R\bchecksum\x12#\n" +
+	"\bchecksum\x18\r \x01(\x06R\bchecksum\x12#\n" +
 	"\rapplied_index\x18\t \x01(\x04R\fappliedIndex\x12<\n" +
 	"\n" +
-	"comparison\x18\n" +
-	" \x01(\v2\x1c.homeport.replica.ComparisonR\n" +
-	"comparison\x12)\n" +
+	"comparison\x18\x0e \x01(\v2\x1c.homeport.replica.ComparisonR\n" +
+	"comparison\x124\n" +
+	"\x16third_release_checksum\x18\b \x01(\x06R\x14thirdReleaseChecksum\x12V\n" +
+	"\x18third_release_comparison\x18\n" +
+	" \x01(\v2\x1c.homeport.replica.ComparisonR\x16thirdReleaseComparison\x12)\n" +
 	"\x10wants_comparison\x18\v \x01(\bR\x0fwantsComparison\x12\x1a\n" +
-	"\bdiverged\x18\f \x01(\bR\bdiverged\"\xbf\x01\n" +
+	"\bdiverged\x18\f \x01(\bR\bdiverged\"\x8e\x02\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
@@ -3288,7 +3345,11 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bproposed\x18\x05 \x01(\bR\bproposed\x12\x16\n" +
 	"\x06agreed\x18\x06 \x01(\bR\x06agreed\x12\x1d\n" +
 	"\n" +
-	"sound_keys\x18\a \x01(\x06R\tsoundKeys\"\xb9\x01\n" +
+	"sound_keys\x18\a \x01(\x06R\tsoundKeys\x12!\n" +
+	"\fdamaged_keys\x18\b \x01(\x06R\vdamagedKeys\x12\x12\n" +
+	"\x04logs\x18\t \x01(\x06R\x04logs\x12\x16\n" +
+	"\x06adopts\x18\n" +
+	" \x01(\bR\x06adopts\"\xb9\x01\n" +
 	"\bHandicap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vlink_faults\x18\x02 \x01(\rR\n" +
@@ -3491,27 +3552,28 @@ var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	11, // 18: homeport.replica.NodeHeartbeat.room:type_name -> homeport.replica.Room
 	12, // 19: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
 	15, // 20: homeport.replica.Standing.comparison:type_name -> homeport.replica.Comparison
-	20, // 21: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	21, // 22: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	22, // 23: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	8,  // 24: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 25: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	27, // 26: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	1,  // 27: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	27, // 28: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	26, // 29: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	24, // 30: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	26, // 31: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	3,  // 32: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	25, // 33: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	30, // 34: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
-	5,  // 35: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
-	4,  // 36: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	15, // 21: homeport.replica.Standing.third_release_comparison:type_name -> homeport.replica.Comparison
+	20, // 22: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	21, // 23: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	22, // 24: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	8,  // 25: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 26: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	27, // 27: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 28: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	27, // 29: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	26, // 30: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	24, // 31: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	26, // 32: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 33: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	25, // 34: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	30, // 35: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	5,  // 36: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	4,  // 37: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_raft_replica_replicapb_replica_proto_init() }

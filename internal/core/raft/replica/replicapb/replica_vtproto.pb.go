@@ -179,6 +179,7 @@ func (m *Head) CloneVT() *Head {
 	r.Diverged = m.Diverged
 	r.Uncompared = m.Uncompared
 	r.MayHaveLed = m.MayHaveLed
+	r.FollowedIn = m.FollowedIn
 	r.RestartId = m.RestartId
 	r.NarrowRestartId = m.NarrowRestartId
 	if rhs := m.Kept; rhs != nil {
@@ -454,6 +455,8 @@ func (m *Standing) CloneVT() *Standing {
 	r.Checksum = m.Checksum
 	r.AppliedIndex = m.AppliedIndex
 	r.Comparison = m.Comparison.CloneVT()
+	r.ThirdReleaseChecksum = m.ThirdReleaseChecksum
+	r.ThirdReleaseComparison = m.ThirdReleaseComparison.CloneVT()
 	r.WantsComparison = m.WantsComparison
 	r.Diverged = m.Diverged
 	if rhs := m.Missing; rhs != nil {
@@ -484,6 +487,9 @@ func (m *Comparison) CloneVT() *Comparison {
 	r.Proposed = m.Proposed
 	r.Agreed = m.Agreed
 	r.SoundKeys = m.SoundKeys
+	r.DamagedKeys = m.DamagedKeys
+	r.Logs = m.Logs
+	r.Adopts = m.Adopts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1400,6 +1406,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowedIn))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.MayHaveLed {
 		i--
@@ -2389,6 +2402,22 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Comparison != nil {
+		size, err := m.Comparison.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
+	}
+	if m.Checksum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Checksum))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.Diverged {
 		i--
 		if m.Diverged {
@@ -2409,8 +2438,8 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.Comparison != nil {
-		size, err := m.Comparison.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ThirdReleaseComparison != nil {
+		size, err := m.ThirdReleaseComparison.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2424,9 +2453,9 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.Checksum != 0 {
+	if m.ThirdReleaseChecksum != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Checksum))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ThirdReleaseChecksum))
 		i--
 		dAtA[i] = 0x41
 	}
@@ -2507,6 +2536,28 @@ func (m *Comparison) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Adopts {
+		i--
+		if m.Adopts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Logs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Logs))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.DamagedKeys != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DamagedKeys))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.SoundKeys != 0 {
 		i -= 8
@@ -4090,6 +4141,9 @@ func (m *Head) SizeVT() (n int) {
 	if m.MayHaveLed {
 		n += 3
 	}
+	if m.FollowedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowedIn))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4415,14 +4469,14 @@ func (m *Standing) SizeVT() (n int) {
 	if m.RestartId != 0 {
 		n += 9
 	}
-	if m.Checksum != 0 {
+	if m.ThirdReleaseChecksum != 0 {
 		n += 9
 	}
 	if m.AppliedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
 	}
-	if m.Comparison != nil {
-		l = m.Comparison.SizeVT()
+	if m.ThirdReleaseComparison != nil {
+		l = m.ThirdReleaseComparison.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WantsComparison {
@@ -4430,6 +4484,13 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if m.Diverged {
 		n += 2
+	}
+	if m.Checksum != 0 {
+		n += 9
+	}
+	if m.Comparison != nil {
+		l = m.Comparison.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4461,6 +4522,15 @@ func (m *Comparison) SizeVT() (n int) {
 	}
 	if m.SoundKeys != 0 {
 		n += 9
+	}
+	if m.DamagedKeys != 0 {
+		n += 9
+	}
+	if m.Logs != 0 {
+		n += 9
+	}
+	if m.Adopts {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6334,6 +6404,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayHaveLed = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowedIn", wireType)
+			}
+			m.FollowedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowedIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8474,13 +8563,13 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 8:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ThirdReleaseChecksum", wireType)
 			}
-			m.Checksum = 0
+			m.ThirdReleaseChecksum = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ThirdReleaseChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 9:
 			if wireType != 0 {
@@ -8503,7 +8592,7 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			}
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Comparison", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ThirdReleaseComparison", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8530,10 +8619,10 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Comparison == nil {
-				m.Comparison = &Comparison{}
+			if m.ThirdReleaseComparison == nil {
+				m.ThirdReleaseComparison = &Comparison{}
 			}
-			if err := m.Comparison.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ThirdReleaseComparison.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8577,6 +8666,52 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Diverged = bool(v != 0)
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Comparison", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Comparison == nil {
+				m.Comparison = &Comparison{}
+			}
+			if err := m.Comparison.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8728,6 +8863,46 @@ func (m *Comparison) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SoundKeys = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedKeys", wireType)
+			}
+			m.DamagedKeys = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DamagedKeys = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Logs", wireType)
+			}
+			m.Logs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Logs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Adopts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Adopts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
