@@ -50,7 +50,7 @@ func testItsLogs(t *testing.T, e releases.Release, itsStories ...string) {
 	releases.RunIn(t, recording, append(record, itsStories...)...)
 
 	was := reapply(old, "-trimpath")
-	is := reapply("../..", "-vet=off", overlay(t, shard+"/reapply_test.go", "testdata/reapply_test.go"))
+	is := reapply("../..", "-vet=off", overlay(t, "../../"+shard+"/reapply_test.go", "testdata/reapply_test.go"))
 	ledgerTable := fmt.Sprintf("%q:", []byte{byte(schema.Ledger)})
 	if !slices.ContainsFunc(was, func(line string) bool { return strings.Contains(line, ledgerTable) }) {
 		t.Fatal("no recorded entry reached the ledger")

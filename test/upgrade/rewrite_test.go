@@ -8,9 +8,9 @@ import (
 	"testing"
 )
 
-// overlay returns a flag that has go read one of this tree's files from elsewhere.
+// overlay returns a flag that has go read a file from elsewhere.
 func overlay(t *testing.T, file, from string) string {
-	file, _ = filepath.Abs("../../" + file)
+	file, _ = filepath.Abs(file)
 	from, _ = filepath.Abs(from)
 	path := filepath.Join(t.TempDir(), "overlay.json")
 	if err := os.WriteFile(path, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, file, from), 0o600); err != nil {
