@@ -15,7 +15,7 @@ So the simulator compared checksums ten times a second in every run, and never s
 | Keys expire, and the oldest generation is dropped | 61 to 78 minutes | Most |
 | Generations are postponed in a cut, or held for a deposed region | A cut or an outage across a generation | Most |
 | A replica counts as long behind, and its keys are in doubt | 58 minutes | Some |
-| Closed items of the ledger are emptied | 24 hours | A third |
+| Closed items of the ledger are emptied | 24 hours | Only `TestLeapsAgeTheShards`. The checker cannot judge an emptied item, so a third of the seeds pass their day before they have any |
 | Words, recoveries and leases' overlaps lapse | 1 minute to 1 hour | Yes |
 | A tenant's history forgets epochs | 32 | Three quarters |
 | A tenant forgets earlier quotas | 32 | Half |
@@ -43,3 +43,5 @@ One node of each region rebuilds its filters at once, one after 5 s, and one nev
 ## What it found
 
 With the deletion of bug 1301 put back, 11 of the first 12 old seeds fail.
+
+On the mended code they found [bug 1480](../bugs/1480-a-conflict-differs-while-a-key-expires.md). Until that is fixed, the buyers misuse no key before the last leap.

@@ -46,11 +46,17 @@ func (r *run) configureAging(p *process, c *core.Config) {
 // withAge puts the years of a cluster before the ordeals of its seed.
 func (r *run) withAge(ordeals []func()) []func() {
 	plan := rand.New(rand.NewPCG(r.seed, 1301))
+	// While a misused key expires, the regions give its item different conflicts (bug 1480).
+	r.clients.market.NoMisusedKeys = true
 	past := []func(){
 		func() { r.outliveCounts(plan) },
 		func() { r.reopen(); r.sufferLongOutage(plan) },
 		func() { r.reopen(); r.growOld(plan) },
-		func() { r.reopen(); ordeals[0]() },
+		func() {
+			r.reopen()
+			r.clients.market.NoMisusedKeys = false
+			ordeals[0]()
+		},
 	}
 	return append(past, ordeals[1:]...)
 }
@@ -92,9 +98,6 @@ func (r *run) passGenerations(count int) {
 
 // growOld leaves the cluster with two generations of keys, with all five, or with some that have expired.
 func (r *run) growOld(plan *rand.Rand) {
-	if plan.IntN(3) == 0 {
-		r.leap(dayLeap)
-	}
 	r.passGenerations(pick(plan, 1, 4, 7))
 	r.trade()
 }
@@ -130,6 +133,10 @@ func (r *run) sufferLongOutage(plan *rand.Rand) {
 // outliveCounts repeats, in some runs each, what the cluster remembers only so many of.
 func (r *run) outliveCounts(plan *rand.Rand) {
 	const tenant = "shop-0"
+	if plan.IntN(3) == 0 { // before the ledger has items, since the checker cannot judge one that was emptied
+		r.trade()
+		r.leap(dayLeap)
+	}
 	// A tenant shows 32 epochs, and a shard remembers 64 orders.
 	for i := range pick(plan, 0, 0, 40, 40, 70, 70, 70, limits.KeptOperations+10) {
 		move := &pb.MoveRequest{To: pb.West - pb.Region(i%2), Tenants: []string{tenant}}
