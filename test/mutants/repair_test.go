@@ -611,7 +611,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: destroy keys without setting their writes aside",
-		[]edit{{"raft/replica/erase.go", "if !er.mayOwe(next.holdings) {", "if true {"}},
+		[]edit{{"raft/replica/erase.go", "if !er.mustKeep(next.holdings) {", "if true {"}},
 		catcher{"test/stories/olddisks", "TestDisksThatArePutBackOneAtATimeGiveTheLedgerTheirOutboxes"},
 	},
 	{

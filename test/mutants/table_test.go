@@ -320,7 +320,7 @@ var mutants = []mutant{
 	},
 	{
 		"save a checkpoint without the undos that wait",
-		[]edit{{"raft/replica/checkpoint.go", "\tcp.settle(func() {\n\t\tif cp.applied", "\tcp.whenIdle(func() {\n\t\tif cp.applied"}},
+		[]edit{{"raft/replica/checkpoint.go", "\tcp.settle(func() {\n\t\tif cp.isSealed", "\tcp.whenIdle(func() {\n\t\tif cp.isSealed"}},
 		simulator,
 	},
 	{
@@ -1446,7 +1446,7 @@ var mutants = []mutant{
 	},
 	{
 		"count a long wait toward the age of the keys that come after it",
-		[]edit{{"shard/mirror/upkeep.go", "min(now.Sub(s.ticked), longestTick)", "now.Sub(s.ticked)"}},
+		[]edit{{"shard/mirror/upkeep.go", "min(now.Sub(s.ticked), max(longestTick, s.mirror.config.LongestTick))", "now.Sub(s.ticked)"}},
 		catcher{"test/stories/retries", "TestALongWaitForAReseedDoesNotAgeTheKeysThatItBrings"},
 	},
 	{
