@@ -15,7 +15,7 @@ So the simulator compared checksums ten times a second in every run, and never s
 | Keys expire, and the oldest generation is dropped | 61 to 78 minutes | Most |
 | Generations are postponed in a cut, or held for a deposed region | A cut or an outage across a generation | Most |
 | A replica counts as long behind, and its keys are in doubt | 58 minutes | Some |
-| Closed items of the ledger are emptied | 24 hours | Only `TestLeapsAgeTheShards`. The checker cannot judge an emptied item, so a third of the seeds pass their day before they have any |
+| Closed items of the ledger are emptied | 24 hours | A third. The checker is shown the operations that they had |
 | Words, recoveries and leases' overlaps lapse | 1 minute to 1 hour | Yes |
 | A tenant's history forgets epochs | 32 | Three quarters |
 | A tenant forgets earlier quotas | 32 | Half |

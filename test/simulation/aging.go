@@ -81,6 +81,22 @@ func (r *run) leap(d time.Duration) {
 	r.world.Run(untilTheNextTick)
 }
 
+// refillEmptied gives closed items the operations that they were last listed with, since the checker knows a write by
+// those. An open item must never be emptied, and is left for the checker to find.
+func (c *clients) refillEmptied(items []*pb.StrandedWrite) {
+	if !isAged(c.r.seed) {
+		return
+	}
+	for _, item := range items {
+		switch {
+		case item.Emptied && item.State != pb.StrandedState_STRANDED_STATE_OPEN:
+			item.Ops = c.listedOps[item.Id]
+		case len(item.Ops) > 0:
+			c.listedOps[item.Id] = item.Ops
+		}
+	}
+}
+
 // trade has the clients work for a moment.
 func (r *run) trade() {
 	r.clients.start()
@@ -98,6 +114,9 @@ func (r *run) passGenerations(count int) {
 
 // growOld leaves the cluster with two generations of keys, with all five, or with some that have expired.
 func (r *run) growOld(plan *rand.Rand) {
+	if plan.IntN(3) == 0 {
+		r.leap(dayLeap)
+	}
 	r.passGenerations(pick(plan, 1, 4, 7))
 	r.trade()
 }
@@ -133,10 +152,6 @@ func (r *run) sufferLongOutage(plan *rand.Rand) {
 // outliveCounts repeats, in some runs each, what the cluster remembers only so many of.
 func (r *run) outliveCounts(plan *rand.Rand) {
 	const tenant = "shop-0"
-	if plan.IntN(3) == 0 { // before the ledger has items, since the checker cannot judge one that was emptied
-		r.trade()
-		r.leap(dayLeap)
-	}
 	// A tenant shows 32 epochs, and a shard remembers 64 orders.
 	for i := range pick(plan, 0, 0, 40, 40, 70, 70, 70, limits.KeptOperations+10) {
 		move := &pb.MoveRequest{To: pb.West - pb.Region(i%2), Tenants: []string{tenant}}

@@ -24,12 +24,14 @@ type clients struct {
 	creations []*pb.Request
 	consumers []*consumer
 	working   bool
+	// listedOps has the operations of the items that an old cluster has listed, by their ids.
+	listedOps map[string][]*pb.StrandedOp
 	// lastWrites numbers the documents that are written once the faults are over.
 	lastWrites int
 }
 
 func newClients(r *run, seed uint64) *clients {
-	c := &clients{r: r}
+	c := &clients{r: r, listedOps: map[string][]*pb.StrandedOp{}}
 	c.market, c.creations = market.New(seed, "shop", r.tenants)
 	c.market.Reconcile, c.market.Pad = true, r.damaging
 	c.market.Leavers = deletes(r.seed)
@@ -100,6 +102,7 @@ func (c *clients) answer(p *process, call *history.Call, response *pb.Response) 
 	done := p.unanswered[i].done
 	p.unanswered = slices.Delete(p.unanswered, i, i+1)
 	call.End, call.Response = c.r.world.Now(), response.CloneVT()
+	c.refillEmptied(call.Response.GetListStranded().GetItems())
 	encoded, _ := response.MarshalVT()
 	c.r.traceBytes(encoded)
 	c.r.noteWritten(call)

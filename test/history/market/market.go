@@ -195,7 +195,7 @@ func (m *Market) resolveOne(items []*pb.StrandedWrite) {
 
 // ForgetWrites has the buyers repeat no write that they have sent so far, since its idempotency key is about to expire.
 func (m *Market) ForgetWrites() {
-	m.past = nil
+	m.past, m.quotas = nil, nil
 	for _, s := range m.sides {
 		s.queued = nil
 	}
