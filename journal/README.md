@@ -97,6 +97,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Charging callers](decisions/charging-callers.md): attacks on a node; shares of memory and time; telling a burst from an overload (*partly superseded*)
 - [One gate](decisions/one-gate.md): slots beneath the protocols, and one account in place of a list of prices (*partly superseded*)
 - [Strangers and the node's own time](decisions/strangers-and-the-nodes-own-time.md): an honest connection was closed for a delay that was the node's; a lobby, stalls in place of a clock, and new connections at a gateway
+- [A gateway that falls behind](decisions/a-gateway-that-falls-behind.md): timing requests from the kernel, and refusing the late ones
 - [Withdrawing a gateway](decisions/withdrawing-a-gateway.md): a planned stop that fails no request of a stock client
 - [A flood queues behind itself](decisions/a-flood-queues-behind-itself.md): a window between nodes, writes that are given up for silence and not for slowness, and the test that failed twice
 - [What decoding and waiting may cost](decisions/decoding-and-waiting.md): a request is measured before it is decoded; closing a connection freed nothing; idle strangers; floods of creations (*partly superseded*)

@@ -1,15 +1,13 @@
 # 777. An overloaded gateway stays behind
 
 **How it showed.** A gateway that is short of processor time queues requests for seconds, and refuses none. A node
-refuses a request that has queued for 2.5 s. **This is open.**
+refuses a request that has queued for 2.5 s.
 
 **Cause.** Requests wait for a turn at the gateway's gate, and only a node's reads are timed there.
 
-**Fix.** None yet.
+**Fix.** See [the decision](../decisions/a-gateway-that-falls-behind.md).
 
-**Cost.** None.
-
-**Not done.** One attempt applied the nodes' rule to a request's wait for its turn. It was tried with 5,000
+**Earlier attempts.** One attempt applied the nodes' rule to a request's wait for its turn. It was tried with 5,000
 connections that read without pause, at a gateway that shared one core with 20 busy processes, for one run of 12 s
 each on a machine that had other work.
 
@@ -33,6 +31,6 @@ So a refusal costs a gateway about 70% of an answer. It could refuse about 1,300
 need 1,430 for each to hear within 2.5 s. No order of the queue keeps the limit under that load. Serving the newest
 first was not tried, since it would leave the rest with no answer at all.
 
-**Test.** `TestAGatewayRefusesWhatHasQueuedForTooLong`, which is marked as expected to fail.
+**Tests.** Those of `internal/node/api/gateway_overload_test.go`.
 
 **Found by** the benchmark of a fleet of callers, made by a model.

@@ -3,6 +3,16 @@ package mutants
 // doorMutants each let one caller harm the others.
 var doorMutants = []mutant{
 	{
+		"door: take a request that lay in its socket for new",
+		[]edit{{"../node/api/conn/queueing.go", "arrival -= int64(sinceLastData(c.socket))", ""}},
+		catcher{"internal/node/api", "TestAGatewayCountsTheTimeThatARequestLayInItsSocket"},
+	},
+	{
+		"door: refuse a request for the wait for its token",
+		[]edit{{"../node/api/admit.go", "from.ExcuseWait()", ""}},
+		catcher{"internal/node/api", "TestAGatewayRefusesNothingForTheTimeThatItsNodesTook"},
+	},
+	{
 		"door: close kept-alive connections as soon as a gateway is stopped",
 		[]edit{{"../node/api/conn/http.go", "c.Raw.isHTTP.Store(true)", ""}},
 		catcher{"internal/node/api", "TestAGatewayThatStopsServesAKeptAliveConnectionOnceMore"},

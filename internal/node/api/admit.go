@@ -34,6 +34,7 @@ var (
 	// A replay or a discard that is repeated writes nothing, and gets the same answer.
 	errNoMemoryForItem = pb.Unknownf(pb.Code_CODE_OVERLOADED, "this node has no room for the item in its answer; read your answers, wait a second and repeat the request")
 	errNoTime          = pb.Errorf(pb.Code_CODE_OVERLOADED, "this node has more work for this tenant and token than it can do; wait a second and send less")
+	errBehind          = pb.Errorf(pb.Code_CODE_OVERLOADED, "this gateway has fallen behind; wait a second and send less, or give it more processor time")
 	errGone            = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its work began")
 	errStopping        = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node is stopping; try another")
 	errFrozen          = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node was frozen, and cannot tell which requests are still wanted; try again, on a new stream or connection")
@@ -85,6 +86,7 @@ func (s *Server) identify(ctx context.Context, from *conn.Connection, token stri
 		} else {
 			from.HadItsChance()
 		}
+		from.ExcuseWait()
 		from.Resume()
 	}
 	if refusal != nil {
@@ -177,11 +179,12 @@ const loneCopies = 3
 
 // lone is a request that came by itself, over HTTP or as a unary call of gRPC.
 type lone struct {
-	caller *pb.Credential
-	from   *conn.Connection
-	turn   *gate.Turn // which has begun
-	bytes  int        // on the wire
-	admit  func() (pass, *pb.Error)
+	caller  *pb.Credential
+	from    *conn.Connection
+	turn    *gate.Turn // which has begun
+	bytes   int        // on the wire
+	admit   func() (pass, *pb.Error)
+	overdue bool // it has queued for too long
 	// consumed is called once the request's bytes are no longer the connection's to hold.
 	consumed func()
 	// unfrozenPeriod is the one in which a write's caller was last known to want it. A call of gRPC comes with its connection's.
@@ -191,6 +194,9 @@ type lone struct {
 // admitLone waits for memory if it has to.
 func (s *Server) admitLone(ctx context.Context, l *lone) (pass, *pb.Error) {
 	defer l.consumed()
+	if l.overdue {
+		return pass{tally: s.meter.unknown}, errBehind
+	}
 	p, refusal := l.admit()
 	if refusal == errNoMemory {
 		if unpark, parked := l.from.Park(l.bytes); parked {
@@ -246,7 +252,11 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 		}
 	}
 	defer a.release()
-	if !answered || !l.from.Begin(l.turn) {
+	begin := l.from.Begin
+	if a.size < bulkyAnswer {
+		begin = l.from.BeginAnswer
+	}
+	if !answered || !begin(l.turn) {
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its answer came")
 		refusal.OutcomeUnknown = p.writes
 	} else if !p.writes { // A read may have waited, and must not show what was written after its caller was revoked.

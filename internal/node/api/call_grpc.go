@@ -47,8 +47,9 @@ type grpcCall struct {
 	// tinyFrames is how many may be among the unread bytes. Nothing says which message they were in, so it falls only
 	// when fewer bytes than that are unread.
 	tinyFrames int
-	accepted   bool // it passed the screen
-	serving    bool // its handler may be running
+	arrived    conn.Arrival // of its last DATA
+	accepted   bool         // it passed the screen
+	serving    bool         // its handler may be running
 	onWire     bool
 	lasting    bool // it counts in its connection's lasting, while it is on the wire
 }
@@ -174,6 +175,12 @@ func (call *grpcCall) consumed(message int) {
 		call.unread = max(0, call.unread-message-messageHeaderBytes)
 		call.tinyFrames = min(call.tinyFrames, call.unread)
 	})
+}
+
+func (call *grpcCall) lastArrival() conn.Arrival {
+	call.from.mu.Lock()
+	defer call.from.mu.Unlock()
+	return call.arrived
 }
 
 // unreadBytes is called with the connection's lock held.

@@ -306,6 +306,7 @@ func (c *grpcConnection) noteData(stream uint32, length int) {
 		return
 	}
 	call.update(func() {
+		call.arrived = c.raw.LastArrival()
 		if call.unread += length; 0 < length && length < tinyFrameBytes {
 			call.tinyFrames++
 		}

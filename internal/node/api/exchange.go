@@ -168,6 +168,8 @@ func (e *exchange) receive() {
 			e.ping()
 		case refusal != nil:
 			e.refuseAll(encoded, refusal)
+		case e.from.Overdue(e.from.LastArrival()):
+			e.refuseAll(encoded, errBehind)
 		default:
 			batches = e.admit(caller, encoded)
 		}

@@ -1,20 +1,31 @@
 package api
 
 import (
+	"bufio"
+	"context"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/node/api/gate"
+	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestAGatewayRefusesWhatHasQueuedForTooLong(t *testing.T) {
-	knownissue.Expect(t, 777, "was served after queueing")
 	s, address := startGateway(t, scriptedUpstream{script: answering(func(*pb.Request) *pb.Response {
 		return record([]byte("1"))
 	})}, true)
@@ -49,4 +60,74 @@ func TestAGatewayRefusesWhatHasQueuedForTooLong(t *testing.T) {
 		}
 	}
 	t.Skip("the machine was too busy to keep the queue standing")
+}
+
+// queueFor is longer than any request may queue.
+const queueFor = quota.BurstTimeout + 100*time.Millisecond
+
+// Nothing is read until the requests are old, as in a process that gets no processor.
+func TestAGatewayCountsTheTimeThatARequestLayInItsSocket(t *testing.T) {
+	t.Parallel()
+	var commits atomic.Int32
+	s, _ := startGateway(t, scriptedUpstream{script: countingCommits(&commits)}, true)
+	overHTTP, overGRPC := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
+	send := func(to net.Listener, sent []byte) net.Conn {
+		caller := must(net.Dial("tcp", to.Addr().String()))
+		t.Cleanup(func() { caller.Close() })
+		must(caller.Write(sent))
+		return caller
+	}
+	stock := send(overHTTP, []byte(smallPut))
+	commit := &pb.Request{Id: 1, Body: &pb.Request_Commit{Commit: smallCommit()}}
+	goClient := framesCaller{send(overGRPC, slices.Concat(
+		[]byte(frames.Preface), frames.Wrap([]byte("Bearer "+tenantToken), false),
+		frames.Wrap(codec.Encode(&pb.RequestBatch{Requests: []*pb.Request{commit}}), false)))}
+	unary := newRawCaller(t, s)
+	unary.message(unary.begin(pb.Homeport_Commit_FullMethodName), smallCommit(), true)
+	unary.conn = send(overGRPC, unary.wire.Bytes())
+	unary.Framer = http2.NewFramer(&unary.wire, unary.conn)
+	unary.wire.Reset()
+
+	time.Sleep(queueFor)
+	go s.ServeHTTPOn(overHTTP)
+	go s.ServeGRPCOn(overGRPC)
+	answer := must(http.ReadResponse(bufio.NewReader(stock), nil))
+	answer.Body.Close()
+	code := goClient.answers(t, 1)[1].GetError().GetCode()
+	unary.exchange(1, http2.FrameHeaders)
+	if answer.StatusCode != http.StatusTooManyRequests || code != pb.Code_CODE_OVERLOADED || commits.Load() > 0 {
+		t.Errorf("HTTP got %s, the Go client got %v, and %d writes were made", answer.Status, code, commits.Load())
+	}
+}
+
+// slowToLearn is a cluster that is slow to say whose a token is, and to answer its first request.
+type slowToLearn struct{ scriptedUpstream }
+
+func (u slowToLearn) Learn(context.Context, string, auth.Hash) *pb.Error {
+	time.Sleep(queueFor)
+	u.revoked.Store(false)
+	return nil
+}
+
+func TestAGatewayRefusesNothingForTheTimeThatItsNodesTook(t *testing.T) {
+	t.Parallel()
+	var slow sync.Once
+	backend := answering(func(*pb.Request) *pb.Response {
+		slow.Do(func() { time.Sleep(queueFor) })
+		return record([]byte("1"))
+	})
+	backend.revoked.Store(true) // so that the gateway must ask
+	s, address := startGateway(t, scriptedUpstream{script: backend}, true)
+	s.config.Upstream = slowToLearn{scriptedUpstream{script: backend}}
+	caller := must(net.Dial("tcp", address))
+	defer caller.Close()
+	must(io.WriteString(caller, strings.Repeat(plainGet+"\r\n", 2)))
+	answers := bufio.NewReader(caller)
+	for _, which := range []string{"waited for its token", "was sent behind a slow one"} {
+		answer := must(http.ReadResponse(answers, nil))
+		answer.Body.Close()
+		if answer.StatusCode != http.StatusOK {
+			t.Errorf("the request that %s got %s", which, answer.Status)
+		}
+	}
 }

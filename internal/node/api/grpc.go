@@ -218,7 +218,7 @@ func (s *Server) callOverGRPC(
 	}
 	s.call(ctx, lone{
 		caller: caller, from: from, turn: turn, bytes: size, admit: admit, consumed: func() { encoded = nil },
-		unfrozenPeriod: call.unfrozenPeriod,
+		unfrozenPeriod: call.unfrozenPeriod, overdue: received && from.Overdue(call.lastArrival()),
 	}, deliver)
 }
 

@@ -97,7 +97,10 @@ func (s overHTTP) Call(ctx context.Context, caller *pb.Credential, request *pb.R
 		defer stop()
 	}
 	admit := func() (pass, *pb.Error) { return s.admit(caller, request, size) }
-	s.call(ctx, lone{caller: caller, from: c.Raw, turn: c.Raw.Turn, bytes: size, admit: admit, consumed: c.Consumed}, deliver)
+	s.call(ctx, lone{
+		caller: caller, from: c.Raw, turn: c.Raw.Turn, bytes: size, admit: admit, consumed: c.Consumed,
+		overdue: c.Raw.Overdue(c.Raw.LastArrival()),
+	}, deliver)
 }
 
 func (s overHTTP) Refused(request *pb.Request, refusal *pb.Error) {

@@ -165,6 +165,7 @@ func New(config Config) *Server {
 	}
 	poolBytes := config.MemoryBytes + max(0, config.MemoryBytes-smallMemoryBytes)/2
 	s.connections = conn.NewTable(s.gate, usage, poolBytes)
+	s.connections.ShedsLate = config.Upstream != nil
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.readers = newActiveStreams(unitReadGap, processors)

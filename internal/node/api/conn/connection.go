@@ -48,6 +48,7 @@ type Connection struct {
 	Shown atomic.Pointer[pb.Credential]
 
 	probation
+	queueing
 
 	mu      sync.Mutex
 	owner   *owner // nil once it is closed
@@ -145,6 +146,7 @@ func (c *Connection) Read(p []byte) (int, error) {
 	c.noteHello(p[:n])
 	// One that closes without a word takes a turn too. Its memory is held until then, which slows the accepting of others.
 	if (n > 0 || !c.wasRead) && !c.handled.Load() {
+		c.goAheadIfDue()
 		if c.wasRead = true; !c.Resume() {
 			return 0, net.ErrClosed
 		}

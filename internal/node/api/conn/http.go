@@ -131,6 +131,7 @@ func (c *HTTPConnection) Write(p []byte) (int, error) {
 	c.Raw.Answering.Add(1)
 	n, err := c.Conn.Write(p)
 	c.Raw.Answering.Add(-1)
+	c.Raw.ExcuseWait() // A request that was sent behind this one has waited for it.
 	if c.Raw.handled.Load() {
 		c.Raw.Resume()
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -46,6 +47,14 @@ func unread(socket syscall.RawConn) (bytes int) {
 
 // Unread returns the bytes that the caller has sent and the node has not read.
 func (c *Connection) Unread() int { return unread(c.socket) }
+
+// sinceLastData returns how long ago the kernel last received bytes from a caller, or zero if it cannot tell.
+func sinceLastData(socket syscall.RawConn) (since time.Duration) {
+	if socket != nil {
+		_ = socket.Control(func(fd uintptr) { since = silenceOf(fd) })
+	}
+	return since
+}
 
 // overflowing reports whether a listener's queue is nearly full. Once it is, the kernel ignores new connections, whoever makes them.
 func overflowing(socket syscall.RawConn) bool {

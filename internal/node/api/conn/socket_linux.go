@@ -1,6 +1,10 @@
 package conn
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 const askUnread = unix.SIOCINQ
 
@@ -11,4 +15,13 @@ func backlogOf(fd uintptr) (waiting, most int) {
 		return 0, 0
 	}
 	return int(info.Unacked), int(info.Sacked) // So Linux uses these fields for a listener.
+}
+
+// silenceOf returns how long ago a connection last received data.
+func silenceOf(fd uintptr) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/limits"
@@ -24,6 +25,7 @@ type Table struct {
 	gate  *gate.Gate
 	usage *quota.Usage
 	lobby *lobby
+	shedding
 	// Strangers have a pool of their own, so they can displace only strangers.
 	Known, Strangers Pool
 	evicted          atomic.Uint64
@@ -74,7 +76,7 @@ func NewTable(g *gate.Gate, usage *quota.Usage, poolBytes int) *Table {
 func newTable(g *gate.Gate, usage *quota.Usage, limit int, most connectionCounts) *Table {
 	limit = min(limit, limits.ClientConnections*QuietBytes)
 	t := &Table{
-		gate: g, usage: usage,
+		gate: g, usage: usage, shedding: shedding{started: time.Now()},
 		Known:     newPool(gate.Serving, limit, most.known),
 		Strangers: newPool(gate.Stranger, max(limit/4, min(limit, strangersBytes)), most.strangers),
 	}

@@ -76,13 +76,13 @@ func (c decrypted) Read(p []byte) (int, error) {
 // readSocket reads no more than TLS may keep.
 func (c *Connection) readSocket(p []byte) (int, error) {
 	if !c.secured.Load() {
-		return c.Conn.Read(p)
+		return c.readAndTime(p)
 	}
 	left := recordBytes - int(c.undecrypted.Load())
 	if left <= 0 {
 		return 0, errKeptByTLS
 	}
-	n, err := c.Conn.Read(p[:min(len(p), left)])
+	n, err := c.readAndTime(p[:min(len(p), left)])
 	c.undecrypted.Add(int64(n))
 	return n, err
 }

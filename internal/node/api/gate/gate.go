@@ -55,7 +55,8 @@ type Gate struct {
 	// strangers orders the turns of that kind by address, and then by account. In usage they all have one credential.
 	strangers  quota.Usage
 	processors int
-	wide       bool // a turn that finds a slot free does not yield
+	// wide is set while a turn that finds a slot free does not yield. It changes under mu.
+	wide       atomic.Bool
 	started    time.Time
 	lookDue    atomic.Int64
 	wasCrowded atomic.Bool
@@ -67,6 +68,8 @@ type Gate struct {
 	queues             [kinds]queue
 	backlog            quota.Backlog // of reads
 	watching           bool
+	// narrowUntil is when a gate that was narrowed becomes wide again, and otherwise zero.
+	narrowUntil machine.Instant
 	// seated is the turns that have been given a slot since the lock was taken.
 	seated []*Turn
 }
@@ -78,26 +81,20 @@ type queue struct {
 
 // New returns the gate of a node that has so many processors, and memory for so many reads at once.
 func New(usage *quota.Usage, processors, reads int) *Gate {
-	g := &Gate{usage: usage, processors: processors, started: time.Now(), usual: max(2, processors-1)}
-	g.slots, g.most = g.usual, max(g.usual, reads+1)
-	for kind, most := range [kinds]int{Serving: g.most, Reading: reads, Stranger: max(1, processors/4)} {
+	g := &Gate{usage: usage, processors: processors, started: time.Now(), most: max(2, processors-1, reads+1)}
+	for kind, most := range [kinds]int{Serving: g.most, Reading: reads} {
 		g.queues[kind] = queue{Queue: quota.Queue[*Turn]{Usage: usage}, most: most}
 	}
 	g.queues[Stranger].Usage = &g.strangers
+	g.beNarrow()
 	return g
 }
 
-// Wide returns the gate of a process that has no core to keep a processor for, such as a gateway. It has so many slots
-// that a turn seldom waits, except in a flood. Go then shares the processors between the holders, so strangers may have
-// half of them.
-func Wide(usage *quota.Usage, processors int) *Gate {
-	const slotsPerProcessor = 8
-	g := New(usage, processors, slotsPerProcessor*processors)
-	g.slots = g.most
-	g.usual = g.most
-	g.wide = true
-	g.queues[Stranger].most = g.most / 2
-	return g
+func (g *Gate) beNarrow() {
+	g.usual = max(2, g.processors-1)
+	g.slots = g.usual
+	g.queues[Stranger].most = max(1, g.processors/4)
+	g.wide.Store(false)
 }
 
 func (g *Gate) now() machine.Instant { return machine.Instant(time.Since(g.started)) }
@@ -196,7 +193,7 @@ func (t *Turn) Begin(kind Kind, account quota.Account) bool {
 		return true
 	}
 	if t.tryBegin(kind, account) {
-		if !t.gate.wide && t.gate.crowded() {
+		if !t.gate.wide.Load() && t.gate.crowded() {
 			runtime.Gosched()
 		}
 		return true
@@ -226,6 +223,22 @@ func (g *Gate) crowded() bool {
 	return g.wasCrowded.Load()
 }
 
+// BeginAtOnce is Begin without the wait: the gate has a holder too many until the turn ends. It is for brief work of
+// which there is only so much, such as the answer to a request that has had its turn.
+func (t *Turn) BeginAtOnce(kind Kind, account quota.Account) {
+	t.beginning.Lock()
+	defer t.beginning.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !t.running.Load() && !t.abandoned {
+		t.kind, t.account = kind, account
+		g.seat(t)
+	}
+}
+
 // tryBegin joins the queue if it reports false.
 func (t *Turn) tryBegin(kind Kind, account quota.Account) bool {
 	t.mu.Lock()
@@ -233,6 +246,7 @@ func (t *Turn) tryBegin(kind Kind, account quota.Account) bool {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.widenIfDue()
 	t.kind, t.account = kind, account
 	if q := &g.queues[kind]; len(g.holders) < g.slots && q.holding < q.most { // Then nobody of this kind waits.
 		g.seat(t)
