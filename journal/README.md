@@ -720,6 +720,7 @@ what that cost, which test shows it and who found it.
 - [1310. A survivor kept the backlog of a cut](bugs/1310-a-survivor-kept-the-backlog-of-a-cut.md)
 - [1311. A rejoin filled its own disks, and never ended](bugs/1311-a-rejoin-filled-its-own-disks.md)
 - [1312. A stalled rejoin stopped the survivor](bugs/1312-a-stalled-rejoin-stopped-the-survivor.md)
+- [1401. Summaries waited for each other](bugs/1401-summaries-waited-for-each-other.md)
 - [1440. A ledger filled the survivor's disks](bugs/1440-a-ledger-filled-the-survivors-disks.md)
 - [1317. Streams of the feed blocked their channel](bugs/1317-streams-blocked-their-channel.md)
 - [1335. Large sectors stopped every start](bugs/1335-large-sectors-stopped-every-start.md)

@@ -3,6 +3,11 @@ package mutants
 // doorMutants each let one caller harm the others.
 var doorMutants = []mutant{
 	{
+		"door: give one tenant's summary to a caller who asked for another's",
+		[]edit{{"frontdoor/router/scans.go", "other.question == question", "question != \"\""}},
+		catcher{"test/stories/ledger", "TestEqualSummariesThatWaitTogetherShareOneScan"},
+	},
+	{
 		"door: take a request that lay in its socket for new",
 		[]edit{{"../node/api/conn/queueing.go", "arrival -= int64(sinceLastData(c.socket))", ""}},
 		catcher{"internal/node/api", "TestAGatewayCountsTheTimeThatARequestLayInItsSocket"},

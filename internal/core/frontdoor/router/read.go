@@ -206,28 +206,31 @@ func (r *reader) considerUnfit(j *job, s *shard.Shard, refusal *pb.Response) {
 
 // queueRead makes a job's read.
 func (r *reader) queueRead(j *job, s *shard.Shard) {
-	var (
-		request  = j.GetRequest()
-		response *pb.Response
-		answer   shard.Answer
-		terms    shard.Terms
-	)
+	request, found := j.GetRequest(), &finding{}
 	done := func() {
-		response.Unconfirmed = !r.fence.granted(s) || !r.fence.covers(terms, r.fence.lease.Standing())
+		response, answer := found.response, found.answer
+		response.Unconfirmed = !r.fence.granted(s) || !r.fence.covers(found.terms, r.fence.lease.Standing())
 		if response.Unconfirmed && deniesCaller(response) {
 			response, answer = pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s may have been taken over, so cannot say whose the tenant is; try again, or read in %s",
 				r.region.Name(), r.region.Other().Name()).Response(), shard.Unfit
 		}
 		r.consider(j, s, response, answer)
 	}
-	read := reading{job: j, shard: s, request: request, done: done, read: func() int {
-		terms = s.Terms()
-		response, answer = s.Read(request)
-		return response.SizeVT()
+	read := reading{job: j, shard: s, request: request, found: found, done: done, read: func() int {
+		found.terms = s.Terms()
+		found.response, found.answer = s.Read(request)
+		return found.response.SizeVT()
 	}}
 	if request.Scans() {
 		r.reads.queueScan(read)
 	} else {
 		r.reads.enqueue(read)
 	}
+}
+
+// finding is what a replica said to a request, and under which terms.
+type finding struct {
+	response *pb.Response
+	answer   shard.Answer
+	terms    shard.Terms
 }

@@ -54,9 +54,10 @@ type stall struct {
 // reading is one look at a local replica for a job.
 type reading struct {
 	job *job
-	// shard and request are set if the read is a request's.
+	// shard, request and found are set if the read is a request's.
 	shard   *shard.Shard
 	request *pb.Request
+	found   *finding
 	// read runs off the loop, and returns the bytes of its answer. done follows on the loop, unless the job has been answered.
 	read func() int
 	done func()

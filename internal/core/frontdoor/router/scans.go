@@ -1,6 +1,12 @@
 package router
 
-import "tidewell.dev/homeport/internal/core/frontdoor/quota"
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
 
 // A shard's digest reads all of it, and keeps a processor busy for as long as that takes. A region's digest asks for
 // those of sixteen shards at once. With a million tenants that left a small machine no time to renew its lease, so a
@@ -11,12 +17,27 @@ import "tidewell.dev/homeport/internal/core/frontdoor/quota"
 type scanQueue struct {
 	waiting quota.Queue[reading]
 	running bool
+	// summaries is those of waiting that are summaries, and some that have expired.
+	summaries []waitingSummary
+}
+
+type waitingSummary struct {
+	reading
+	question string
+}
+
+// questionOf returns all of a request that its answer depends on.
+func questionOf(request *pb.Request) string {
+	return string(codec.Encode(&pb.Request{Scope: request.Scope, Body: request.Body}))
 }
 
 // queueScan makes a scan in its quota account's turn.
 func (q *readQueue) queueScan(read reading) {
 	read.job.readingIn = &q.scans.waiting
 	read.job.reading = q.scans.waiting.Push(read.job.account, read)
+	if read.request.GetSummarizeStranded() != nil {
+		q.scans.summaries = append(q.scans.summaries, waitingSummary{read, questionOf(read.request)})
+	}
 	if !q.scans.running {
 		q.runScan()
 	}
@@ -25,8 +46,45 @@ func (q *readQueue) queueScan(read reading) {
 func (q *readQueue) runScan() {
 	waiting := &q.scans.waiting
 	q.scans.running = !waiting.Empty()
-	if q.scans.running {
-		read, _ := waiting.Pop(waiting.Next())
-		q.runReads([]reading{read}, q.runScan)
+	if !q.scans.running {
+		q.scans.summaries = nil
+		return
 	}
+	read, _ := waiting.Pop(waiting.Next())
+	equals, scan := q.scans.takeEquals(read), read.read
+	read.read = func() int {
+		size := scan()
+		for _, equal := range equals {
+			*equal.found = *read.found
+			equal.found.response = read.found.response.CloneVT()
+		}
+		return size
+	}
+	q.runReads([]reading{read}, func() {
+		for _, equal := range equals {
+			if !equal.job.answered() {
+				equal.done()
+			}
+		}
+		q.runScan()
+	})
+}
+
+// takeEquals takes the other summaries that ask just what one does out of the queue, to be given its answer. Callers
+// who give up and ask again would otherwise each wait behind all the earlier attempts. The scan has yet to begin, so it
+// follows the quorum read of every one of them.
+func (q *scanQueue) takeEquals(first reading) (equals []reading) {
+	question := questionOf(first.request)
+	q.summaries = slices.DeleteFunc(q.summaries, func(other waitingSummary) bool {
+		if other.job == first.job || other.job.answered() {
+			return true
+		}
+		equal := other.shard == first.shard && other.question == question
+		if equal {
+			q.waiting.Remove(other.job.reading)
+			equals = append(equals, other.reading)
+		}
+		return equal
+	})
+	return equals
 }
