@@ -27,6 +27,9 @@ Three earlier attempts timed the wait at the gate. But most of the wait was befo
 **A wrong guess.** The worst times of 4.5 s and more were blamed on the scheduler. A request's wait is counted from no earlier than
 the last answer on its connection, and that moment was noted late, after a wait for a turn. The last two rows have that mended.
 
+**A first version refused bystanders.** In `TestAttacksOnAGateway` an operator's new connection waited behind a flood of them, and
+was then refused for that wait. So a connection's time among other strangers does not count, and its first request may be served late.
+
 **The cost.** Callers who repeat at once get a quarter as many answers as before, since a refusal costs over half of what an
 answer does. In return, what is served is prompt, and the rest are told. A gateway that keeps up refuses nothing.
 

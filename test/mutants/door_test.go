@@ -13,9 +13,9 @@ var doorMutants = []mutant{
 		catcher{"internal/node/api", "TestAGatewayCountsTheTimeThatARequestLayInItsSocket"},
 	},
 	{
-		"door: refuse a request for the wait for its token",
-		[]edit{{"../node/api/admit.go", "from.ExcuseWait()", ""}},
-		catcher{"internal/node/api", "TestAGatewayRefusesNothingForTheTimeThatItsNodesTook"},
+		"door: refuse a new connection for its wait among strangers",
+		[]edit{{"../node/api/conn/table.go", "c.ExcuseWait()", ""}},
+		catcher{"internal/node/api", "TestAGatewayRefusesNoNewConnectionForItsWaitAmongStrangers"},
 	},
 	{
 		"door: close kept-alive connections as soon as a gateway is stopped",

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,11 +16,11 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/auth"
+	"tidewell.dev/homeport/internal/system/quiet"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -70,33 +69,61 @@ func TestAGatewayCountsTheTimeThatARequestLayInItsSocket(t *testing.T) {
 	t.Parallel()
 	var commits atomic.Int32
 	s, _ := startGateway(t, scriptedUpstream{script: countingCommits(&commits)}, true)
-	overHTTP, overGRPC := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
-	send := func(to net.Listener, sent []byte) net.Conn {
-		caller := must(net.Dial("tcp", to.Addr().String()))
+	var starved sync.RWMutex
+	dial := func(serve func(net.Listener) error) net.Conn {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		go serve(quiet.Listener{Listener: listener, Yield: func() {
+			starved.RLock()
+			defer starved.RUnlock()
+		}})
+		caller := must(net.Dial("tcp", listener.Addr().String()))
 		t.Cleanup(func() { caller.Close() })
-		must(caller.Write(sent))
 		return caller
 	}
-	stock := send(overHTTP, []byte(smallPut))
-	commit := &pb.Request{Id: 1, Body: &pb.Request_Commit{Commit: smallCommit()}}
-	goClient := framesCaller{send(overGRPC, slices.Concat(
-		[]byte(frames.Preface), frames.Wrap([]byte("Bearer "+tenantToken), false),
-		frames.Wrap(codec.Encode(&pb.RequestBatch{Requests: []*pb.Request{commit}}), false)))}
-	unary := newRawCaller(t, s)
-	unary.message(unary.begin(pb.Homeport_Commit_FullMethodName), smallCommit(), true)
-	unary.conn = send(overGRPC, unary.wire.Bytes())
+	stock, goClient, unary := dial(s.ServeHTTPOn), framesCaller{dial(s.ServeGRPCOn)}, newRawCaller(t, s)
+	unary.conn = dial(s.ServeGRPCOn)
 	unary.Framer = http2.NewFramer(&unary.wire, unary.conn)
-	unary.wire.Reset()
+	must(goClient.Write(append([]byte(frames.Preface), frames.Wrap([]byte("Bearer "+tenantToken), false)...)))
+	sendWrites := func() {
+		must(io.WriteString(stock, smallPut))
+		goClient.send(&pb.Request{Id: 1, Body: &pb.Request_Commit{Commit: smallCommit()}})
+		unary.message(unary.begin(pb.Homeport_Commit_FullMethodName), smallCommit(), true)
+		must(unary.wire.WriteTo(unary.conn))
+	}
+	sendWrites() // so that each connection has shown its token
+	must(0, must(http.ReadResponse(bufio.NewReader(stock), nil)).Body.Close())
+	goClient.answers(t, 1)
+	unary.exchange(2, http2.FrameHeaders)
+	commits.Store(0)
 
+	time.Sleep(200 * time.Millisecond) // The server finishes with those.
+	starved.Lock()
+	sendWrites()
 	time.Sleep(queueFor)
-	go s.ServeHTTPOn(overHTTP)
-	go s.ServeGRPCOn(overGRPC)
+	starved.Unlock()
 	answer := must(http.ReadResponse(bufio.NewReader(stock), nil))
 	answer.Body.Close()
 	code := goClient.answers(t, 1)[1].GetError().GetCode()
 	unary.exchange(1, http2.FrameHeaders)
 	if answer.StatusCode != http.StatusTooManyRequests || code != pb.Code_CODE_OVERLOADED || commits.Load() > 0 {
 		t.Errorf("HTTP got %s, the Go client got %v, and %d writes were made", answer.Status, code, commits.Load())
+	}
+}
+
+func TestAGatewayRefusesNoNewConnectionForItsWaitAmongStrangers(t *testing.T) {
+	t.Parallel()
+	s, _ := startGateway(t, scriptedUpstream{script: countingCommits(new(atomic.Int32))}, true)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	other, caller := must(net.Dial("tcp", listener.Addr().String())), must(net.Dial("tcp", listener.Addr().String()))
+	defer other.Close()
+	defer caller.Close()
+	must(io.WriteString(caller, smallPut))
+	time.Sleep(queueFor)
+	go s.ServeHTTPOn(listener)
+	answer := must(http.ReadResponse(bufio.NewReader(caller), nil))
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusOK {
+		t.Errorf("its first request got %s", answer.Status)
 	}
 }
 

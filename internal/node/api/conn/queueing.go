@@ -33,8 +33,10 @@ const (
 // Arrival is when some bytes reached the machine, or later, as a time since their table was made.
 type Arrival time.Duration
 
-// queueing is the part of a connection that times its requests. Each field is an Arrival.
+// queueing is the part of a connection that times its requests.
 type queueing struct {
+	joinedOthers bool // there were other strangers when it was opened
+	// Each of these is an Arrival.
 	lastEmptied, lastArrival, excusedUntil atomic.Int64
 }
 
@@ -75,7 +77,7 @@ func (c *Connection) noteArrival(bytes, room int) {
 // LastArrival returns that of the bytes that were last read.
 func (c *Connection) LastArrival() Arrival { return Arrival(c.lastArrival.Load()) }
 
-// ExcuseWait notes that what has arrived so far was waiting for something other than a processor.
+// ExcuseWait notes that what has arrived so far is not to be refused for the time that it has waited.
 func (c *Connection) ExcuseWait() {
 	if c.table.ShedsLate {
 		c.excusedUntil.Store(c.table.now())

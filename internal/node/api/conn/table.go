@@ -107,6 +107,7 @@ func (t *Table) Open(accepted net.Conn) *Connection {
 	t.mu.Lock()
 	t.opened++
 	c.Number = t.opened
+	c.joinedOthers = t.Strangers.count.Load() > 0
 	t.transfer(c, t.Strangers.ownerNamed(c.address))
 	t.mu.Unlock()
 	c.Hold(QuietBytes)
@@ -123,6 +124,9 @@ func (c *Connection) UsedBy(credential string) (changed bool) {
 		return false
 	}
 	t.mu.Lock()
+	if c.IsStranger() && (c.joinedOthers || t.opened > c.Number) {
+		c.ExcuseWait() // Strangers share one line, so it may have waited behind anybody's flood.
+	}
 	if !c.IsClosed() {
 		t.transfer(c, to.ownerNamed(credential))
 	}
