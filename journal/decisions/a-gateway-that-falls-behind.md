@@ -32,6 +32,8 @@ was then refused for that wait. So a connection's time among other strangers doe
 
 **The cost.** Callers who repeat at once get a quarter as many answers as before, since a refusal costs over half of what an
 answer does. In return, what is served is prompt, and the rest are told. A gateway that keeps up refuses nothing.
+A flood of calls narrows the gate too. A neighbour's p99 for a read then fell from 0.65-0.68 s to 0.27-0.48 s, but for a new
+connection it rose from 1.1-1.9 s to 1.4-3.0 s (two runs before, three after).
 
 **What is left.** A refusal needs processor time too, so it can be late: the worst above took 8 s. With 80 busy processes and
 the limit at 2 s their median was 5.2 s. The kernel knows only of a socket's last bytes, so on a busy connection of gRPC the

@@ -82,7 +82,7 @@ type queue struct {
 // New returns the gate of a node that has so many processors, and memory for so many reads at once.
 func New(usage *quota.Usage, processors, reads int) *Gate {
 	g := &Gate{usage: usage, processors: processors, started: time.Now(), most: max(2, processors-1, reads+1)}
-	for kind, most := range [kinds]int{Serving: g.most, Reading: reads} {
+	for kind, most := range [kinds]int{Serving: g.most, Reading: reads, Stranger: max(1, processors/4)} {
 		g.queues[kind] = queue{Queue: quota.Queue[*Turn]{Usage: usage}, most: most}
 	}
 	g.queues[Stranger].Usage = &g.strangers
@@ -93,7 +93,6 @@ func New(usage *quota.Usage, processors, reads int) *Gate {
 func (g *Gate) beNarrow() {
 	g.usual = max(2, g.processors-1)
 	g.slots = g.usual
-	g.queues[Stranger].most = max(1, g.processors/4)
 	g.wide.Store(false)
 }
 

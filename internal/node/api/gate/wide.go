@@ -11,6 +11,7 @@ const narrowTime = quota.BurstTimeout
 func Wide(usage *quota.Usage, processors int) *Gate {
 	const slotsPerProcessor = 8
 	g := New(usage, processors, slotsPerProcessor*processors)
+	g.queues[Stranger].most = g.most / 2
 	g.beWide()
 	return g
 }
@@ -18,12 +19,11 @@ func Wide(usage *quota.Usage, processors int) *Gate {
 func (g *Gate) beWide() {
 	g.slots = g.most
 	g.usual = g.most
-	g.queues[Stranger].most = g.most / 2
 	g.narrowUntil = 0
 	g.wide.Store(true)
 }
 
-// Narrow makes a wide gate like a node's for a while. It is for a process that has fallen behind. Its callers' work
+// Narrow gives a wide gate a node's slots for a while. It is for a process that has fallen behind. Its callers' work
 // would otherwise queue in Go's scheduler and in the kernel, in front of whatever runs outside a turn: for a gateway,
 // all that it sends to the nodes and hears from them.
 func (g *Gate) Narrow() {
