@@ -74,6 +74,9 @@ func (t *tenant) checkDocuments(w *write) {
 		if v, sure := w.line.at(op.Key, w.seq-1); sure && !repeated && !w.item.BeforeUnknown && !t.doubtful(w.line) && !bytes.Equal(v.value, op.Before) {
 			t.violate(ruleLedger, "an item says that "+op.Key+" was "+describeDocument(op.Before)+" before it", w, v)
 		}
+		if w.item.Emptied {
+			continue // Its operations are from an earlier listing, and the record may have changed since.
+		}
 		if v, sure := t.trunk.at(op.Key, t.trunk.end()); sure && !bytes.Equal(v.value, op.Current) {
 			t.violate(ruleLedger, "an item says that "+op.Key+" is now "+describeDocument(op.Current), w, v)
 		}
