@@ -90,9 +90,9 @@ func (c *clients) refillEmptied(items []*pb.StrandedWrite) {
 	for _, item := range items {
 		switch {
 		case item.Emptied && item.State != pb.StrandedState_STRANDED_STATE_OPEN:
-			item.Ops = c.listedOps[item.Id]
+			item.Ops, item.Asked = c.listed[item.Id].GetOps(), c.listed[item.Id].GetAsked()
 		case len(item.Ops) > 0:
-			c.listedOps[item.Id] = item.Ops
+			c.listed[item.Id] = item
 		}
 	}
 }

@@ -24,14 +24,14 @@ type clients struct {
 	creations []*pb.Request
 	consumers []*consumer
 	working   bool
-	// listedOps has the operations of the items that an old cluster has listed, by their ids.
-	listedOps map[string][]*pb.StrandedOp
+	// listed has the items, with their operations, that an old cluster has listed, by their ids.
+	listed map[string]*pb.StrandedWrite
 	// lastWrites numbers the documents that are written once the faults are over.
 	lastWrites int
 }
 
 func newClients(r *run, seed uint64) *clients {
-	c := &clients{r: r, listedOps: map[string][]*pb.StrandedOp{}}
+	c := &clients{r: r, listed: map[string]*pb.StrandedWrite{}}
 	c.market, c.creations = market.New(seed, "shop", r.tenants)
 	c.market.Reconcile, c.market.Pad = true, r.damaging
 	c.market.Leavers = deletes(r.seed)
