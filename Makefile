@@ -41,7 +41,7 @@ compare:
 	benchmarks/compare/run -rounds $(ROUNDS)
 
 ## To change it.
-.PHONY: generate quick test generated lint newest-go core core-alone core-threaded unit simulated processes prebuilt
+.PHONY: generate quick test generated lint newest-go core core-alone core-threaded unit simulated old-logs processes prebuilt
 
 # Regenerates the Go code of every .proto file.
 generate: OUTPUT := .
@@ -57,8 +57,8 @@ quick: TOPICS ?= requests takeovers
 quick:
 	GOGC=400 go test -skip 'Random|TestFaultsDuringMoves' $(addprefix ./test/stories/,$(TOPICS)) ./internal/core/... ./test/layers ./test/mutants
 
-# Runs the six targets below. Needs Go, and a C compiler for the race detector.
-test: generated lint core unit simulated processes
+# Runs the seven targets below. Needs Go, and a C compiler for the race detector.
+test: generated lint core unit simulated old-logs processes
 
 # Fails if `make generate` would change a file.
 generated:
@@ -97,10 +97,15 @@ unit:
 simulated:
 	GOGC=400 go test -timeout 30m ./test/stories/... ./test/simulation
 
+# This test runs the stories of the earlier releases, on every core. So it must not run beside clusters of real processes.
+OLD_LOGS := ^TestEarlierReleasesLogsApplyAsTheyDid$$
+old-logs:
+	go test -timeout 60m ./test/upgrade -run '$(OLD_LOGS)'
+
 # Tests on clusters of real processes, as the client's examples are too. They queue for cores among themselves: see test/harness.
 PROCESSES = ./client $$(go list ./test/... | grep -v -e /stories -e /simulation -e /test/audit -e /test/history)
 processes: prebuilt
-	go test -race -timeout 120m $(PROCESSES)
+	go test -race -timeout 120m -skip '$(OLD_LOGS)' $(PROCESSES)
 
 # Compiles what those tests need, so that no compiler takes time from their clusters. The last is the README's build.
 prebuilt:

@@ -32,6 +32,7 @@ A node may now have three threads where it had two, since only from three does i
 | Each of the audit's three clusters | 3 | Likewise; each passed on 2 |
 
 Tests of minutes, and those that follow one another, go ahead of the queue. Before, each of the hostile tests had to win a turn against some 200 others.
+One test of the upgrade runs the earlier releases' stories on every core, and did so beside the clusters. It now runs with the simulated tests.
 The audit books its cores in the same way, and so runs beside the other tests.
 
 ## What binding costs
