@@ -7,7 +7,7 @@ could not be reached, and advised `homeport recover`.
 
 **Fix.** A new process holds a status back until its first probe is answered, or 1.6 s have passed.
 
-A restart of the witness likewise raised `witness_refuses` for the 0.7 s in which the regions register its new boot. Both of its alarms now wait
+A restart of the witness likewise raised `witness_refuses` for the 0.7 s in which the regions register its new boot. That alarm now waits
 for 5 s. And a survey that fell into a planned handover raised `no_leader`; if every node has answered, it is now repeated after 150 ms. Nodes of
 0.3.0 still raise all four, so upgrade the witness after the nodes, as the manual says.
 

@@ -5,9 +5,29 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
+
+// deliverWithNoAcknowledgement lets acme's two writes reach West, and then cuts the link again. A greeting says how far
+// the inbox reaches, so none gets through once that has moved.
+func deliverWithNoAcknowledgement(c *Cluster) {
+	inboxEnd := func() (end uint64) {
+		for _, n := range c.Nodes[West] {
+			for s := range n.Core.Replicas {
+				end = max(end, s.ShardState().Inbox.End)
+			}
+		}
+		return end
+	}
+	before := inboxEnd()
+	c.DropFrom(West, func(topic machine.Topic, body []byte) bool {
+		return CarriesEntries(topic, body) || Greeting(topic, body) && inboxEnd() > before
+	})
+	c.Eventually("West has the writes", func() bool { return c.Tenant(West, "acme").GetSeq() == 2 })
+	c.Cut()
+}
 
 // useAKeyAgainWhileWestIsDown has West receive a key without acknowledging it. So East lets it expire by its age, and it is used again.
 func useAKeyAgainWhileWestIsDown(t *testing.T) *Cluster {
@@ -16,9 +36,7 @@ func useAKeyAgainWhileWestIsDown(t *testing.T) *Cluster {
 	c.Cut()
 	c.Must(East, HourlyJob())
 	c.Must(East, Put("acme", "a", "2", ""))
-	c.DropFrom(West, CarriesEntries)
-	c.Eventually("West has the writes", func() bool { return c.Tenant(West, "acme").GetSeq() == 2 })
-	c.Cut()
+	deliverWithNoAcknowledgement(c)
 	c.Kill(West)
 	c.Run(80 * time.Minute)
 	Equal(c, "the seq of the second use", c.Must(East, HourlyJob()).GetCommit().Seq, 3)

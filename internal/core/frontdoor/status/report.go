@@ -170,7 +170,7 @@ func (r *Region) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	raise(alarm.TenantsInTransit, status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+
 		"Mend the link, or see `homeport failover --from %[2]s --dry-run`", status.TenantsInTransit, other, namesInTransit(status))
 	_, led := r.Directory.Leader() // only the directory's leader talks to the witness
-	raise(alarm.WitnessDown, standing.WitnessStaysDown && led && !standing.WitnessAnswers, "the witness cannot be reached, so there is no automatic failover")
+	raise(alarm.WitnessDown, standing.Witness == "down" && led && !standing.WitnessAnswers, "the witness cannot be reached, so there is no automatic failover")
 	raise(alarm.WitnessRefuses, standing.WitnessStaysDown && led && standing.WitnessAnswers, "the witness answers, but gives %s no lease or vote, so there is no automatic failover; "+
 		"it needs a majority of %[1]s's directory, and both regions to have registered it since it started. See the other alarms, here and in %s", here, other)
 	raise(alarm.NoLeader, status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
