@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -178,13 +179,36 @@ func (c *Cluster) AwaitStopping(target string) error {
 	}
 	began := time.Now()
 	for _, m := range awaited {
-		for ; c.Running(m.name) && !c.paused(m.name) && !listens(m.http); time.Sleep(20 * time.Millisecond) {
+		for ; c.Running(m.name) && !c.paused(m.name) && c.isStopping(m); time.Sleep(20 * time.Millisecond) {
 			if time.Since(began) > servingTimeout {
 				return fmt.Errorf("%s neither stops nor takes connections; its log is %s", m.name, c.LogPath(m.name))
 			}
 		}
 	}
 	return nil
+}
+
+// isStopping tells by a closed port, or by a gateway's closing each connection that it answers, as it does before that.
+func (c *Cluster) isStopping(m member) bool {
+	if !listens(m.http) {
+		return true
+	}
+	layout, err := c.Layout()
+	if err != nil || !strings.HasPrefix(m.name, gatewayPrefix) {
+		return false
+	}
+	client, err := layout.HTTPClient()
+	if err != nil {
+		return false
+	}
+	defer client.CloseIdleConnections()
+	client.Timeout = probeTimeout
+	answer, err := client.Get(layout.Gateways[m.served()].HTTP + "/healthz") //nolint:noctx // The client has a timeout.
+	if err != nil {
+		return true
+	}
+	defer answer.Body.Close()
+	return answer.Close
 }
 
 func listens(address string) bool {

@@ -34,3 +34,25 @@ func TestStartWaitsForANodeThatIsStopping(t *testing.T) {
 	c.Must(err)
 	harness.Eventually(t, "it runs again", func() error { return c.Do("east-1", "GET", "/readyz", "").OK() })
 }
+
+func TestStartWaitsForAGatewayThatIsStopping(t *testing.T) {
+	t.Parallel()
+	const gateway = "gateway-east"
+	c := harness.Start(t, local.Options{Gateways: true})
+	before := c.Node(gateway)
+	idle, err := net.Dial("tcp", strings.TrimPrefix(before.HTTP, "http://")) // The gateway serves on while it is open.
+	c.Must(err)
+	defer idle.Close()
+	c.Must(c.Do(gateway, "GET", "/readyz", "").OK())
+	c.Must(syscall.Kill(before.PID, syscall.SIGTERM))
+	harness.Eventually(t, "it begins to stop", func() error {
+		if c.Do(gateway, "GET", "/readyz", "").OK() == nil {
+			return fmt.Errorf("%s is still ready", gateway)
+		}
+		return nil
+	})
+
+	_, err = harness.Run(t, "local", "start", gateway, "--dir", c.Dir)
+	c.Must(err)
+	harness.Eventually(t, "it runs again", func() error { return c.Do(gateway, "GET", "/readyz", "").OK() })
+}
