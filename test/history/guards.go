@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -69,21 +70,23 @@ func (k stockKeeper) mayNameRemade(op *pb.Op, v version) bool {
 // guardsLevel is the feature level from which no leader replays an add beneath a condition that fails.
 const guardsLevel = 4
 
-// whenUpgraded returns when a status first showed that level, if another showed a lower one, and otherwise zero.
+// whenUpgraded returns when a status first showed that level, if any showed release 0.3.0 running, and otherwise zero.
 func (c *checker) whenUpgraded() time.Duration {
-	wasLower, upgraded := false, time.Duration(math.MaxInt64)
+	ranEarlier, upgraded := false, time.Duration(math.MaxInt64)
 	for _, call := range c.calls {
-		level := call.Response.GetStatus().GetVersions().GetFeatureLevel()
-		wasLower = wasLower || level != 0 && level < guardsLevel
-		if level >= guardsLevel {
+		versions := call.Response.GetStatus().GetVersions()
+		ranEarlier = ranEarlier || slices.ContainsFunc(versions.GetRunning(), isThirdRelease)
+		if versions.GetFeatureLevel() >= guardsLevel {
 			upgraded = min(upgraded, call.End)
 		}
 	}
-	if !wasLower {
+	if !ranEarlier {
 		return 0
 	}
 	return upgraded
 }
+
+func isThirdRelease(version string) bool { return strings.HasPrefix(version, "0.3.0+") }
 
 // checkGuards holds for a replay as for any write, forced or not.
 func (k stockKeeper) checkGuards(w *write) {

@@ -224,7 +224,9 @@ func (f *fault) hiccupInCut() {
 		f.failf("listing the tenants: %w", err)
 	}
 	for _, tenant := range tenants {
-		settled[tenant.Name] = true
+		// A tenant takes no write until its creation is safe, which a write or the creation's answer shows.
+		acknowledges := func(c *history.Call) bool { return c.Response.GetCreateTenant() != nil && c.Tenant() == tenant.Name }
+		settled[tenant.Name] = tenant.Seq > 0 || slices.ContainsFunc(f.history.Calls, acknowledges)
 	}
 	f.impairUntilCalm(impairment{on: bothWays(fromSite(machine.East, machine.West)), loss: 1})
 	f.world.Run(between(f.rand, 0, 6*time.Second))
