@@ -61,7 +61,7 @@ func refusalOf(r *route, status int, body []byte) (*pb.Error, error) {
 		Failed                       []*pb.FailedOp
 	}
 	err := json.Unmarshal(body, &problem)
-	writes := r.answer == "commit" || r.answer == "resolved" || r.answer == "create_tenant"
+	writes := r.method == http.MethodPut || r.answer == "commit" || r.answer == "resolved"
 	refusal := &pb.Error{
 		Code:   pb.Code(pb.Code_value["CODE_"+strings.ToUpper(problem.Code)]),
 		Detail: problem.Detail, Epoch: problem.Epoch, Provisional: problem.Provisional,
