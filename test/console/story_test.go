@@ -177,6 +177,7 @@ func (s *story) reconcile() {
 	s.click(".masthead", "Ledger")
 	s.see(".stranded-group", "birch")
 	s.search("birch")
+	s.until("the search is made", `() => location.hash.includes('tenant=birch') ? '' : 'the page is still ' + location.hash`)
 	s.see(".stranded-group", "birch")
 	s.click("main", "Replay all")
 	s.see("dialog", "2 of 2 open writes would replay now")
