@@ -710,6 +710,8 @@ what that cost, which test shows it and who found it.
 - [1270. A commit resolved a namesake's write through a stranded commit](bugs/1270-a-commit-resolved-a-namesakes-write-through-another.md)
 - [1271. An upgrade frees a resolved write](bugs/1271-an-upgrade-frees-a-resolved-write.md)
 - [1303. A replay restocked twice](bugs/1303-a-replay-restocked-twice.md), also without force (1500)
+- [1570. A forced write meets the next item's guard](bugs/1570-a-forced-write-meets-the-next-guard.md)
+- [1571. Force restocks what was never taken](bugs/1571-force-restocks-what-was-never-taken.md)
 - [1304. A conflict misled a reconciler](bugs/1304-a-conflict-misled-a-reconciler.md)
 - [1305. A quota's idempotency key served two values](bugs/1305-a-quotas-key-served-two-values.md)
 - [1301. A rejoin condemned sound replicas](bugs/1301-a-rejoin-condemned-sound-replicas.md)
