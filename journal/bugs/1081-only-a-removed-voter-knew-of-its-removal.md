@@ -18,13 +18,18 @@ in it to be committed, unless either has seen a later term (`presumeRemoval`).
 **Cost.** None.
 
 **What still waits.** While a is down, b and d go on counting four voters if neither has the entry, because one of them is on
-an old disk. `recover` then says three times to "let east go on without its missing nodes". Each word is accepted and ends no
-wait, so the command times out. That breaks A20. Starting a on an empty disk ends it.
+an old disk. No word ends that. The status lists it as `node_needed`, and `recover` names a, and goes on once it has been started,
+on an empty disk if need be. If c is down too, b and d cannot know that, so `recover` names the nodes once its word has not helped for 12 s.
+
+We had believed that starting a always ended the wait. It did so only before any word. On a word, b and d began a recovery generation
+without c. a could then never compare logs, since c was up and in another generation, and c waited for b and d. Now no
+generation begins among replicas that could elect nobody (`cannotElect` in `replica/absent.go`).
 
 **Rejected.** b could write that membership afresh, as `revive` does. Its log would then outrank a's, which has acknowledged
 writes that b lacks. If d died and a returned before the Restart, those would be given up without need.
 
 **Test.** `TestARemovedReplicaThatRestartsDoesNotStrandTheOthers`, `TestRecoverGoesOnWithoutTheLeaderAndARemovedVoter` and
-`TestAPresumedRemovalLosesNothingIfTheOthersReturn`. Expected to fail: `TestRecoverGoesOnThoughOnlyARemovedVoterHasItsRemoval`.
+`TestAPresumedRemovalLosesNothingIfTheOthersReturn`. For what waits: `TestRecoverGoesOnThoughOnlyARemovedVoterHasItsRemoval`,
+`TestAWordInVainDoesNotShutARemovedVoterOut` and `TestRecoverAsksForANodeOnceItsWordHasNotHelped`.
 
 **Found by** the simulator's fresh seeds, run by a model.

@@ -1,7 +1,5 @@
 # 1195. A directory on old disks waits for the seats that it has left
 
-**Partly fixed.**
-
 **How it showed.** Seed 160673000208 did not settle on 61ca6bd4. Drains had moved two of the three seats of East's directory. The three nodes that then held it returned on disks from before the move, and the drained nodes kept their current ones. Every node ran, but nobody led the directory again. East listed no wait, so `homeport recover` had no step to take. No check found a loss or a wrong answer.
 
 **Cause.** Say that the directory moved from a, b and c to c, d and e.
@@ -17,8 +15,8 @@ The group then compares logs as after any loss of two disks.
 
 **Cost.** Three questions a beat from each such node, while there is no controller.
 
-**What remains.** If d or e is down, it may have the current log, so a and b stay out. No wait is listed, and no word ends it. Start that node, on an empty disk if its own is gone.
+**What remains.** If d or e is down, it may have the current log, so a and b stay out. No word ends that. The status lists it as `node_needed`, and `recover` names the node, and goes on once it has been started, on an empty disk if its own is gone.
 
-**Tests.** `TestADirectoryFormsOnDisksFromBeforeItsMove` and `TestFormerSeatsStayOutWhileASeatMayRememberTheMove`. `TestADirectoryFormsOnDisksFromBeforeItsMoveThoughASeatIsDead` is marked.
+**Tests.** `TestADirectoryFormsOnDisksFromBeforeItsMove` and `TestFormerSeatsStayOutWhileASeatMayRememberTheMove`. `TestADirectoryFormsOnDisksFromBeforeItsMoveThoughASeatIsDead` has a seat down.
 
 **Found by** the simulator, with a random seed.

@@ -7,6 +7,6 @@ Each has a story, which is marked while its bug is open.
 |---|---|
 | 160673000272 | A deleted tenant's document is shown, after rival takeovers: [bug 1190](../bugs/1190-a-losing-creation-shielded-deleted-writes.md), since fixed |
 | 153673000190 | The regions' tables of namesakes stay different, after a takeover strands a rescue: [bug 1191](../bugs/1191-a-stranded-rescue-files-erased-writes-again.md), since fixed |
-| 160673000208 | The cluster does not settle, on disks from before its directory moved: [bug 1195](../bugs/1195-a-directory-waits-for-seats-that-it-has-left.md) |
+| 160673000208 | The cluster does not settle, on disks from before its directory moved: [bug 1195](../bugs/1195-a-directory-waits-for-seats-that-it-has-left.md). It is now a listed wait, for the start of a node |
 
 151671100041 [has been traced](seeds-that-asked-too-much.md) to [bug 1212](../bugs/1212-a-lost-entry-holds-up-a-drain.md), which has a marked story too.

@@ -2329,8 +2329,10 @@ type StatusResponse struct {
 	WitnessAnswers bool `protobuf:"varint,581,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
 	// The witness has no data folder, so it forgets at a restart which machines the regions have left.
 	WitnessKeepsNoFile bool `protobuf:"varint,500,opt,name=witness_keeps_no_file,json=witnessKeepsNoFile,proto3" json:"witness_keeps_no_file,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With shards: for each node that reported, a number that its process drew as it started, or zero if it does not tell.
+	BootIds       []uint64 `protobuf:"fixed64,1420,rep,packed,name=boot_ids,json=bootIds,proto3" json:"boot_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -2571,6 +2573,13 @@ func (x *StatusResponse) GetWitnessKeepsNoFile() bool {
 		return x.WitnessKeepsNoFile
 	}
 	return false
+}
+
+func (x *StatusResponse) GetBootIds() []uint64 {
+	if x != nil {
+		return x.BootIds
+	}
+	return nil
 }
 
 // Versions says what the nodes of both regions run, and how far an upgrade has got.
@@ -3939,7 +3948,7 @@ type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "not_founded", "region_unconfirmed", "shard_unconfirmed", "both_forgot", "predecessor_may_run", "forked",
 	// "voters_missing", "takeover_held_back", "credentials_frozen", "damaged", "lease_lapsed", "witness_awaited",
-	// "rival_founding", "founders_missing" or "tokens_refused".
+	// "rival_founding", "founders_missing", "node_needed" or "tokens_refused".
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// Unset if it is the region's directory that waits.
 	Shard *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
@@ -5245,7 +5254,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"L\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\bR\x06shards\x12#\n" +
-	"\reither_region\x18\x02 \x01(\bR\feitherRegion\"\x87\t\n" +
+	"\reither_region\x18\x02 \x01(\bR\feitherRegion\"\xa3\t\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -5280,7 +5289,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05waits\x18G \x03(\v2\x11.homeport.v1.WaitR\x05waits\x12\x19\n" +
 	"\ahistory\x18\xc4\x04 \x01(\tR\ahistory\x12(\n" +
 	"\x0fwitness_answers\x18\xc5\x04 \x01(\bR\x0ewitnessAnswers\x122\n" +
-	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFile\"\xb3\x01\n" +
+	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFile\x12\x1a\n" +
+	"\bboot_ids\x18\x8c\v \x03(\x06R\abootIds\"\xb3\x01\n" +
 	"\bVersions\x12\x18\n" +
 	"\arunning\x18\x01 \x03(\tR\arunning\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12%\n" +

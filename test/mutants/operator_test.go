@@ -17,6 +17,21 @@ var operatorMutants = []mutant{
 		catcher{"internal/operate/recovery", "TestNoWordIsGivenForAHistoryThatBeganAfterTheQuestion"},
 	},
 	{
+		"operator: follow a new history though a process has restarted",
+		[]edit{{"../operate/recovery/consent.go", " && !c.mayHaveRestarted", ""}},
+		catcher{"internal/operate/recovery", "TestAHistoryThatAWordBeganIsFollowedOnlyOnTheSameProcesses"},
+	},
+	{
+		"operator: follow a new history that no word began",
+		[]edit{{"../operate/recovery/consent.go", "|| c.wordGiven && ", "|| "}},
+		catcher{"internal/operate/recovery", "TestAHistoryThatBeganBeforeAnyWordEndsTheConsent"},
+	},
+	{
+		"operator: go on with replicas that can elect nobody",
+		[]edit{{"raft/replica/compare.go", "if vf.cannotElect(p, present) {", "if false {"}},
+		catcher{"test/stories/olddisks", "TestAWordInVainDoesNotShutARemovedVoterOut"},
+	},
+	{
 		"operator: assume what was not shown",
 		[]edit{{"../operate/recovery/run.go", "if !slices.Contains(r.agreed.Assumes(), assumption) {", "if false {"}},
 		catcher{"internal/operate/recovery", "TestAStepThatAssumesMoreThanWasShownIsNotGiven"},

@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/machine/sim"
 	"tidewell.dev/homeport/internal/operate/recovery"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -172,15 +173,18 @@ func (c *Cluster) RecoverKeeping(keep pb.Region) []recovery.Assumption {
 	return assumed
 }
 
-// RecoverThoughItStops is Recover for a story that meets a known issue: if the command stops with those words, it is
-// run once more.
-func (c *Cluster) RecoverThoughItStops(saying string) {
+// RecoverByStarting demands that one run asks for each of these dead nodes of East by name, and succeeds. The operator
+// starts each on an empty disk when it is asked for.
+func (c *Cluster) RecoverByStarting(dead ...*Node) {
 	c.Helper()
-	assumed, err := c.RunRecover(0)
-	if err != nil && strings.Contains(err.Error(), saying) {
-		assumed, err = c.RunRecover(0)
-	}
+	assumed, err := c.runRecover(0, func(wait *pb.Wait) {
+		if i := slices.IndexFunc(dead, func(n *Node) bool { return strings.Contains(wait.Detail, n.Name) }); i >= 0 {
+			c.StartNode(East, dead[i], memfs.NewCrashable())
+			dead = slices.Delete(dead, i, i+1)
+		}
+	})
 	c.demandRecovered(assumed, err)
+	Equal(c, "the nodes that were never asked for", len(dead), 0)
 }
 
 func (c *Cluster) demandRecovered(assumed []recovery.Assumption, err error) {
@@ -191,13 +195,22 @@ func (c *Cluster) demandRecovered(assumed []recovery.Assumption, err error) {
 }
 
 // RunRecover is one run of the command, by an operator who agrees to the first plan that has lasted.
-func (c *Cluster) RunRecover(keep pb.Region) (assumed []recovery.Assumption, _ error) {
+func (c *Cluster) RunRecover(keep pb.Region) ([]recovery.Assumption, error) {
+	return c.runRecover(keep, func(*pb.Wait) {})
+}
+
+// runRecover tells the operator of each wait for a node, as often as it is seen.
+func (c *Cluster) runRecover(keep pb.Region, tell func(*pb.Wait)) (assumed []recovery.Assumption, _ error) {
 	began, options := c.Now(), recovery.Options{Date: c.Today(), Keep: keep}
 	run := recovery.Begin(options, func(recovery.Plan) error { return nil })
 	for ; c.Now()-began < 2*time.Minute; c.Run(500 * time.Millisecond) {
-		step, done, err := run.Next(c.Statuses(), c.Now()-began)
+		statuses := c.Statuses()
+		step, done, err := run.Next(statuses, c.Now()-began)
 		if done || err != nil {
 			return assumed, err
+		}
+		for _, wait := range run.NodesNeeded(statuses, c.Now()-began) {
+			tell(wait)
 		}
 		if step == nil {
 			continue

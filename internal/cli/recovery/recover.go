@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ func RecoverCommand() *cobra.Command {
 		Long: `Where the cluster would have to guess, it waits. This reads both regions' status, says what it would
 assume and what could be lost, asks once, and gives the words in the right order. It succeeds only
 once it has seen every tenant writable. It says nothing to a cluster that needs no word.
+Where no word can stand in for a node that is down, it names the node, and waits for you to start it.
 
 If a region answers neither this command nor the other region, the plan is to take over from it.
 So in a cut it must be able to ask both, and gives no word under --region.
@@ -66,6 +68,8 @@ type recoverer struct {
 	refusal error
 	// spoke says that some order was sent. Even one that failed may have been heard.
 	spoke bool
+	// askedFor has the waits for a node that the operator has been told of.
+	askedFor []string
 }
 
 var errDryRun = errors.New("this was a dry run")
@@ -80,6 +84,7 @@ func (r *recoverer) recover(keep pb.Region) error {
 			return r.stopped(err)
 		}
 		step, done, err := run.Next(regions, time.Since(began))
+		r.askForNodes(run.NodesNeeded(regions, time.Since(began)))
 		if step != nil {
 			err = r.hearEveryNode()
 		}
@@ -134,6 +139,17 @@ func (r *recoverer) ask(plan recovery.Plan) error {
 	err := r.Confirm(r.yes, "recover")
 	r.giveUp = time.Now().Add(r.patience)
 	return err
+}
+
+// askForNodes tells the operator, once each, of the nodes that they must start, and gives them time for it.
+func (r *recoverer) askForNodes(waits []*pb.Wait) {
+	for _, wait := range waits {
+		if !slices.Contains(r.askedFor, wait.Detail) {
+			r.askedFor = append(r.askedFor, wait.Detail)
+			r.Note("No word ends this wait: %s. This command goes on once you have, within %v.", wait.Detail, r.patience)
+			r.giveUp = time.Now().Add(r.patience)
+		}
+	}
 }
 
 // give sends a step's orders. The run repeats a step that is still called for, so a refusal does not end it.

@@ -122,7 +122,7 @@ func foresee(now Statuses, options Options) Statuses {
 		}
 		restarted := []string{
 			pb.WaitVotersMissing, pb.WaitRegionUnconfirmed, pb.WaitBothForgot, pb.WaitWitnessAwaited,
-			pb.WaitPredecessorMayRun,
+			pb.WaitPredecessorMayRun, pb.WaitLeaseLapsed,
 		}
 		forgot := append(restarted, pb.WaitShardUnconfirmed)
 		linked := now[region].GetLink().GetUp()
@@ -130,9 +130,13 @@ func foresee(now Statuses, options Options) Statuses {
 		// A region that has forgotten takes its peer for the only one only if that has a lease.
 		add(now.lists(region.Other(), restarted...) && now[region].State != "serving", pb.WaitPredecessorMayRun)
 		add(now.lists(region, restarted...) && !linked, pb.WaitRegionUnconfirmed)
-		add(len(now.listing(forgot...)) == 2 && linked, pb.WaitBothForgot)
-		add(now.alone(region) && (now.lists(region, forgot...) || isBehind(now[region])), pb.WaitTakeoverHeldBack)
-		add(now.alone(region) && now.lists(region, restarted...), pb.WaitTokensRefused)
+		// A region that has lost its lease may be unable to confirm the other, though it lists no wait yet.
+		unsure := func(r pb.Region) bool { return now.lists(r, forgot...) || now[r].GetState() == "fenced" }
+		add(len(now.listing(forgot...)) > 0 && unsure(pb.East) && unsure(pb.West) && linked, pb.WaitBothForgot)
+		// A directory that goes on without a voter may be taken for one on other machines.
+		add(len(now.listing(pb.WaitVotersMissing)) > 0 && linked, pb.WaitCredentialsFrozen)
+		add(now.peerIsGone(region) && (now.lists(region, forgot...) || isBehind(now[region])), pb.WaitTakeoverHeldBack)
+		add(now.peerIsGone(region) && now.lists(region, restarted...), pb.WaitTokensRefused)
 		add(options.Keep.Valid(), pb.WaitForked)
 	}
 	return later

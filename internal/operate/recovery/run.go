@@ -3,7 +3,6 @@ package recovery
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -38,12 +37,13 @@ func (e *UnshownError) Error() string {
 type Run struct {
 	options Options
 	ask     func(Plan) error
-	// agreed is nil until the operator has been asked. histories has the first that each group was seen in since.
-	agreed    *Plan
-	histories map[group]string
+	// agreed is nil until the operator has been asked.
+	agreed *consent
 	// wanted is since when each step of the present plan has been called for, and tries how often each was given.
 	wanted map[string]time.Duration
 	tries  map[string]int
+	// firstGiven is when each step was first given.
+	firstGiven map[string]time.Duration
 	// assumed is when a plan last rested on each assumption.
 	assumed map[Assumption]time.Duration
 	// last is the step that was given last, at lastGiven.
@@ -58,7 +58,10 @@ type Run struct {
 // Begin starts a recovery. ask shows the operator a plan, and returns an error unless they agree. It is called at most
 // once, before the first step.
 func Begin(options Options, ask func(Plan) error) *Run {
-	return &Run{options: options, ask: ask, tries: map[string]int{}, assumed: map[Assumption]time.Duration{}}
+	return &Run{
+		options: options, ask: ask,
+		tries: map[string]int{}, firstGiven: map[string]time.Duration{}, assumed: map[Assumption]time.Duration{},
+	}
 }
 
 // Next returns the step to give now, if any, or says that the recovery is done: nothing waits for a word, and every
@@ -80,7 +83,7 @@ func (r *Run) Next(statuses Statuses, elapsed time.Duration) (step *Step, done b
 		err = r.unusedChoice(statuses)
 		return nil, err == nil, err
 	}
-	changed := r.agreed != nil && r.noteHistories(statuses)
+	changed := r.agreed != nil && !r.agreed.covers(statuses)
 	r.noteWanted(plan, elapsed)
 	step = r.due(plan, elapsed)
 	switch {
@@ -91,18 +94,38 @@ func (r *Run) Next(statuses Statuses, elapsed time.Duration) (step *Step, done b
 	case r.agreed == nil && !r.mayAsk(statuses, plan, *step, elapsed):
 		return nil, false, nil
 	case r.agreed == nil:
-		r.agreed, r.histories = &plan, statuses.histories()
+		r.agreed = newConsent(plan, statuses)
 		return nil, false, r.ask(plan) // The answer may take minutes, so the statuses must be read again.
 	case changed:
 		return nil, false, ErrChanged
 	case r.unshown(*step) == nil:
+		if r.tries[step.Does] == 0 {
+			r.firstGiven[step.Does] = elapsed
+		}
 		r.tries[step.Does]++
+		r.agreed.wordGiven = true
 		r.last, r.lastGiven = *step, elapsed
 		r.chose = r.chose || step.choosesSide
 		return step, false, nil
 	default:
 		return nil, false, r.ifItLasts(r.unshown(*step), *step, elapsed)
 	}
+}
+
+// NodesNeeded returns the waits that only the start of a missing node can end: those for which there is no word, and
+// those that have outlasted theirs. Tell the operator of each, and go on: the run continues once the node is up.
+func (r *Run) NodesNeeded(statuses Statuses, elapsed time.Duration) (waits []*pb.Wait) {
+	for _, region := range statuses.answering() {
+		spared, given := r.firstGiven[planner{Statuses: statuses}.spareVoters(region).Does]
+		inVain := given && elapsed-spared >= takesEffect
+		for _, wait := range statuses[region].Waits {
+			noWord := wait.Code == pb.WaitNodeNeeded || wait.Code == pb.WaitFoundersMissing
+			if noWord || inVain && wait.Code == pb.WaitVotersMissing {
+				waits = append(waits, wait)
+			}
+		}
+	}
+	return waits
 }
 
 // unusedChoice returns an error if the operator has named a side, and there has been none to choose. To go on could
@@ -120,22 +143,6 @@ func (r *Run) ifItLasts(why error, step Step, elapsed time.Duration) error {
 		return nil
 	}
 	return why
-}
-
-// noteHistories remembers the first history that each group is seen in, and reports whether any has another by now.
-// The operator spoke of the disks that the nodes had then:
-//
-//  1. The operator agrees that East's disks are current, and East goes on, and writes.
-//  2. East is started on copies of those disks, and waits again.
-//  3. To repeat the word would be false, and would lose the writes of step 1 unannounced.
-func (r *Run) noteHistories(statuses Statuses) (changed bool) {
-	now := statuses.histories()
-	for group, first := range r.histories {
-		changed = changed || now[group] != "" && now[group] != first
-	}
-	maps.Copy(now, r.histories)
-	r.histories = now
-	return changed
 }
 
 func (r *Run) noteWanted(plan Plan, elapsed time.Duration) {

@@ -42,6 +42,11 @@ func (s Statuses) emptyAndCutOff(region pb.Region) bool {
 	return s.lists(region, pb.WaitNotFounded) && !s[region].GetLink().GetUp()
 }
 
+// peerIsGone reports whether the other region is dead, or is empty and out of reach. This one is then to take over.
+func (s Statuses) peerIsGone(region pb.Region) bool {
+	return s.alone(region) || s.emptyAndCutOff(region.Other()) && !s[region].GetLink().GetUp()
+}
+
 // complete reports whether each region that runs has answered, and either serves or says why it does not.
 func (s Statuses) complete() bool {
 	return !slices.ContainsFunc(regions, func(region pb.Region) bool {
@@ -122,7 +127,8 @@ func (s Statuses) histories() map[group]string {
 			}
 		}
 		for _, wait := range status.GetWaits() {
-			mayBegin := wait.Code == pb.WaitVotersMissing || wait.Shard == nil && s.lists(region, pb.WaitVotersMissing)
+			mayBegin := wait.Code == pb.WaitVotersMissing || wait.Code == pb.WaitNodeNeeded ||
+				wait.Shard == nil && s.lists(region, pb.WaitVotersMissing)
 			if wait.History != "" && !mayBegin {
 				histories[group{region, wait.GetShard(), wait.Shard == nil}] = wait.History
 			}

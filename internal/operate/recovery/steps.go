@@ -162,8 +162,7 @@ func (p planner) takeOverFromEarlierFounding(region pb.Region) Step {
 // over.
 func (p planner) mustTakeOver(region pb.Region) bool {
 	unsure := p.lists(region, pb.WaitRegionUnconfirmed, pb.WaitLeaseLapsed, pb.WaitShardUnconfirmed)
-	gone := p.alone(region) || p.emptyAndCutOff(region.Other()) && !p.Statuses[region].GetLink().GetUp()
-	return gone && (p.Statuses[region].Deposed != region.Other() || unsure)
+	return p.peerIsGone(region) && (p.Statuses[region].Deposed != region.Other() || unsure)
 }
 
 func (p planner) takeOver(region pb.Region) Step {
@@ -232,7 +231,7 @@ func (p planner) takeOverWithWhatIsLeft(region pb.Region) Step {
 // mustGoOnUnconfirmed reports whether the region waits for another that runs, but cannot confirm it. While the link is
 // up and all the other's nodes run, that confirmation is on its way, unless the witness holds it up.
 func (p planner) mustGoOnUnconfirmed(region pb.Region) bool {
-	if p.mustTakeOver(region) || p.alone(region) || p.deposed(region) || p.Statuses[region].Deposed == region {
+	if p.peerIsGone(region) || p.deposed(region) || p.Statuses[region].Deposed == region {
 		return false
 	}
 	// Regions that reach each other can be given words that are true of old disks too, so they are not offered this
@@ -281,7 +280,7 @@ func (p planner) thawCredentials(region pb.Region) Step {
 // mustJudgeTokensAlone reports whether the region has taken over, or is about to, and cannot ask the other what was
 // revoked. That its disks are all that is left does not say that they have every revocation.
 func (p planner) mustJudgeTokensAlone(region pb.Region) bool {
-	survives := p.Statuses[region].Deposed == region.Other() || p.alone(region)
+	survives := p.Statuses[region].Deposed == region.Other() || p.peerIsGone(region)
 	return survives && p.lists(region, pb.WaitTokensRefused) && !p.deposed(region) && !p.peerIsComing(region)
 }
 

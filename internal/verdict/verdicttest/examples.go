@@ -89,6 +89,7 @@ var Examples = []Example{
 		wait(west, pb.WaitNotFounded)
 	}},
 	{"a founder is missing", "needs-a-human", false, func(_, west *status) { wait(west, pb.WaitFoundersMissing) }},
+	{"a node is needed", "needs-a-human", false, func(east, _ *status) { wait(east, pb.WaitNodeNeeded) }},
 	{"releases do not match", "release-mismatch", false, func(_, west *status) { raise(west, alarm.ReleaseMismatch) }},
 	{"the link is cut", "link-cut", false, cut},
 	{"a cut caught a move", "tenants-in-transit", false, func(east, west *status) {

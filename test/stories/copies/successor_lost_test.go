@@ -6,9 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/operate/recovery"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -86,7 +84,6 @@ func loseCopiesAndWest(t *testing.T, meanwhile func(*Cluster)) {
 }
 
 func TestOneRecoverIsEnoughForOriginalsThatWereRetired(t *testing.T) {
-	knownissue.Expect(t, 1240, recovery.ErrChanged.Error())
 	c := NewClusterWithATenantEach(t, ManualFailover)
 	returnToTheOriginalsAndEmptyWest(c, func(*Cluster) {})
 	c.Recover()
@@ -107,7 +104,7 @@ func returnToTheOriginalsAndEmptyWest(c *Cluster, meanwhile func(*Cluster)) {
 
 func loseTheCopiesAndWestOf(c *Cluster, meanwhile func(*Cluster)) {
 	returnToTheOriginalsAndEmptyWest(c, meanwhile)
-	c.RecoverThoughItStops(recovery.ErrChanged.Error()) // bug 1240
+	c.Recover()
 	c.DemandEveryTenantWritable()
 
 	isOfEast := func(loss *pb.Loss) bool {

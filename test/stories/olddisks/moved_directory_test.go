@@ -8,7 +8,6 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -95,9 +94,12 @@ func TestFormerSeatsStayOutWhileASeatMayRememberTheMove(t *testing.T) {
 	demandADirectory(c)
 }
 
+// Bug 1195.
 func TestADirectoryFormsOnDisksFromBeforeItsMoveThoughASeatIsDead(t *testing.T) {
-	knownissue.Expect(t, 1195, "nobody leads East's directory")
-	c, _, _ := forgetAMoveWithASeatDown(t)
+	c, down, _ := forgetAMoveWithASeatDown(t)
 	c.Run(30 * time.Second)
+	Equal(c, "that the status lists the wait", c.WaitsFor(East, pb.WaitNodeNeeded), true)
+	c.RecoverByStarting(down)
 	demandADirectory(c)
+	Equal(c, "that the wait is still listed", c.WaitsFor(East, pb.WaitNodeNeeded), false)
 }

@@ -10,7 +10,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -77,7 +76,11 @@ var stages = [][]mishap{
 // East keeps every record throughout, so true words always exist that make both tenants writable.
 func TestRecoverEndsRandomCombinationsOfFaults(t *testing.T) {
 	sites := []func(*core.Config){WithWitness, ManualFailover, TwoSites}
+	seeds := []int{15, 41, 81} // Their plans once left out a step (bug 1420).
 	for seed := range *combinations {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		draw := rand.New(rand.NewPCG(uint64(seed), 0))
 		names := []string{fmt.Sprint(seed), []string{"witness", "manual", "two sites"}[seed%len(sites)]}
 		var mishaps []mishap
@@ -96,7 +99,7 @@ func TestRecoverEndsRandomCombinationsOfFaults(t *testing.T) {
 				m.happen(c)
 				c.Run(time.Duration(draw.IntN(3)) * 5 * time.Second)
 			}
-			c.RecoverThoughItStops(unshownTakeoverOfShards) // bug 1241
+			c.Recover()
 			for _, tenant := range []string{"acme", "bolt"} {
 				writers := c.Statuses().Writers()
 				owner := c.Tenant(writers[0], tenant).GetOwner()
@@ -107,10 +110,7 @@ func TestRecoverEndsRandomCombinationsOfFaults(t *testing.T) {
 	}
 }
 
-const unshownTakeoverOfShards = "shards take over with the records that they have, and you were not shown"
-
 func TestOneRecoverIsEnoughToTakeOverFromAnEmptiedRegionInACut(t *testing.T) {
-	knownissue.Expect(t, 1241, unshownTakeoverOfShards)
 	c := NewClusterOf(t, 5, ManualFailover)
 	c.Create("bolt", West)
 	c.Must(West, InBoth("bolt", "kept"))

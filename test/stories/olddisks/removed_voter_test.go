@@ -8,7 +8,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -69,12 +68,34 @@ func demandOneRecover(c ShardApart) {
 	c.Must(East, Get(c.TenantName, "kept", ""))
 }
 
-const stillWaits = "not writable after two minutes.*voters_missing"
-
+// Bug 1081. Two voters of four run, so no word helps.
 func TestRecoverGoesOnThoughOnlyARemovedVoterHasItsRemoval(t *testing.T) {
-	knownissue.Expect(t, 1081, stillWaits)
-	c, _, _ := interruptARemoval(t, onAnOldDisk)
+	c, leader, _ := interruptARemoval(t, onAnOldDisk)
+	c.Run(10 * time.Second)
+	Equal(c.Cluster, "that the status lists the wait", c.WaitsFor(East, pb.WaitNodeNeeded), true)
+	c.RecoverByStarting(leader)
+	c.EpochOfAWrite(East, c.TenantName)
+	c.Must(East, Get(c.TenantName, "kept", ""))
+}
+
+// A word that cannot help must not keep the leader's return from helping.
+func TestAWordInVainDoesNotShutARemovedVoterOut(t *testing.T) {
+	c, leader, _ := interruptARemoval(t, onAnOldDisk)
+	c.Run(10 * time.Second)
+	c.Must(East, Vouch("disks"))
+	c.Run(10 * time.Second)
+	c.StartNode(East, leader, memfs.NewCrashable())
 	demandOneRecover(c)
+}
+
+// The two that run cannot know of the removal, so they ask for a word first.
+func TestRecoverAsksForANodeOnceItsWordHasNotHelped(t *testing.T) {
+	c, leader, removed := interruptARemoval(t, onAnOldDisk)
+	removed.Kill()
+	c.Run(10 * time.Second)
+	c.RecoverByStarting(leader, removed)
+	c.EpochOfAWrite(East, c.TenantName)
+	c.Must(East, Get(c.TenantName, "kept", ""))
 }
 
 // Two of the three new voters run, but they still count four.

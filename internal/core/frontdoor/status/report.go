@@ -54,6 +54,9 @@ func (r *Region) Status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		status.State = r.state(standing, s, status, states)
 		status.Alarms = append(append(r.alarms(standing, status, states, awaitsOther), status.Alarms...), s.alarms...)
 		status.History = pb.HistoryName(r.Lease.History())
+		if q.Shards {
+			status.BootIds = s.bootIDs
+		}
 		status.WitnessAnswers = standing.WitnessAnswers
 		status.WitnessKeepsNoFile = standing.WitnessKeepsNoFile
 		status.Alarms = append(waitAlarms(status.Waits), status.Alarms...)

@@ -30,6 +30,7 @@ type survey struct {
 	alarms         []string
 	waits          []*pb.Wait
 	replicasBehind uint32
+	bootIDs        []uint64 // see pb.StatusResponse
 	rescuing       []uint32 // see routerpb.Answer
 	keeping        []uint32 // the same
 	leaseTerm      uint64   // the same
@@ -115,6 +116,7 @@ func (r *Region) Report() *routerpb.Answer {
 	a := r.ReportRescuing()
 	a.Alarms = append(r.Mirror.Alarms(), r.Directory.Alarms()...)
 	a.Waits = r.waits()
+	a.BootIds = []uint64{r.m.Self().BootID}
 	standing := r.Lease.Standing()
 	if r.Lease.Holds(standing.Term) {
 		a.LeaseTerm = standing.Term
@@ -247,6 +249,7 @@ func (r *Region) SurveyFor(answer func(*routerpb.Answer)) {
 			Shards: shards, Traffic: s.traffic, Alarms: s.alarms, ReplicasBehind: s.replicasBehind, Rescuing: s.rescuing, LeaseTerm: s.leaseTerm,
 			Keeping: s.keeping,
 			Waits:   s.waits,
+			BootIds: s.bootIDs,
 		})
 	})
 }
@@ -307,6 +310,10 @@ func (s *survey) add(a *routerpb.Answer) {
 	}
 	s.traffic = append(s.traffic, a.GetTraffic()...)
 	s.waits = mergeWaits(s.waits, a.GetWaits())
+	s.bootIDs = append(s.bootIDs, a.GetBootIds()...)
+	if a != nil && len(a.BootIds) == 0 { // from a node of 0.3.0
+		s.bootIDs = append(s.bootIDs, 0)
+	}
 	s.replicasBehind += a.GetReplicasBehind()
 	s.rescuing = append(s.rescuing, a.GetRescuing()...)
 	s.keeping = append(s.keeping, a.GetKeeping()...)

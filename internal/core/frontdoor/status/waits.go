@@ -28,11 +28,19 @@ func (r *Region) waits() []*pb.Wait {
 	for _, node := range r.Directory.Awaited() {
 		awaited = append(awaited, replica.AwaitedVoter{Node: node, Group: replica.DirectoryGroup, History: r.Lease.History()})
 	}
+	for _, node := range r.Directory.NeededSeats() {
+		awaited = append(awaited, replica.AwaitedVoter{Node: node, Group: replica.DirectoryGroup, Needed: true})
+	}
 	for _, voter := range awaited {
 		wait := &pb.Wait{
 			Code: pb.WaitVotersMissing, History: pb.HistoryName(voter.History),
 			Detail: fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. "+
 				"Start it, on an empty disk if its own is gone", voter.Node),
+		}
+		if voter.Needed {
+			wait.Code = pb.WaitNodeNeeded
+			wait.Detail = fmt.Sprintf("replicas that have forgotten a move can elect no leader while %s is down. "+
+				"Start it, on an empty disk if its own is gone", voter.Node)
 		}
 		if voter.Group != replica.DirectoryGroup {
 			wait.Shard = new(uint32(voter.Group))
@@ -123,6 +131,8 @@ func wayOut(code string) string {
 		return "If this is a new cluster, run `homeport init`"
 	case pb.WaitFoundersMissing:
 		return "Or replace it in every node's `founders`, and restart them. If they still wait, run `homeport recover`"
+	case pb.WaitNodeNeeded:
+		return "If the region still waits then, run `homeport recover`"
 	case pb.WaitForked:
 		return "To choose, run `homeport recover --keep REGION`"
 	default:

@@ -170,6 +170,27 @@ func (vf *verifier) quorumOf(nodes []string) (present []string, enough bool) {
 	return present, enough && 2*len(present) > len(nodes)
 }
 
+// cannotElect reports whether the nodes are a majority only by a membership that none of them has in its log:
+//
+//  1. The group moves from c to d. a dies, and only c has the entry that removes c.
+//  2. c tells b and d of the new membership. But their Raft counts four voters, and c never votes.
+//
+// They must not begin a recovery generation. It could elect nobody, and would shut c out, without whom a could not
+// compare logs on its return. So the start of a would no longer end the wait.
+func (vf *verifier) cannotElect(p picture, present []string) bool {
+	best := vf.report()
+	for _, node := range without(present, vf.host.name) {
+		if r := vf.answer(node); holdsRestartID(r, p.restartID) && lastOf(best).before(lastOf(r)) {
+			best = r
+		}
+	}
+	if best.Membership == nil || best.LastIndex >= p.informant.Membership.GetIndex() {
+		return false
+	}
+	haveMajority := func(m *replicapb.Membership) bool { return 2*len(without(m.Voters, present...)) < len(m.Voters) }
+	return !haveMajority(best.Membership) && !slices.ContainsFunc(best.Pending, haveMajority)
+}
+
 // waitsInVain reports whether a voter that answered has since died, and the group may go on without it.
 //
 // Say c reported the longest log and was then destroyed. Its report would keep the best log ahead of a and b
@@ -207,6 +228,8 @@ type AwaitedVoter struct {
 	Node    string
 	Group   GroupID
 	History uint64
+	// Needed says that no operator's word can stand in for the node.
+	Needed bool
 }
 
 // Awaited lists them all.
@@ -215,8 +238,11 @@ func (h *Host) Awaited() (awaited []AwaitedVoter) {
 		if g.verifier.sound || g.verifier.outsider || g.leader != nil || h.now-g.verifier.suspectSince < 2*latecomersWait {
 			continue
 		}
-		for _, node := range slices.DeleteFunc(slices.Clone(g.verifier.picture().voters), h.Up) {
-			awaited = append(awaited, AwaitedVoter{node, g.id, g.historian.newestRestartID()})
+		p := g.verifier.picture()
+		present, _ := g.verifier.quorumOf(p.voters)
+		needed := 2*len(present) > len(p.voters) && g.verifier.cannotElect(p, present)
+		for _, node := range slices.DeleteFunc(slices.Clone(p.voters), h.Up) {
+			awaited = append(awaited, AwaitedVoter{node, g.id, g.historian.newestRestartID(), needed})
 		}
 	}
 	return awaited

@@ -131,6 +131,9 @@ func (vf *verifier) compare() {
 		vf.log.head.Commit = vf.memberKeeper.commitShownBy(p.informant)
 	}
 	if absent := without(p.voters, present...); len(absent) > 0 && !vf.vouched && !vf.canSpare(absent[0], p.voters) {
+		if vf.cannotElect(p, present) {
+			return
+		}
 		vf.historian.beginRecoveryGeneration(present)
 	}
 	vf.conclude(p, without(present, vf.host.name))

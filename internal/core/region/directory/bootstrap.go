@@ -23,8 +23,9 @@ type bootstrapper struct {
 	asking    cooldown
 	learning  cooldown
 	reminding cooldown
-	// missedBySeats is as of the last round of questions, on a node that has no seat (unseated.go).
+	// These are as of the last round of questions, on a node that has no seat (unseated.go).
 	missedBySeats []string
+	neededSeats   []string
 }
 
 // needed holds until a controller speaks, and again if one names this node for the directory and gives it

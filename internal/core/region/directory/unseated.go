@@ -20,8 +20,12 @@ func (c *bootstrapper) tickUnseated(now machine.Instant) {
 	if now.Sub(c.started) < usualFounding/2 || !c.asking.due(now, beat(len(c.known()))) {
 		return
 	}
-	asked, voters := c.seats(), c.formerVoters()
-	if voters != nil {
+	asked := c.seats()
+	voters, silent := c.formerVoters()
+	c.neededSeats = nil
+	if voters != nil && len(silent) > 0 {
+		c.neededSeats = silent
+	} else if voters != nil {
 		if _, tooMany := c.silent(); !tooMany && c.invitation() != nil {
 			c.m.Log().Warn("the directory has forgotten that it moved: joining it again", "with", voters)
 			c.place(voters)
@@ -39,18 +43,28 @@ func (c *bootstrapper) tickUnseated(now machine.Instant) {
 	}
 }
 
-// formerVoters returns the voters of a seat that counts on this node. It returns nil if any seat is silent, or has a log
-// that does not, since the directory may live on there.
-func (c *bootstrapper) formerVoters() (voters []string) {
+// formerVoters returns the voters of a seat that counts on this node, and the seats that are silent. The directory may
+// live on at one of those. It returns no voters if a seat has a log that does not count on this node.
+func (c *bootstrapper) formerVoters() (voters, silent []string) {
 	for _, name := range c.seats() {
 		switch t := c.answers[name]; {
-		case t != nil && c.invites(name, t):
+		case t == nil:
+			silent = append(silent, name)
+		case c.invites(name, t):
 			voters = t.Voters
-		case t == nil || len(t.Voters) > 0:
-			return nil
+		case len(t.Voters) > 0:
+			return nil, nil
 		}
 	}
-	return voters
+	return voters, silent
+}
+
+// NeededSeats names the silent seats that keep this node from joining a directory which needs it. Call it on the loop.
+func (s *Service) NeededSeats() []string {
+	if s.liveLeader() != "" || !s.bootstrapper.needed() || slices.Contains(s.seats(), s.name) {
+		return nil
+	}
+	return s.bootstrapper.neededSeats
 }
 
 // missingBySeats returns the seats that are silent, and the founders that the others wait for.

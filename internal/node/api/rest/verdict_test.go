@@ -48,6 +48,7 @@ func TestAStatusIsReadBackWhole(t *testing.T) {
 	setEveryField(status.ProtoReflect())
 	read, err := parseStatus(JSON(status))
 	status.Shards = nil
+	status.BootIds = nil
 	if err != nil || !proto.Equal(read, status) {
 		t.Fatalf("got %v (%v), want %v", read, err, status)
 	}

@@ -366,6 +366,8 @@ type Answer struct {
 	Alarms         []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	Waits          []*homeportv1.Wait        `protobuf:"bytes,580,rep,name=waits,proto3" json:"waits,omitempty"`
 	ReplicasBehind uint32                    `protobuf:"varint,60,opt,name=replicas_behind,json=replicasBehind,proto3" json:"replicas_behind,omitempty"`
+	// As in StatusResponse.
+	BootIds []uint64 `protobuf:"fixed64,1420,rep,packed,name=boot_ids,json=bootIds,proto3" json:"boot_ids,omitempty"`
 	// The shards of which some replica, in either region, has writes that are yet to be filed in the ledger.
 	Rescuing []uint32 `protobuf:"varint,61,rep,packed,name=rescuing,proto3" json:"rescuing,omitempty"`
 	// Those of which some node has kept files that may have such writes, and that it cannot read.
@@ -491,6 +493,13 @@ func (x *Answer) GetReplicasBehind() uint32 {
 		return x.ReplicasBehind
 	}
 	return 0
+}
+
+func (x *Answer) GetBootIds() []uint64 {
+	if x != nil {
+		return x.BootIds
+	}
+	return nil
 }
 
 func (x *Answer) GetRescuing() []uint32 {
@@ -685,7 +694,7 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x04body\"E\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
-	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\xce\x05\n" +
+	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\xea\x05\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -699,6 +708,7 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12(\n" +
 	"\x05waits\x18\xc4\x04 \x03(\v2\x11.homeport.v1.WaitR\x05waits\x12'\n" +
 	"\x0freplicas_behind\x18< \x01(\rR\x0ereplicasBehind\x12\x1a\n" +
+	"\bboot_ids\x18\x8c\v \x03(\x06R\abootIds\x12\x1a\n" +
 	"\brescuing\x18= \x03(\rR\brescuing\x12\x19\n" +
 	"\akeeping\x18\xca\x05 \x03(\rR\akeeping\x12\x1d\n" +
 	"\n" +
