@@ -112,6 +112,10 @@ func (c ShardApart) DirectoryLeader() *Node {
 
 func (c ShardApart) ShardLeader() *Node {
 	leads := func(n *Node) bool { return len(n.Core.Vitals().Led) > 0 }
+	isLed := func() bool { return slices.ContainsFunc(c.Machines[East], leads) }
+	if !isLed() && !c.RunUntil(50*time.Millisecond, isLed) { // A handover may be under way.
+		c.Fatal("nobody leads the shard")
+	}
 	return c.Machines[East][slices.IndexFunc(c.Machines[East], leads)]
 }
 

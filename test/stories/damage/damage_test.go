@@ -155,8 +155,10 @@ func TestAnEntryOfTheOutboxThatIsLostCostsOnlyItsRecord(t *testing.T) {
 		c.RestartNode(East, n)
 		c.Eventually("it is ready", n.Core.Ready)
 	}
-	c.Heal()
+	// The alarm about the entry ends with the re-seed that follows the heal.
 	c.Eventually("the alarm", func() bool { return c.HasAlarm(East, `record "y"`) && c.HasAlarm(East, "log east.0") })
+	c.Heal()
+	c.Eventually("the record's alarm", func() bool { return c.HasAlarm(East, `record "y"`) })
 	c.Insist(East, Put("acme", "y", "", ""), "")
 	c.Converge()
 	c.ReadsEverywhere(West, "x", Scrambled("x"))
