@@ -25,6 +25,8 @@ type Machine interface {
 	Random() uint64
 	// Cores is how many the process may use. No answer may depend on it. Safe from any goroutine.
 	Cores() int
+	// ProcessorTime is all that the process has used so far. No answer may depend on it.
+	ProcessorTime() time.Duration
 	// Log returns the process's logger. Safe from any goroutine.
 	Log() *slog.Logger
 	// Observe tells the metrics how long a stage of a write took.

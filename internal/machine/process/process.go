@@ -25,6 +25,7 @@ import (
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/system/clock"
+	"tidewell.dev/homeport/internal/system/usage"
 )
 
 // Config says who a process is and how it meets its peers.
@@ -87,6 +88,8 @@ func (p *Process) Now() machine.Instant { return clock.Now() }
 func (p *Process) Wall() time.Time      { return time.Now() }
 func (p *Process) Cores() int           { return p.cores }
 func (p *Process) Log() *slog.Logger    { return p.config.Log }
+
+func (p *Process) ProcessorTime() time.Duration { return usage.CPU() }
 
 func (p *Process) Observe(stage machine.Stage, took time.Duration) {
 	p.loop.metrics.stages[stage].Observe(took.Seconds())
