@@ -10,3 +10,11 @@ Each has a story, which is marked while its bug is open.
 | 160673000208 | The cluster does not settle, on disks from before its directory moved: [bug 1195](../bugs/1195-a-directory-waits-for-seats-that-it-has-left.md). It is now a listed wait, for the start of a node |
 
 151671100041 [has been traced](seeds-that-asked-too-much.md) to [bug 1212](../bugs/1212-a-lost-entry-holds-up-a-drain.md), which has a marked story too.
+
+Three more failed on `af4c072f`:
+
+| Seed | Complaint |
+|---|---|
+| 153677100196 | Lag is understated: [bug 1560](../bugs/1560-lag-left-out-what-former-machines-wrote.md), since fixed |
+| 395 | West does not settle. One original and two copies on empty disks are left of it, and each copy finds all three founders silent. The cause is not traced |
+| 160677100106 | West's rejoin does not end. Replicas that restarted wait for two nodes, with `voters_missing`. The cause is not traced |
