@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -82,14 +83,13 @@ func (r *run) leap(d time.Duration) {
 }
 
 // refillEmptied gives closed items the operations that they were last listed with, since the checker knows a write by
-// those. An open item must never be emptied, and is left for the checker to find.
+// those. Only age or a full disk may empty an item, and never an open one. Any other is left for the checker to find.
 func (c *clients) refillEmptied(items []*pb.StrandedWrite) {
-	if !isAged(c.r.seed) {
-		return
-	}
+	fillsDisk := func(f *history.Fault) bool { return f.Kind == "full_disk" || f.Kind == "no_room" }
+	mayBeEmptied := func() bool { return isAged(c.r.seed) || slices.ContainsFunc(c.r.history.Faults, fillsDisk) }
 	for _, item := range items {
 		switch {
-		case item.Emptied && item.State != pb.StrandedState_STRANDED_STATE_OPEN:
+		case item.Emptied && item.State != pb.StrandedState_STRANDED_STATE_OPEN && mayBeEmptied():
 			item.Ops, item.Asked = c.listed[item.Id].GetOps(), c.listed[item.Id].GetAsked()
 		case len(item.Ops) > 0:
 			c.listed[item.Id] = item

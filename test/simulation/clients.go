@@ -24,7 +24,7 @@ type clients struct {
 	creations []*pb.Request
 	consumers []*consumer
 	working   bool
-	// listed has the items, with their operations, that an old cluster has listed, by their ids.
+	// listed has the items, with their operations, that the cluster has listed, by their ids.
 	listed map[string]*pb.StrandedWrite
 	// lastWrites numbers the documents that are written once the faults are over.
 	lastWrites int
