@@ -124,6 +124,7 @@ var explainedBy = map[alarm.Code]Faults{
 	pb.WaitBothForgot:        forgetting,
 	pb.WaitPredecessorMayRun: forgetting,
 	pb.WaitVotersMissing:     away,
+	pb.WaitNodeNeeded:        away,
 	pb.WaitWitnessAwaited:    forgetting,
 	pb.WaitCredentialsFrozen: forgetting,
 	pb.WaitTakeoverHeldBack:  forgetting | Word,
