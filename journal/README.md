@@ -730,6 +730,7 @@ what that cost, which test shows it and who found it.
 - [1480. An item's conflict differs between the regions while a key expires](bugs/1480-a-conflict-differs-while-a-key-expires.md)
 - [1560. Lag left out what former machines wrote](bugs/1560-lag-left-out-what-former-machines-wrote.md)
 - [1561. Every start raised `link_down`](bugs/1561-every-start-raised-link-down.md)
+- [1562. A stall just after the founding needs `recover`](bugs/1562-a-stall-just-after-the-founding-needs-recover.md)
 - [1330. No build with Go 1.27](bugs/1330-no-build-with-go-1-27.md)
 - [1332. The example shop hung on a new item after a takeover](bugs/1332-the-shop-hung-on-a-new-item-after-a-takeover.md)
 - [1336. A removal failed at a node that had just died](bugs/1336-a-removal-failed-at-a-dead-node.md)
@@ -739,6 +740,7 @@ what that cost, which test shows it and who found it.
 - [1322. A region that could not judge a token was misjudged](bugs/1322-a-region-that-refused-a-token-was-misjudged.md)
 - [1323. Four faults of the console's pages](bugs/1323-four-faults-of-the-consoles-pages.md)
 - [1420. The plan of `recover` did not foresee three waits](bugs/1420-a-plan-did-not-foresee-three-waits.md)
+- [1421. `recover` misses a second directory](bugs/1421-recover-misses-a-second-directory.md)
 
 ## Old words and new
 
