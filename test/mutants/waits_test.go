@@ -8,7 +8,7 @@ var waitMutants = []mutant{
 		catcher{"test/stories/copies", "TestNodesFindALeaderThatOnlyItsHeartbeatsLeadTo"},
 	},
 	oneEdit("waits: rejoin a directory though one of its seats is silent",
-		"region/directory/unseated.go", "t == nil || len(t.Voters) > 0", "len(t.GetVoters()) > 0",
+		"region/directory/unseated.go", "voters != nil && len(silent) > 0", "false",
 		catcher{"test/stories/olddisks", "TestFormerSeatsStayOutWhileASeatMayRememberTheMove"}),
 	oneEdit("waits: presume a removal that a later leader may have undone",
 		"raft/replica/membership_change.go", " || r.Term > last.term", "",
