@@ -122,7 +122,7 @@ func Run(ctx context.Context, c Config) error {
 	go cluster.review(ctx)
 	go reportMislabelled(ctx, nodes, log)
 	go memory.Govern(ctx, c.Memory)
-	go threads.GovernAbove(ctx, leastThreads)
+	go threads.Govern(ctx, leastThreads, server.Resize)
 
 	failed := make(chan error, 2)
 	go func() { failed <- server.ServeHTTPOn(quiet.Listener{Listener: httpListener}) }()

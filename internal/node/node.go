@@ -140,7 +140,7 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 		Keys:       n.keys,
 	})
 	n.traffic.server.Store(server)
-	go threads.Govern(ctx) // only now: the parts above size themselves by GOMAXPROCS, which this lowers
+	go threads.Govern(ctx, 1, server.Resize)
 
 	failed := make(chan error, 2)
 	go func() { failed <- server.ServeHTTPOn(quiet.Listener{Listener: httpListener, Yield: yield}) }()

@@ -17,7 +17,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +24,7 @@ import (
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/system/clock"
+	"tidewell.dev/homeport/internal/system/threads"
 )
 
 // Config says who a process is and how it meets its peers.
@@ -49,8 +49,6 @@ type Process struct {
 	*loop
 	*workers
 	*transport
-
-	cores int // GOMAXPROCS at the start, before it follows the load
 }
 
 var _ machine.Machine = (*Process)(nil)
@@ -63,7 +61,6 @@ func Start(c Config) (*Process, error) {
 		return nil, errors.Join(err, c.Listener.Close())
 	}
 	p := &Process{loop: l, workers: newWorkers(l), transport: newTransport(c, l, metrics)}
-	p.cores = runtime.GOMAXPROCS(0)
 	go l.run()
 	p.running.Go(p.accept)
 	p.running.Go(p.closeIdle)
@@ -85,7 +82,7 @@ func (p *Process) Self() machine.Sender { return p.self }
 
 func (p *Process) Now() machine.Instant { return clock.Now() }
 func (p *Process) Wall() time.Time      { return time.Now() }
-func (p *Process) Cores() int           { return p.cores }
+func (p *Process) Cores() int           { return threads.Limit() }
 func (p *Process) Log() *slog.Logger    { return p.config.Log }
 
 func (p *Process) Observe(stage machine.Stage, took time.Duration) {

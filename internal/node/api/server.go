@@ -159,7 +159,7 @@ func New(config Config) *Server {
 		memoryLines: newMemoryLines(),
 	}
 	usage, processors := cmp.Or(config.Usage, &quota.Usage{}), runtime.GOMAXPROCS(0)
-	s.gate = gate.New(usage, processors, config.readsAtOnce())
+	s.gate = gate.New(usage, processors, config.readsAtOnce(processors))
 	if config.Upstream != nil {
 		s.gate = gate.Wide(usage, processors)
 	}
@@ -177,6 +177,9 @@ func New(config Config) *Server {
 	s.registerQuotas(config.Registry)
 	return s
 }
+
+// Resize suits the server to a new limit on the process's processors.
+func (s *Server) Resize(processors int) { s.gate.Resize(processors, s.config.readsAtOnce(processors)) }
 
 // ServeHTTPOn serves HTTP on a plain TCP listener until Shutdown.
 func (s *Server) ServeHTTPOn(listener net.Listener) error {
@@ -227,6 +230,6 @@ func (s *Server) Traffic() *pb.NodeTraffic {
 }
 
 // readsAtOnce is how many reads may have a slot at the gate. Four to a processor keep a disk busy.
-func (c *Config) readsAtOnce() int {
-	return max(2, min(4*runtime.GOMAXPROCS(0), c.MemoryBytes/readBytes))
+func (c *Config) readsAtOnce(processors int) int {
+	return max(2, min(4*processors, c.MemoryBytes/readBytes))
 }

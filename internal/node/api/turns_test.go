@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -203,7 +204,7 @@ func TestATenantThatWaitsForMemoryHoldsUpNobodyOnItsStream(t *testing.T) {
 // Nothing counts the memory of a connection that has been closed, so its work must not go on waiting.
 func TestAClosedConnectionsCallsStopWaitingForTheirTurns(t *testing.T) {
 	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
-	for range s.config.readsAtOnce() { // These reads are stuck on the disk for good, and have every slot that the gate will ever add.
+	for range s.config.readsAtOnce(runtime.GOMAXPROCS(0)) { // These reads are stuck on the disk for good, and have every slot that the gate will ever add.
 		turn := s.gate.NewTurn(t.Context().Done())
 		turn.Begin(gate.Reading, quota.Account{})
 		t.Cleanup(turn.End) // Or this gate would go on looking at the processors, and later ones would find them busy.

@@ -8,6 +8,8 @@ package pace
 import (
 	"runtime"
 	"time"
+
+	"tidewell.dev/homeport/internal/system/threads"
 )
 
 const (
@@ -19,20 +21,13 @@ const (
 	debtToHurry = 12
 )
 
-// cores is how many the process may use. Go's default for GOMAXPROCS heeds the cgroup's quota, which NumCPU does not.
-var cores = func() int {
-	given := runtime.GOMAXPROCS(0)
-	runtime.SetDefaultGOMAXPROCS()
-	return runtime.GOMAXPROCS(given)
-}()
-
 // Debt says how far behind the store is, from zero up. Jobs speed up as it grows.
 type Debt func() int
 
 // share is the part of its time that a job may work.
 func (debt Debt) share() float64 {
 	// A node that runs Go on few threads has no more than those to share, whatever the machine has.
-	least := min(1, float64(min(cores, runtime.GOMAXPROCS(0)))/leastShare)
+	least := min(1, float64(min(threads.Limit(), runtime.GOMAXPROCS(0)))/leastShare)
 	return least + (1-least)*float64(min(debt(), debtToHurry))/debtToHurry
 }
 

@@ -3,6 +3,8 @@
 // While a thread is spare, Go wakes it for every goroutine that becomes ready. A request passes
 // through half a dozen goroutines, each with microseconds of work, so the spare thread mostly arrives
 // to find nothing, spins, and sleeps again. A node that one thread can serve is cheaper on one, and no slower.
+//
+// Go stops following the process's CPU limit once a program sets GOMAXPROCS, so this package follows it in Go's place.
 package threads
 
 import (
@@ -25,15 +27,25 @@ const (
 	targetLoad  = 0.6
 )
 
-// Govern sets GOMAXPROCS until ctx ends, never above what it was but on a two-core machine.
-func Govern(ctx context.Context) { GovernAbove(ctx, 1) }
-
-// GovernAbove is Govern for a process that should keep so many threads, if it may have them.
-func GovernAbove(ctx context.Context, least int) {
-	most := runtime.GOMAXPROCS(0)
-	defer runtime.GOMAXPROCS(most)
-	if g := newGovernor(least, most, runtime.NumCPU()); g != nil {
-		g.run(ctx)
+// Govern sets GOMAXPROCS until ctx ends. It keeps at least so many threads if the process may have them, and never has
+// more than [Limit] but on a two-core machine. It calls resize with each new limit.
+func Govern(ctx context.Context, least int, resize func(processors int)) {
+	defer func() { runtime.GOMAXPROCS(Limit()) }()
+	g, asked := newGovernor(least, Limit(), countCores()), time.Now()
+	for began, spent := time.Now(), usage.CPU(); ctx.Err() == nil; {
+		time.Sleep(period)
+		took, used := time.Since(began), usage.CPU()-spent
+		began, spent = began.Add(took), spent+used
+		threads := g.observe(float64(used)/float64(took), took-period)
+		// No limit is less than one thread, so a process that needs no more does not ask.
+		if (threads > 1 || g.most == 1) && began.Sub(asked) >= limitPeriod {
+			if asked = began; refreshLimit() {
+				g = newGovernor(least, Limit(), countCores())
+				threads = g.threads
+				resize(Limit())
+			}
+		}
+		runtime.GOMAXPROCS(threads)
 	}
 }
 
@@ -47,7 +59,6 @@ type governor struct {
 	waited           bool    // a tick was late in them, so the process may have wanted more than it used
 }
 
-// newGovernor returns nil if there is nothing to choose.
 func newGovernor(least, processors, cores int) *governor {
 	switch {
 	case processors > 2:
@@ -56,17 +67,8 @@ func newGovernor(least, processors, cores int) *governor {
 		// The kernel takes much of both cores, and Go looks at the network only with a thread that has nothing else to
 		// do. So one thread is left sooner, before requests queue for it, and for three.
 		return &governor{light: 0.45, least: min(least, 3), several: 3, most: 3, threads: 3}
-	default:
-		return nil
-	}
-}
-
-func (g *governor) run(ctx context.Context) {
-	for began, spent := time.Now(), usage.CPU(); ctx.Err() == nil; {
-		time.Sleep(period)
-		took, used := time.Since(began), usage.CPU()-spent
-		began, spent = began.Add(took), spent+used
-		runtime.GOMAXPROCS(g.observe(float64(used)/float64(took), took-period))
+	default: // There is nothing to choose.
+		return &governor{least: processors, several: processors, most: processors, threads: processors}
 	}
 }
 

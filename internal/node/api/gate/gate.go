@@ -54,7 +54,7 @@ type Gate struct {
 	usage *quota.Usage
 	// strangers orders the turns of that kind by address, and then by account. In usage they all have one credential.
 	strangers  quota.Usage
-	processors int
+	processors atomic.Int64
 	// wide is set while a turn that finds a slot free does not yield. It changes under mu.
 	wide       atomic.Bool
 	started    time.Time
@@ -81,17 +81,40 @@ type queue struct {
 
 // New returns the gate of a node that has so many processors, and memory for so many reads at once.
 func New(usage *quota.Usage, processors, reads int) *Gate {
-	g := &Gate{usage: usage, processors: processors, started: time.Now(), most: max(2, processors-1, reads+1)}
-	for kind, most := range [kinds]int{Serving: g.most, Reading: reads, Stranger: max(1, processors/4)} {
-		g.queues[kind] = queue{Queue: quota.Queue[*Turn]{Usage: usage}, most: most}
+	g := &Gate{usage: usage, started: time.Now()}
+	for kind := range g.queues {
+		g.queues[kind].Usage = usage
 	}
 	g.queues[Stranger].Usage = &g.strangers
-	g.beNarrow()
+	g.Resize(processors, reads)
 	return g
 }
 
+// Resize suits the gate to another number of processors. Turns that hold a slot keep it.
+func (g *Gate) Resize(processors, reads int) {
+	g.mu.Lock()
+	defer g.unlockAndWake()
+	g.processors.Store(int64(processors))
+	if g.wide.Load() || g.narrowUntil != 0 {
+		g.sizeWide(processors)
+	} else {
+		g.size(max(2, processors-1, reads+1), reads, max(1, processors/4))
+	}
+	if g.wide.Load() {
+		g.beWide()
+	} else {
+		g.beNarrow()
+	}
+	g.dispatch()
+}
+
+func (g *Gate) size(slots, reads, strangers int) {
+	g.most = slots
+	g.queues[Serving].most, g.queues[Reading].most, g.queues[Stranger].most = slots, reads, strangers
+}
+
 func (g *Gate) beNarrow() {
-	g.usual = max(2, g.processors-1)
+	g.usual = max(2, int(g.processors.Load())-1)
 	g.slots = g.usual
 	g.wide.Store(false)
 }
@@ -217,7 +240,7 @@ func (t *Turn) abandon() {
 // crowded reports whether many goroutines wait for a thread. It looks once in a lookPeriod at most.
 func (g *Gate) crowded() bool {
 	if now, due := int64(g.now()), g.lookDue.Load(); now >= due && g.lookDue.CompareAndSwap(due, now+int64(lookPeriod)) {
-		g.wasCrowded.Store(busyGoroutines() > g.processors+manyGoroutines)
+		g.wasCrowded.Store(busyGoroutines() > int(g.processors.Load())+manyGoroutines)
 	}
 	return g.wasCrowded.Load()
 }
@@ -284,7 +307,7 @@ func (t *Turn) TryReading() bool {
 	g.mu.Lock()
 	defer g.unlockAndWake()
 	switch reads := &g.queues[Reading]; {
-	case reads.waiting > 0 || !t.hasSlot || t.kind != Reading && reads.holding == reads.most:
+	case reads.waiting > 0 || !t.hasSlot || t.kind != Reading && reads.holding >= reads.most:
 		return false
 	case t.kind != Reading:
 		g.change(t, Reading)

@@ -60,6 +60,19 @@ func TestAQuotaAccountMayHaveAllThatNobodyElseWants(t *testing.T) {
 	}
 }
 
+func TestMoreProcessorsSeatThoseWhoWaitAndFewerSeatNoMore(t *testing.T) {
+	g, shop := New(&quota.Usage{}, 2, 2), quota.AccountOf("shop", "")
+	for range 6 {
+		g.NewTurn(nil).tryBegin(Reading, shop)
+	}
+	if g.Resize(8, 32); g.Holding(Reading) != 6 {
+		t.Errorf("%d of 6 reads have a slot on eight processors", g.Holding(Reading))
+	}
+	if g.Resize(2, 2); g.NewTurn(nil).tryBegin(Reading, shop) {
+		t.Error("a seventh got one on two")
+	}
+}
+
 func TestStrangersWaitWhileCallersDoNot(t *testing.T) {
 	g := New(&quota.Usage{}, 4, 16)
 	begin(g, Stranger, "one")

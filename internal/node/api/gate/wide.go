@@ -9,11 +9,16 @@ const narrowTime = quota.BurstTimeout
 // that a turn seldom waits, except in a flood. Go then shares the processors between the holders, so strangers may have
 // half of them.
 func Wide(usage *quota.Usage, processors int) *Gate {
-	const slotsPerProcessor = 8
-	g := New(usage, processors, slotsPerProcessor*processors)
-	g.queues[Stranger].most = g.most / 2
+	g := New(usage, processors, 0)
+	g.sizeWide(processors)
 	g.beWide()
 	return g
+}
+
+func (g *Gate) sizeWide(processors int) {
+	const slotsPerProcessor = 8
+	reads := slotsPerProcessor * processors
+	g.size(reads+1, reads, reads/2)
 }
 
 func (g *Gate) beWide() {
