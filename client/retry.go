@@ -8,45 +8,26 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// traits is what may safely be done with a request.
+// traits is what may safely be done with a call. It begins as its request's pb.Traits, which explains the fields.
 type traits struct {
-	writes bool
-	// repeatable: sending it twice does what sending it once does.
-	repeatable bool
-	// appliedOnce: after one attempt has succeeded another changes nothing, whatever was done in between.
-	appliedOnce bool
-	// roams: it means the same in either region.
-	roams bool
-	// staysOnceSent: it goes only around a region that it cannot be sent to.
-	staysOnceSent bool
-	// patient: it waits out a fence or a cut. An operator's order is refused at once instead.
-	patient bool
+	writes, repeatable, appliedOnce           bool
+	roams, staysOnceSent, patient, diagnostic bool
 	// prompt: a replica answers it at once, so its wait is a measure of the node.
 	prompt bool
-	// diagnostic: it asks how things look from a region, so one that is in trouble answers it best.
-	diagnostic bool
 }
 
 func traitsOf(r *pb.Request) traits {
-	t := traits{writes: r.Writes(), repeatable: true, prompt: r.GetGet() != nil && r.Token() == ""}
-	t.appliedOnce = r.GetCommit() != nil || r.GetCreateTenant() != nil || r.GetResolve() != nil
-	t.diagnostic = r.GetStatus() != nil || r.GetWhoAmI() != nil
-	switch r.Body.(type) {
-	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_GetMany, *pb.Request_List, *pb.Request_Snapshot,
-		*pb.Request_CreateTenant, *pb.Request_GetTenant, *pb.Request_SetQuota:
-		t.roams, t.patient = true, true
-	case *pb.Request_Resolve, *pb.Request_ReadLog, *pb.Request_ListTenants, *pb.Request_ListStranded,
-		*pb.Request_SummarizeStranded, *pb.Request_ReplayStranded, *pb.Request_Changes,
-		*pb.Request_ListTakeovers, *pb.Request_ListLosses, *pb.Request_Status, *pb.Request_WhoAmI:
-		t.roams = true
-	case *pb.Request_DeleteTenant, *pb.Request_ClearLosses:
-		t.roams, t.staysOnceSent = true, true
-	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch:
-		t.repeatable = false
+	of := r.Traits()
+	return traits{
+		writes:        of.Has(pb.Writing),
+		repeatable:    !of.Has(pb.Unrepeatable),
+		appliedOnce:   of.Has(pb.AppliedOnce),
+		roams:         of.Has(pb.Roaming) && !r.Far, // The other region's other region is this one.
+		staysOnceSent: of.Has(pb.StayingOnceSent),
+		patient:       of.Has(pb.Patient),
+		prompt:        r.GetGet() != nil && r.Token() == "",
+		diagnostic:    of.Has(pb.Diagnostic),
 	}
-	// The other region's other region is this one, and its latest is not this one's.
-	t.roams = t.roams && !r.Far && !r.GetGetTenant().GetLatest() && !r.GetListTenants().GetLatest()
-	return t
 }
 
 // roamsAtGateway differs from a request's own trait, since most callers of a gateway cannot choose the region. The list

@@ -113,9 +113,7 @@ func overtime(request *pb.Request) time.Duration {
 	if request.Scans() {
 		return limits.DigestWait
 	}
-	switch request.Body.(type) {
-	case *pb.Request_List, *pb.Request_GetMany, *pb.Request_Snapshot, *pb.Request_Changes, *pb.Request_ReadLog,
-		*pb.Request_ListStranded:
+	if request.Traits().Has(pb.Paged) {
 		return limits.PageWait
 	}
 	return 0

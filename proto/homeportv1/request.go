@@ -9,64 +9,11 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// Tenant returns the tenant that a request names, or "" if it names none.
-func (r *Request) Tenant() string {
-	switch body := r.Body.(type) {
-	case *Request_Get:
-		return body.Get.GetTenant()
-	case *Request_Commit:
-		return body.Commit.GetTenant()
-	case *Request_List:
-		return body.List.GetTenant()
-	case *Request_GetMany:
-		return body.GetMany.GetTenant()
-	case *Request_Snapshot:
-		return body.Snapshot.GetTenant()
-	case *Request_CreateTenant:
-		return body.CreateTenant.GetTenant()
-	case *Request_GetTenant:
-		return body.GetTenant.GetTenant()
-	case *Request_SetQuota:
-		return body.SetQuota.GetTenant()
-	case *Request_ListStranded:
-		return body.ListStranded.GetTenant()
-	case *Request_SummarizeStranded:
-		return body.SummarizeStranded.GetTenant()
-	case *Request_Changes:
-		return body.Changes.GetTenant()
-	case *Request_ShardChanges:
-		return body.ShardChanges.GetTenant()
-	case *Request_ReplayStep:
-		return body.ReplayStep.GetOwnerOf()
-	case *Request_DeletionStep:
-		return body.DeletionStep.GetTenant()
-	case *Request_DeletionQuery:
-		return body.DeletionQuery.GetStep().GetTenant()
-	}
-	return ""
-}
-
 // Writes reports whether a request may change anything, so that its refusal has an outcome.
-func (r *Request) Writes() bool {
-	switch body := r.Body.(type) {
-	case *Request_Commit, *Request_CreateTenant, *Request_SetQuota, *Request_Resolve, *Request_Move, *Request_Failback,
-		*Request_Vouch, *Request_ClearLosses, *Request_ChangeNode, *Request_PutCredential, *Request_RevokeCredential, *Request_FinishUpgrade,
-		*Request_Init, *Request_ReplayStranded, *Request_ReplayStep, *Request_DeleteTenant, *Request_DeletionStep:
-		return true
-	case *Request_Failover:
-		return !body.Failover.GetDryRun()
-	}
-	return false
-}
+func (r *Request) Writes() bool { return r.Traits().Has(Writing) }
 
 // ReadsRecords reports whether a request is a get, a get of many, or a list.
-func (r *Request) ReadsRecords() bool {
-	switch r.GetBody().(type) {
-	case *Request_Get, *Request_List, *Request_GetMany:
-		return true
-	}
-	return false
-}
+func (r *Request) ReadsRecords() bool { return r.Traits().Has(OfRecords) }
 
 // RecordsAsked returns a list's limit, or how many keys a get of many has. It is zero for any other request.
 func (r *Request) RecordsAsked() int {
@@ -94,13 +41,10 @@ func (r *Request) Token() string {
 }
 
 // Latest reports whether a read must follow a quorum read.
-func (r *Request) Latest() bool {
-	return r.GetGetTenant().GetLatest() || r.GetListTenants().GetLatest() || r.GetSummarizeStranded() != nil ||
-		r.GetDeletionQuery() != nil || r.GetShardChanges().IsProbe()
-}
+func (r *Request) Latest() bool { return r.Traits().Has(AfterQuorumRead) }
 
 // Scans reports whether a request may read much of a shard, and so take minutes.
-func (r *Request) Scans() bool { return r.GetDigest() != nil || r.GetSummarizeStranded() != nil }
+func (r *Request) Scans() bool { return r.Traits().Has(Scanning) }
 
 // Wait returns how long a request asks the server to wait for a token or a log entry.
 func (r *Request) Wait() time.Duration {

@@ -119,12 +119,7 @@ func accountOf(caller *pb.Credential, request *pb.Request) quota.Account {
 
 // fromOperator reports whether a request is an admin's, and about the cluster rather than its data.
 func fromOperator(caller *pb.Credential, request *pb.Request) bool {
-	switch request.Body.(type) {
-	case *pb.Request_Changes, *pb.Request_ShardChanges, *pb.Request_ReadLog, *pb.Request_ListStranded,
-		*pb.Request_Resolve: // Their answers have documents, even if they name no tenant.
-		return false
-	}
-	return caller.Role == auth.Admin && request.Tenant() == ""
+	return caller.Role == auth.Admin && request.Tenant() == "" && !request.Traits().Has(pb.WithDocuments)
 }
 
 func (s *Server) memoryOf(p *pass) *quota.Memory {

@@ -17,19 +17,19 @@ const (
 	Tenant = "tenant"
 )
 
-// Authorize refuses a request that the credential does not allow. A kind of request that is not
-// named here is for admins alone.
+// Authorize refuses a request that the credential does not allow.
 func Authorize(credential *pb.Credential, request *pb.Request) *pb.Error {
+	traits := request.Traits()
 	switch role := credential.Role; {
-	case role == Admin, role == Application && forApplications(request):
+	case role == Admin, role == Application && traits.Has(forApplications):
 		return nil
-	case role == Reader && forReaders(request):
+	case role == Reader && traits.Has(forApplications|pb.ForReaders) && !traits.Has(pb.Writing):
 		return nil
 	case role == Reader:
 		return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this token is a reader's, and may change nothing")
 	case role != Tenant:
 		return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this needs an admin's token")
-	case forTenant(credential.Tenant, request):
+	case traits.Has(pb.ForAnyone), traits.Has(pb.ForTenant) && isAbout(credential.Tenant, request):
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this token is only for the data of tenant %q", credential.Tenant)
@@ -48,38 +48,13 @@ func ScopeOf(credential *pb.Credential) *pb.TenantScope {
 	}
 }
 
-func forApplications(request *pb.Request) bool {
-	switch request.Body.(type) {
-	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant,
-		*pb.Request_GetMany, *pb.Request_ListTenants, *pb.Request_ReadLog, *pb.Request_ListStranded, *pb.Request_Resolve,
-		*pb.Request_SummarizeStranded, *pb.Request_Snapshot, *pb.Request_Changes,
-		*pb.Request_ListTakeovers, *pb.Request_ListLosses, *pb.Request_Status, *pb.Request_Routes, *pb.Request_WhoAmI:
-		return true
-	}
-	return false
-}
+const forApplications = pb.ForAnyone | pb.ForTenant | pb.ForApplications
 
-func forReaders(request *pb.Request) bool {
-	switch request.Body.(type) {
-	case *pb.Request_Digest, *pb.Request_GetOperation, *pb.Request_ListOperations, *pb.Request_ListNodes,
-		*pb.Request_ListCredentials, *pb.Request_ListAudit:
-		return true
-	case *pb.Request_Failover:
-		return !request.Writes()
-	}
-	return forApplications(request) && !request.Writes()
-}
-
-func forTenant(tenant string, request *pb.Request) bool {
-	switch request.Body.(type) {
-	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_GetMany, *pb.Request_GetTenant,
-		*pb.Request_ListStranded, *pb.Request_SummarizeStranded, *pb.Request_Snapshot, *pb.Request_Changes:
-		return tenant != "" && request.Tenant() == tenant
-	case *pb.Request_Resolve:
-		owner, ok := shard.TenantOfStranded(request.GetResolve().GetId())
+// isAbout reports whether a request is about one tenant's data, and no other's.
+func isAbout(tenant string, request *pb.Request) bool {
+	if resolve := request.GetResolve(); resolve != nil {
+		owner, ok := shard.TenantOfStranded(resolve.Id)
 		return ok && owner == tenant
-	case *pb.Request_Routes, *pb.Request_WhoAmI:
-		return true
 	}
-	return false
+	return tenant != "" && request.Tenant() == tenant
 }

@@ -154,7 +154,7 @@ func Weight(request *pb.Request, encoded int) int {
 		weight += waitingBytes
 	}
 	switch {
-	case request.GetList() != nil, request.GetGetMany() != nil, request.GetSnapshot() != nil:
+	case request.Traits().Has(pb.Paged) && request.Traits().Has(pb.ToShard):
 		weight += listBytes
 	case request.GetShardChanges() != nil:
 		weight += listBytes

@@ -86,17 +86,8 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 	switch body := request.Body.(type) {
 	case *pb.Request_CreateTenant:
 		r.jobs.askGroup(r.local.shardOf(request.Tenant()), actor, r.keyedCreation(request), reply)
-	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_GetMany, *pb.Request_List, *pb.Request_GetTenant,
-		*pb.Request_Resolve, *pb.Request_Snapshot:
-		if tenant, ok := tenantOf(request); ok {
-			r.jobs.askGroup(r.local.shardOf(tenant), actor, request, reply)
-		} else {
-			reply(shard.NoSuchItem().Response())
-		}
 	case *pb.Request_SetQuota:
 		r.status.SetQuota(actor, request, reply)
-	case *pb.Request_DeletionStep:
-		r.jobs.askGroup(r.local.shardOf(request.Tenant()), actor, request, reply)
 	case *pb.Request_DeletionQuery:
 		r.status.DeletionProgress(actor, request, reply)
 	case *pb.Request_PutCredential:
@@ -130,7 +121,18 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 	case *pb.Request_Vouch:
 		r.status.Vouch(actor, request, reply)
 	default:
+		r.route(actor, request, reply)
+	}
+}
+
+// route sends a request that needs nothing of this node to the group that its traits name.
+func (r *Router) route(actor string, request *pb.Request, reply func(*pb.Response)) {
+	if !request.Traits().Has(pb.ToShard | pb.ToOwner) {
 		r.jobs.askGroup(directoryGroup, actor, request, reply)
+	} else if tenant, ok := tenantOf(request); ok {
+		r.jobs.askGroup(r.local.shardOf(tenant), actor, request, reply)
+	} else {
+		reply(shard.NoSuchItem().Response())
 	}
 }
 
@@ -165,7 +167,7 @@ func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer fun
 // serveRemote answers a write that the other region has forwarded.
 func (r *Router) serveRemote(w mirror.RemoteWrite, answer func(mirror.RemoteOutcome)) {
 	tenant, ok := tenantOf(w.Request)
-	if !ok || !goesToOwner(w.Request) {
+	if !ok || !w.Request.Traits().Has(pb.ToOwner) {
 		answer(mirror.RemoteOutcome{Response: pb.Errorf(pb.Code_CODE_INVALID, "only a tenant's writes cross the link").Response()})
 		return
 	}
@@ -180,14 +182,6 @@ func (r *Router) serveRemote(w mirror.RemoteWrite, answer func(mirror.RemoteOutc
 			}
 		},
 	}, w.Deadline.Sub(r.m.Now()))
-}
-
-func goesToOwner(request *pb.Request) bool {
-	switch request.Body.(type) {
-	case *pb.Request_Commit, *pb.Request_CreateTenant, *pb.Request_Resolve, *pb.Request_SetQuota, *pb.Request_ReplayStep:
-		return true
-	}
-	return false
 }
 
 // serveRemoteRead answers a read that the other region has passed on.

@@ -97,8 +97,8 @@ func (r *Router) begin(actor string, in intake, now machine.Instant, waited time
 
 // refusesAtThisLevel returns why the cluster's feature level does not allow a request, or nil.
 func (r *Router) refusesAtThisLevel(request *pb.Request) *pb.Error {
-	if request.GetCommit().GetSafe() {
-		return r.Directory.Allows(release.Rolling, "the durability safe")
+	if feature := request.NewFeature(); feature != "" {
+		return r.Directory.Allows(release.Newest, feature)
 	}
 	return nil
 }

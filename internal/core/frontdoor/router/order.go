@@ -64,10 +64,11 @@ func (o *orderRunner) order(j *job) {
 func (o *orderRunner) carryOut(j *job) {
 	j.out = true
 	request, reply := j.GetRequest(), func(response *pb.Response) { o.jobs.respond(j, response) }
-	switch request.GetBody().(type) {
-	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_GetOperation, *pb.Request_ListOperations,
-		*pb.Request_Init, *pb.Request_ReplayStranded, *pb.Request_DeleteTenant:
+	if request.Traits().Has(pb.ToDriver) {
 		o.orders.Do(j.Actor, request, reply)
+		return
+	}
+	switch request.GetBody().(type) {
 	case *pb.Request_ClearLosses:
 		ids := request.GetClearLosses().GetIds()
 		o.directory.AuditAndAnswer(j.Actor, "clear_losses", fmt.Sprintf("%d possible losses: %s", len(ids), strings.Join(ids, " ")), reply)

@@ -51,13 +51,13 @@ type remoteReads struct {
 
 // remoteWeight returns zero for a request that is about this region, and so is never passed on.
 func remoteWeight(request *pb.Request) int {
-	switch request.GetBody().(type) {
-	case *pb.Request_Get:
-		return 1
-	case *pb.Request_List, *pb.Request_GetMany:
+	switch traits := request.Traits(); {
+	case !traits.Has(pb.OfRecords):
+		return 0
+	case traits.Has(pb.Paged):
 		return listWeight
 	default:
-		return 0
+		return 1
 	}
 }
 
