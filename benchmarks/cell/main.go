@@ -15,7 +15,7 @@ import (
 const usage = `Usage: benchmarks/cell/run [flags] TRIAL...
 
   peak      the whole peak: latencies, misses and server cores
-  parts     the same, and then for its writes alone, and for its reads; peak-writes is the second
+  parts     the same, and then for its writes alone, and for its reads; peak-writes and peak-reads are each alone
   write     the CPU for an update on all six copies, just under the highest rate that is served
   get       the same for a get
   list      the same for a list of 20

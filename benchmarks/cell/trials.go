@@ -17,6 +17,7 @@ var trials = map[string]func(context.Context) (string, error){
 
 	"parts":       hold(peak, peakWrites, peakReads),
 	"peak-writes": hold(peakWrites),
+	"peak-reads":  hold(peakReads),
 
 	"feed":     followPeak,
 	"orders":   wayToOrder(orderByAdds).trial,

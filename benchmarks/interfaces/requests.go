@@ -33,6 +33,7 @@ type requestKind struct {
 
 var requestKinds = []requestKind{
 	{name: "get 400 B", verb: get, data: orders, callers: 128, goCallers: 2048},
+	{name: "get by 64", verb: get, data: orders, callers: 64, goCallers: 64},
 	{name: "crowded get", verb: get, data: orders, callers: 1000, goCallers: 8000},
 	{name: "get 50 KB", verb: get, data: catalogues, callers: 32, goCallers: 128},
 	{name: "list of 20", verb: list, data: orders, limit: 20, callers: 128, goCallers: 512},
