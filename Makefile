@@ -48,6 +48,7 @@ generate: OUTPUT := .
 generate:
 	rm -rf bin/schema && mkdir -p bin/schema
 	find internal proto -name '*.proto' | tar -cf - -T - | tar -xf - -C bin/schema
+	mv bin/schema/proto/homeportv1 bin/schema/ # Python names a package after its folder, and a common library is called proto.
 	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.yaml
 	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.nocopy.yaml
 	rm -r bin/schema

@@ -9,8 +9,8 @@ inputs:
       - bin/schema/internal/core/shard/mirror
       - bin/schema/internal/core/shard/ownership
       - bin/schema/internal/core/shard
-      - bin/schema/proto
+      - bin/schema/homeportv1
 plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone
+    opt: module=tidewell.dev/homeport,features=marshal+unmarshal+unmarshal_unsafe+size+clone

@@ -4,10 +4,10 @@ inputs:
 plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go]
     out: .
-    opt: paths=source_relative
+    opt: module=tidewell.dev/homeport
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-grpc]
     out: .
-    opt: paths=source_relative
+    opt: module=tidewell.dev/homeport
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt: paths=source_relative,features=marshal+unmarshal+size+clone
+    opt: module=tidewell.dev/homeport,features=marshal+unmarshal+size+clone

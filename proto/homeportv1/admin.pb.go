@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: proto/homeportv1/admin.proto
+// source: homeportv1/admin.proto
 
 package homeportv1
 
@@ -60,11 +60,11 @@ func (x StrandedState) String() string {
 }
 
 func (StrandedState) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_homeportv1_admin_proto_enumTypes[0].Descriptor()
+	return file_homeportv1_admin_proto_enumTypes[0].Descriptor()
 }
 
 func (StrandedState) Type() protoreflect.EnumType {
-	return &file_proto_homeportv1_admin_proto_enumTypes[0]
+	return &file_homeportv1_admin_proto_enumTypes[0]
 }
 
 func (x StrandedState) Number() protoreflect.EnumNumber {
@@ -73,7 +73,7 @@ func (x StrandedState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StrandedState.Descriptor instead.
 func (StrandedState) EnumDescriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{0}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{0}
 }
 
 // StrandedConflict is why a replay without force would be refused. It is unspecified if it would not be.
@@ -133,11 +133,11 @@ func (x StrandedConflict) String() string {
 }
 
 func (StrandedConflict) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_homeportv1_admin_proto_enumTypes[1].Descriptor()
+	return file_homeportv1_admin_proto_enumTypes[1].Descriptor()
 }
 
 func (StrandedConflict) Type() protoreflect.EnumType {
-	return &file_proto_homeportv1_admin_proto_enumTypes[1]
+	return &file_homeportv1_admin_proto_enumTypes[1]
 }
 
 func (x StrandedConflict) Number() protoreflect.EnumNumber {
@@ -146,7 +146,7 @@ func (x StrandedConflict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StrandedConflict.Descriptor instead.
 func (StrandedConflict) EnumDescriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{1}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{1}
 }
 
 type Done struct {
@@ -160,7 +160,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[0]
+	mi := &file_homeportv1_admin_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +172,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[0]
+	mi := &file_homeportv1_admin_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +185,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{0}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Done) GetProvisional() bool {
@@ -213,7 +213,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[1]
+	mi := &file_homeportv1_admin_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +225,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[1]
+	mi := &file_homeportv1_admin_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +238,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{1}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ListTenantsRequest) GetOwner() Region {
@@ -293,7 +293,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[2]
+	mi := &file_homeportv1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +305,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[2]
+	mi := &file_homeportv1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +318,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{2}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListTenantsResponse) GetItems() []*Tenant {
@@ -390,7 +390,7 @@ type StrandedWrite struct {
 
 func (x *StrandedWrite) Reset() {
 	*x = StrandedWrite{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[3]
+	mi := &file_homeportv1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +402,7 @@ func (x *StrandedWrite) String() string {
 func (*StrandedWrite) ProtoMessage() {}
 
 func (x *StrandedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[3]
+	mi := &file_homeportv1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +415,7 @@ func (x *StrandedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedWrite.ProtoReflect.Descriptor instead.
 func (*StrandedWrite) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{3}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StrandedWrite) GetId() string {
@@ -632,7 +632,7 @@ type StrandedOp struct {
 
 func (x *StrandedOp) Reset() {
 	*x = StrandedOp{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[4]
+	mi := &file_homeportv1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +644,7 @@ func (x *StrandedOp) String() string {
 func (*StrandedOp) ProtoMessage() {}
 
 func (x *StrandedOp) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[4]
+	mi := &file_homeportv1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +657,7 @@ func (x *StrandedOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedOp.ProtoReflect.Descriptor instead.
 func (*StrandedOp) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{4}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StrandedOp) GetKey() string {
@@ -724,7 +724,7 @@ type ListStrandedRequest struct {
 
 func (x *ListStrandedRequest) Reset() {
 	*x = ListStrandedRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[5]
+	mi := &file_homeportv1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +736,7 @@ func (x *ListStrandedRequest) String() string {
 func (*ListStrandedRequest) ProtoMessage() {}
 
 func (x *ListStrandedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[5]
+	mi := &file_homeportv1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +749,7 @@ func (x *ListStrandedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStrandedRequest.ProtoReflect.Descriptor instead.
 func (*ListStrandedRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{5}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListStrandedRequest) GetTenant() string {
@@ -799,7 +799,7 @@ type ListStrandedResponse struct {
 
 func (x *ListStrandedResponse) Reset() {
 	*x = ListStrandedResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[6]
+	mi := &file_homeportv1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +811,7 @@ func (x *ListStrandedResponse) String() string {
 func (*ListStrandedResponse) ProtoMessage() {}
 
 func (x *ListStrandedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[6]
+	mi := &file_homeportv1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +824,7 @@ func (x *ListStrandedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStrandedResponse.ProtoReflect.Descriptor instead.
 func (*ListStrandedResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{6}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListStrandedResponse) GetItems() []*StrandedWrite {
@@ -868,7 +868,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[7]
+	mi := &file_homeportv1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +880,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[7]
+	mi := &file_homeportv1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +893,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{7}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResolveRequest) GetId() string {
@@ -951,7 +951,7 @@ type SummarizeStrandedRequest struct {
 
 func (x *SummarizeStrandedRequest) Reset() {
 	*x = SummarizeStrandedRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[8]
+	mi := &file_homeportv1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +963,7 @@ func (x *SummarizeStrandedRequest) String() string {
 func (*SummarizeStrandedRequest) ProtoMessage() {}
 
 func (x *SummarizeStrandedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[8]
+	mi := &file_homeportv1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +976,7 @@ func (x *SummarizeStrandedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizeStrandedRequest.ProtoReflect.Descriptor instead.
 func (*SummarizeStrandedRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{8}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SummarizeStrandedRequest) GetTenant() string {
@@ -1012,7 +1012,7 @@ type SummarizeStrandedResponse struct {
 
 func (x *SummarizeStrandedResponse) Reset() {
 	*x = SummarizeStrandedResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[9]
+	mi := &file_homeportv1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1024,7 @@ func (x *SummarizeStrandedResponse) String() string {
 func (*SummarizeStrandedResponse) ProtoMessage() {}
 
 func (x *SummarizeStrandedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[9]
+	mi := &file_homeportv1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1037,7 @@ func (x *SummarizeStrandedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizeStrandedResponse.ProtoReflect.Descriptor instead.
 func (*SummarizeStrandedResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{9}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SummarizeStrandedResponse) GetItems() []*StrandedSummary {
@@ -1082,7 +1082,7 @@ type StrandedSummary struct {
 
 func (x *StrandedSummary) Reset() {
 	*x = StrandedSummary{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[10]
+	mi := &file_homeportv1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1094,7 @@ func (x *StrandedSummary) String() string {
 func (*StrandedSummary) ProtoMessage() {}
 
 func (x *StrandedSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[10]
+	mi := &file_homeportv1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1107,7 @@ func (x *StrandedSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedSummary.ProtoReflect.Descriptor instead.
 func (*StrandedSummary) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{10}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StrandedSummary) GetTenant() string {
@@ -1165,7 +1165,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[11]
+	mi := &file_homeportv1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1177,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[11]
+	mi := &file_homeportv1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1190,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{11}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteTenantRequest) GetTenant() string {
@@ -1227,7 +1227,7 @@ type DeletionStep struct {
 
 func (x *DeletionStep) Reset() {
 	*x = DeletionStep{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	mi := &file_homeportv1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1239,7 @@ func (x *DeletionStep) String() string {
 func (*DeletionStep) ProtoMessage() {}
 
 func (x *DeletionStep) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	mi := &file_homeportv1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1252,7 @@ func (x *DeletionStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionStep.ProtoReflect.Descriptor instead.
 func (*DeletionStep) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{12}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeletionStep) GetTenant() string {
@@ -1318,7 +1318,7 @@ type DeletionQuery struct {
 
 func (x *DeletionQuery) Reset() {
 	*x = DeletionQuery{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	mi := &file_homeportv1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1330,7 @@ func (x *DeletionQuery) String() string {
 func (*DeletionQuery) ProtoMessage() {}
 
 func (x *DeletionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	mi := &file_homeportv1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1343,7 @@ func (x *DeletionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionQuery.ProtoReflect.Descriptor instead.
 func (*DeletionQuery) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{13}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeletionQuery) GetStep() *DeletionStep {
@@ -1383,7 +1383,7 @@ type DeletionProgress struct {
 
 func (x *DeletionProgress) Reset() {
 	*x = DeletionProgress{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	mi := &file_homeportv1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1395,7 @@ func (x *DeletionProgress) String() string {
 func (*DeletionProgress) ProtoMessage() {}
 
 func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	mi := &file_homeportv1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1408,7 @@ func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionProgress.ProtoReflect.Descriptor instead.
 func (*DeletionProgress) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{14}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeletionProgress) GetCondemned() bool {
@@ -1458,7 +1458,7 @@ type ReplayStrandedRequest struct {
 
 func (x *ReplayStrandedRequest) Reset() {
 	*x = ReplayStrandedRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
+	mi := &file_homeportv1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1470,7 @@ func (x *ReplayStrandedRequest) String() string {
 func (*ReplayStrandedRequest) ProtoMessage() {}
 
 func (x *ReplayStrandedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
+	mi := &file_homeportv1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1483,7 @@ func (x *ReplayStrandedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayStrandedRequest.ProtoReflect.Descriptor instead.
 func (*ReplayStrandedRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{15}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplayStrandedRequest) GetTenant() string {
@@ -1511,7 +1511,7 @@ type ReplayStep struct {
 
 func (x *ReplayStep) Reset() {
 	*x = ReplayStep{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
+	mi := &file_homeportv1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1523,7 @@ func (x *ReplayStep) String() string {
 func (*ReplayStep) ProtoMessage() {}
 
 func (x *ReplayStep) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
+	mi := &file_homeportv1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1536,7 @@ func (x *ReplayStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayStep.ProtoReflect.Descriptor instead.
 func (*ReplayStep) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{16}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplayStep) GetOrder() uint64 {
@@ -1601,7 +1601,7 @@ type ReplayedStep struct {
 
 func (x *ReplayedStep) Reset() {
 	*x = ReplayedStep{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
+	mi := &file_homeportv1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1613,7 @@ func (x *ReplayedStep) String() string {
 func (*ReplayedStep) ProtoMessage() {}
 
 func (x *ReplayedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
+	mi := &file_homeportv1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1626,7 @@ func (x *ReplayedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayedStep.ProtoReflect.Descriptor instead.
 func (*ReplayedStep) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{17}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplayedStep) GetNext() []byte {
@@ -1686,7 +1686,7 @@ type ListTakeoversRequest struct {
 
 func (x *ListTakeoversRequest) Reset() {
 	*x = ListTakeoversRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	mi := &file_homeportv1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1698,7 @@ func (x *ListTakeoversRequest) String() string {
 func (*ListTakeoversRequest) ProtoMessage() {}
 
 func (x *ListTakeoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	mi := &file_homeportv1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1711,7 @@ func (x *ListTakeoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTakeoversRequest.ProtoReflect.Descriptor instead.
 func (*ListTakeoversRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{18}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type ListTakeoversResponse struct {
@@ -1723,7 +1723,7 @@ type ListTakeoversResponse struct {
 
 func (x *ListTakeoversResponse) Reset() {
 	*x = ListTakeoversResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	mi := &file_homeportv1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1735,7 @@ func (x *ListTakeoversResponse) String() string {
 func (*ListTakeoversResponse) ProtoMessage() {}
 
 func (x *ListTakeoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	mi := &file_homeportv1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1748,7 @@ func (x *ListTakeoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTakeoversResponse.ProtoReflect.Descriptor instead.
 func (*ListTakeoversResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{19}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListTakeoversResponse) GetItems() []*Takeover {
@@ -1782,7 +1782,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
+	mi := &file_homeportv1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1794,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
+	mi := &file_homeportv1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1807,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{20}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -1908,7 +1908,7 @@ type LossWindow struct {
 
 func (x *LossWindow) Reset() {
 	*x = LossWindow{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
+	mi := &file_homeportv1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1920,7 @@ func (x *LossWindow) String() string {
 func (*LossWindow) ProtoMessage() {}
 
 func (x *LossWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
+	mi := &file_homeportv1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +1933,7 @@ func (x *LossWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossWindow.ProtoReflect.Descriptor instead.
 func (*LossWindow) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{21}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LossWindow) GetLog() string {
@@ -1988,7 +1988,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
+	mi := &file_homeportv1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2000,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
+	mi := &file_homeportv1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2013,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{22}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Loss) GetId() string {
@@ -2083,7 +2083,7 @@ type ListLossesRequest struct {
 
 func (x *ListLossesRequest) Reset() {
 	*x = ListLossesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
+	mi := &file_homeportv1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2095,7 @@ func (x *ListLossesRequest) String() string {
 func (*ListLossesRequest) ProtoMessage() {}
 
 func (x *ListLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
+	mi := &file_homeportv1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2108,7 @@ func (x *ListLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLossesRequest.ProtoReflect.Descriptor instead.
 func (*ListLossesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{23}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListLossesRequest) GetCursor() string {
@@ -2135,7 +2135,7 @@ type ListLossesResponse struct {
 
 func (x *ListLossesResponse) Reset() {
 	*x = ListLossesResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
+	mi := &file_homeportv1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2147,7 @@ func (x *ListLossesResponse) String() string {
 func (*ListLossesResponse) ProtoMessage() {}
 
 func (x *ListLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
+	mi := &file_homeportv1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2160,7 @@ func (x *ListLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLossesResponse.ProtoReflect.Descriptor instead.
 func (*ListLossesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{24}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListLossesResponse) GetItems() []*Loss {
@@ -2187,7 +2187,7 @@ type ClearLossesRequest struct {
 
 func (x *ClearLossesRequest) Reset() {
 	*x = ClearLossesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_homeportv1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2199,7 @@ func (x *ClearLossesRequest) String() string {
 func (*ClearLossesRequest) ProtoMessage() {}
 
 func (x *ClearLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_homeportv1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2212,7 @@ func (x *ClearLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLossesRequest.ProtoReflect.Descriptor instead.
 func (*ClearLossesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{25}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClearLossesRequest) GetIds() []string {
@@ -2234,7 +2234,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_homeportv1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2246,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_homeportv1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2259,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{26}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -2337,7 +2337,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_homeportv1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2349,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_homeportv1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2362,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{27}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StatusResponse) GetRegion() Region {
@@ -2601,7 +2601,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_homeportv1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2613,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_homeportv1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2626,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{28}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Versions) GetRunning() []string {
@@ -2673,7 +2673,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_homeportv1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2685,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_homeportv1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2698,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{29}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type Link struct {
@@ -2717,7 +2717,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_homeportv1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2729,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_homeportv1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2742,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Link) GetUp() bool {
@@ -2839,7 +2839,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_homeportv1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2851,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_homeportv1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2864,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3109,7 +3109,7 @@ type NodeTraffic struct {
 
 func (x *NodeTraffic) Reset() {
 	*x = NodeTraffic{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_homeportv1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3121,7 @@ func (x *NodeTraffic) String() string {
 func (*NodeTraffic) ProtoMessage() {}
 
 func (x *NodeTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_homeportv1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3134,7 @@ func (x *NodeTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeTraffic.ProtoReflect.Descriptor instead.
 func (*NodeTraffic) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeTraffic) GetNode() string {
@@ -3205,7 +3205,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_homeportv1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3217,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_homeportv1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3230,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DigestRequest) GetShard() uint32 {
@@ -3266,7 +3266,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_homeportv1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3278,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_homeportv1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3291,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DigestResponse) GetDigest() string {
@@ -3360,7 +3360,7 @@ type TableDigest struct {
 
 func (x *TableDigest) Reset() {
 	*x = TableDigest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_homeportv1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3372,7 @@ func (x *TableDigest) String() string {
 func (*TableDigest) ProtoMessage() {}
 
 func (x *TableDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_homeportv1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3385,7 @@ func (x *TableDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableDigest.ProtoReflect.Descriptor instead.
 func (*TableDigest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TableDigest) GetTable() string {
@@ -3414,7 +3414,7 @@ type TenantDigest struct {
 
 func (x *TenantDigest) Reset() {
 	*x = TenantDigest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_homeportv1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3426,7 @@ func (x *TenantDigest) String() string {
 func (*TenantDigest) ProtoMessage() {}
 
 func (x *TenantDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_homeportv1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3439,7 @@ func (x *TenantDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDigest.ProtoReflect.Descriptor instead.
 func (*TenantDigest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TenantDigest) GetTenant() *Tenant {
@@ -3480,7 +3480,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_homeportv1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3492,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_homeportv1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3505,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MoveRequest) GetTo() Region {
@@ -3539,7 +3539,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_homeportv1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3551,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_homeportv1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3564,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FailoverRequest) GetFrom() Region {
@@ -3627,7 +3627,7 @@ type FailoverPlan struct {
 
 func (x *FailoverPlan) Reset() {
 	*x = FailoverPlan{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_homeportv1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3639,7 @@ func (x *FailoverPlan) String() string {
 func (*FailoverPlan) ProtoMessage() {}
 
 func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_homeportv1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3652,7 @@ func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverPlan.ProtoReflect.Descriptor instead.
 func (*FailoverPlan) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FailoverPlan) GetFrom() Region {
@@ -3741,7 +3741,7 @@ type FailbackRequest struct {
 
 func (x *FailbackRequest) Reset() {
 	*x = FailbackRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_homeportv1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3753,7 +3753,7 @@ func (x *FailbackRequest) String() string {
 func (*FailbackRequest) ProtoMessage() {}
 
 func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_homeportv1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3766,7 +3766,7 @@ func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailbackRequest.ProtoReflect.Descriptor instead.
 func (*FailbackRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FailbackRequest) GetTo() Region {
@@ -3785,7 +3785,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_homeportv1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3797,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_homeportv1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3810,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type InitResponse struct {
@@ -3823,7 +3823,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_homeportv1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +3835,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_homeportv1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +3848,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *InitResponse) GetFounded() bool {
@@ -3880,7 +3880,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_homeportv1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +3892,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_homeportv1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +3905,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VouchRequest) GetFor() string {
@@ -3961,7 +3961,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_homeportv1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +3973,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_homeportv1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +3986,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Wait) GetCode() string {
@@ -4026,7 +4026,7 @@ type GetOperationRequest struct {
 
 func (x *GetOperationRequest) Reset() {
 	*x = GetOperationRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_homeportv1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4038,7 @@ func (x *GetOperationRequest) String() string {
 func (*GetOperationRequest) ProtoMessage() {}
 
 func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_homeportv1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4051,7 +4051,7 @@ func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperationRequest.ProtoReflect.Descriptor instead.
 func (*GetOperationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetOperationRequest) GetId() string {
@@ -4069,7 +4069,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_homeportv1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4081,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_homeportv1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4094,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type ListOperationsResponse struct {
@@ -4106,7 +4106,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_homeportv1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4118,7 +4118,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_homeportv1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4131,7 +4131,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListOperationsResponse) GetItems() []*Operation {
@@ -4169,7 +4169,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
+	mi := &file_homeportv1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4181,7 +4181,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
+	mi := &file_homeportv1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4194,7 +4194,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{48}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Operation) GetId() string {
@@ -4289,7 +4289,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
+	mi := &file_homeportv1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4301,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
+	mi := &file_homeportv1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4314,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{49}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type ListNodesResponse struct {
@@ -4326,7 +4326,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
+	mi := &file_homeportv1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4338,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
+	mi := &file_homeportv1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4351,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{50}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListNodesResponse) GetItems() []*Node {
@@ -4387,7 +4387,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
+	mi := &file_homeportv1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4399,7 +4399,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[51]
+	mi := &file_homeportv1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4412,7 +4412,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{51}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Node) GetName() string {
@@ -4526,7 +4526,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[52]
+	mi := &file_homeportv1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4538,7 +4538,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[52]
+	mi := &file_homeportv1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4551,7 +4551,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{52}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ChangeNodeRequest) GetName() string {
@@ -4597,7 +4597,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[53]
+	mi := &file_homeportv1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +4609,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[53]
+	mi := &file_homeportv1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4622,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{53}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Credential) GetName() string {
@@ -4697,7 +4697,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[54]
+	mi := &file_homeportv1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4709,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[54]
+	mi := &file_homeportv1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4722,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{54}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type PutCredentialRequest struct {
@@ -4734,7 +4734,7 @@ type PutCredentialRequest struct {
 
 func (x *PutCredentialRequest) Reset() {
 	*x = PutCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[55]
+	mi := &file_homeportv1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4746,7 @@ func (x *PutCredentialRequest) String() string {
 func (*PutCredentialRequest) ProtoMessage() {}
 
 func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[55]
+	mi := &file_homeportv1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +4759,7 @@ func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCredentialRequest.ProtoReflect.Descriptor instead.
 func (*PutCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{55}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PutCredentialRequest) GetCredential() *Credential {
@@ -4778,7 +4778,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[56]
+	mi := &file_homeportv1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4790,7 +4790,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[56]
+	mi := &file_homeportv1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4803,7 +4803,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{56}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RevokeCredentialRequest) GetName() string {
@@ -4821,7 +4821,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[57]
+	mi := &file_homeportv1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4833,7 +4833,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[57]
+	mi := &file_homeportv1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4846,7 +4846,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{57}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 type ListCredentialsResponse struct {
@@ -4858,7 +4858,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[58]
+	mi := &file_homeportv1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4870,7 +4870,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[58]
+	mi := &file_homeportv1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4883,7 +4883,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{58}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListCredentialsResponse) GetItems() []*Credential {
@@ -4903,7 +4903,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[59]
+	mi := &file_homeportv1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +4915,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[59]
+	mi := &file_homeportv1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +4928,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{59}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListAuditRequest) GetCursor() string {
@@ -4955,7 +4955,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[60]
+	mi := &file_homeportv1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4967,7 +4967,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[60]
+	mi := &file_homeportv1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4980,7 +4980,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{60}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListAuditResponse) GetItems() []*AuditRecord {
@@ -5010,7 +5010,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[61]
+	mi := &file_homeportv1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5022,7 +5022,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[61]
+	mi := &file_homeportv1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5035,7 +5035,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{61}
+	return file_homeportv1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AuditRecord) GetUnixMs() int64 {
@@ -5066,11 +5066,11 @@ func (x *AuditRecord) GetDetail() string {
 	return ""
 }
 
-var File_proto_homeportv1_admin_proto protoreflect.FileDescriptor
+var File_homeportv1_admin_proto protoreflect.FileDescriptor
 
-const file_proto_homeportv1_admin_proto_rawDesc = "" +
+const file_homeportv1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cproto/homeportv1/admin.proto\x12\vhomeport.v1\x1a\x1bproto/homeportv1/data.proto\"(\n" +
+	"\x16homeportv1/admin.proto\x12\vhomeport.v1\x1a\x15homeportv1/data.proto\"(\n" +
 	"\x04Done\x12 \n" +
 	"\vprovisional\x18\x01 \x01(\bR\vprovisional\"\xc4\x01\n" +
 	"\x12ListTenantsRequest\x12)\n" +
@@ -5510,20 +5510,20 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x17STRANDED_CONFLICT_GUARD\x10\aB(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
 
 var (
-	file_proto_homeportv1_admin_proto_rawDescOnce sync.Once
-	file_proto_homeportv1_admin_proto_rawDescData []byte
+	file_homeportv1_admin_proto_rawDescOnce sync.Once
+	file_homeportv1_admin_proto_rawDescData []byte
 )
 
-func file_proto_homeportv1_admin_proto_rawDescGZIP() []byte {
-	file_proto_homeportv1_admin_proto_rawDescOnce.Do(func() {
-		file_proto_homeportv1_admin_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)))
+func file_homeportv1_admin_proto_rawDescGZIP() []byte {
+	file_homeportv1_admin_proto_rawDescOnce.Do(func() {
+		file_homeportv1_admin_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_homeportv1_admin_proto_rawDesc), len(file_homeportv1_admin_proto_rawDesc)))
 	})
-	return file_proto_homeportv1_admin_proto_rawDescData
+	return file_homeportv1_admin_proto_rawDescData
 }
 
-var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
-var file_proto_homeportv1_admin_proto_goTypes = []any{
+var file_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_homeportv1_admin_proto_goTypes = []any{
 	(StrandedState)(0),                // 0: homeport.v1.StrandedState
 	(StrandedConflict)(0),             // 1: homeport.v1.StrandedConflict
 	(*Done)(nil),                      // 2: homeport.v1.Done
@@ -5593,7 +5593,7 @@ var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(*Op)(nil),                        // 66: homeport.v1.Op
 	(*CommitResponse)(nil),            // 67: homeport.v1.CommitResponse
 }
-var file_proto_homeportv1_admin_proto_depIdxs = []int32{
+var file_homeportv1_admin_proto_depIdxs = []int32{
 	64, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
 	65, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
 	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
@@ -5642,37 +5642,37 @@ var file_proto_homeportv1_admin_proto_depIdxs = []int32{
 	0,  // [0:41] is the sub-list for field type_name
 }
 
-func init() { file_proto_homeportv1_admin_proto_init() }
-func file_proto_homeportv1_admin_proto_init() {
-	if File_proto_homeportv1_admin_proto != nil {
+func init() { file_homeportv1_admin_proto_init() }
+func file_homeportv1_admin_proto_init() {
+	if File_homeportv1_admin_proto != nil {
 		return
 	}
-	file_proto_homeportv1_data_proto_init()
-	file_proto_homeportv1_admin_proto_msgTypes[1].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[5].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[7].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[8].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[11].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[15].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[33].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[44].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[48].OneofWrappers = []any{}
+	file_homeportv1_data_proto_init()
+	file_homeportv1_admin_proto_msgTypes[1].OneofWrappers = []any{}
+	file_homeportv1_admin_proto_msgTypes[5].OneofWrappers = []any{}
+	file_homeportv1_admin_proto_msgTypes[7].OneofWrappers = []any{}
+	file_homeportv1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_homeportv1_admin_proto_msgTypes[11].OneofWrappers = []any{}
+	file_homeportv1_admin_proto_msgTypes[15].OneofWrappers = []any{}
+	file_homeportv1_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_homeportv1_admin_proto_msgTypes[44].OneofWrappers = []any{}
+	file_homeportv1_admin_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeportv1_admin_proto_rawDesc), len(file_homeportv1_admin_proto_rawDesc)),
 			NumEnums:      2,
 			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_proto_homeportv1_admin_proto_goTypes,
-		DependencyIndexes: file_proto_homeportv1_admin_proto_depIdxs,
-		EnumInfos:         file_proto_homeportv1_admin_proto_enumTypes,
-		MessageInfos:      file_proto_homeportv1_admin_proto_msgTypes,
+		GoTypes:           file_homeportv1_admin_proto_goTypes,
+		DependencyIndexes: file_homeportv1_admin_proto_depIdxs,
+		EnumInfos:         file_homeportv1_admin_proto_enumTypes,
+		MessageInfos:      file_homeportv1_admin_proto_msgTypes,
 	}.Build()
-	File_proto_homeportv1_admin_proto = out.File
-	file_proto_homeportv1_admin_proto_goTypes = nil
-	file_proto_homeportv1_admin_proto_depIdxs = nil
+	File_homeportv1_admin_proto = out.File
+	file_homeportv1_admin_proto_goTypes = nil
+	file_homeportv1_admin_proto_depIdxs = nil
 }

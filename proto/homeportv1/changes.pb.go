@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: proto/homeportv1/changes.proto
+// source: homeportv1/changes.proto
 
 package homeportv1
 
@@ -65,11 +65,11 @@ func (x FeedStop) String() string {
 }
 
 func (FeedStop) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_homeportv1_changes_proto_enumTypes[0].Descriptor()
+	return file_homeportv1_changes_proto_enumTypes[0].Descriptor()
 }
 
 func (FeedStop) Type() protoreflect.EnumType {
-	return &file_proto_homeportv1_changes_proto_enumTypes[0]
+	return &file_homeportv1_changes_proto_enumTypes[0]
 }
 
 func (x FeedStop) Number() protoreflect.EnumNumber {
@@ -78,7 +78,7 @@ func (x FeedStop) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FeedStop.Descriptor instead.
 func (FeedStop) EnumDescriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{0}
+	return file_homeportv1_changes_proto_rawDescGZIP(), []int{0}
 }
 
 // ChangesRequest reads the change feed. Whoever applies every item in order ends with exactly the store's records.
@@ -100,7 +100,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[0]
+	mi := &file_homeportv1_changes_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -112,7 +112,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[0]
+	mi := &file_homeportv1_changes_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -125,7 +125,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{0}
+	return file_homeportv1_changes_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ChangesRequest) GetCursor() string {
@@ -191,7 +191,7 @@ type ChangesResponse struct {
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[1]
+	mi := &file_homeportv1_changes_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +203,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[1]
+	mi := &file_homeportv1_changes_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +216,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{1}
+	return file_homeportv1_changes_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ChangesResponse) GetItems() []*Change {
@@ -283,7 +283,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[2]
+	mi := &file_homeportv1_changes_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +295,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[2]
+	mi := &file_homeportv1_changes_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +308,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{2}
+	return file_homeportv1_changes_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Change) GetKind() string {
@@ -381,7 +381,7 @@ type ShardChangesRequest struct {
 
 func (x *ShardChangesRequest) Reset() {
 	*x = ShardChangesRequest{}
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[3]
+	mi := &file_homeportv1_changes_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +393,7 @@ func (x *ShardChangesRequest) String() string {
 func (*ShardChangesRequest) ProtoMessage() {}
 
 func (x *ShardChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[3]
+	mi := &file_homeportv1_changes_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +406,7 @@ func (x *ShardChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChangesRequest.ProtoReflect.Descriptor instead.
 func (*ShardChangesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{3}
+	return file_homeportv1_changes_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardChangesRequest) GetShard() uint32 {
@@ -508,7 +508,7 @@ type ShardChanges struct {
 
 func (x *ShardChanges) Reset() {
 	*x = ShardChanges{}
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[4]
+	mi := &file_homeportv1_changes_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +520,7 @@ func (x *ShardChanges) String() string {
 func (*ShardChanges) ProtoMessage() {}
 
 func (x *ShardChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[4]
+	mi := &file_homeportv1_changes_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +533,7 @@ func (x *ShardChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
 func (*ShardChanges) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{4}
+	return file_homeportv1_changes_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardChanges) GetItems() []*Change {
@@ -599,7 +599,7 @@ type FeedPlace struct {
 
 func (x *FeedPlace) Reset() {
 	*x = FeedPlace{}
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[5]
+	mi := &file_homeportv1_changes_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +611,7 @@ func (x *FeedPlace) String() string {
 func (*FeedPlace) ProtoMessage() {}
 
 func (x *FeedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[5]
+	mi := &file_homeportv1_changes_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +624,7 @@ func (x *FeedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPlace.ProtoReflect.Descriptor instead.
 func (*FeedPlace) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{5}
+	return file_homeportv1_changes_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedPlace) GetAt() *LogOffsets {
@@ -708,7 +708,7 @@ type SkippedTenant struct {
 
 func (x *SkippedTenant) Reset() {
 	*x = SkippedTenant{}
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[6]
+	mi := &file_homeportv1_changes_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +720,7 @@ func (x *SkippedTenant) String() string {
 func (*SkippedTenant) ProtoMessage() {}
 
 func (x *SkippedTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[6]
+	mi := &file_homeportv1_changes_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +733,7 @@ func (x *SkippedTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedTenant.ProtoReflect.Descriptor instead.
 func (*SkippedTenant) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{6}
+	return file_homeportv1_changes_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SkippedTenant) GetTenant() string {
@@ -760,7 +760,7 @@ type LogOffsets struct {
 
 func (x *LogOffsets) Reset() {
 	*x = LogOffsets{}
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[7]
+	mi := &file_homeportv1_changes_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +772,7 @@ func (x *LogOffsets) String() string {
 func (*LogOffsets) ProtoMessage() {}
 
 func (x *LogOffsets) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[7]
+	mi := &file_homeportv1_changes_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +785,7 @@ func (x *LogOffsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogOffsets.ProtoReflect.Descriptor instead.
 func (*LogOffsets) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{7}
+	return file_homeportv1_changes_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogOffsets) GetEast() uint64 {
@@ -830,7 +830,7 @@ type FeedWalk struct {
 
 func (x *FeedWalk) Reset() {
 	*x = FeedWalk{}
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[8]
+	mi := &file_homeportv1_changes_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +842,7 @@ func (x *FeedWalk) String() string {
 func (*FeedWalk) ProtoMessage() {}
 
 func (x *FeedWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_changes_proto_msgTypes[8]
+	mi := &file_homeportv1_changes_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +855,7 @@ func (x *FeedWalk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedWalk.ProtoReflect.Descriptor instead.
 func (*FeedWalk) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_changes_proto_rawDescGZIP(), []int{8}
+	return file_homeportv1_changes_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedWalk) GetSince() *LogOffsets {
@@ -935,11 +935,11 @@ func (x *FeedWalk) GetGaveRecords() bool {
 	return false
 }
 
-var File_proto_homeportv1_changes_proto protoreflect.FileDescriptor
+var File_homeportv1_changes_proto protoreflect.FileDescriptor
 
-const file_proto_homeportv1_changes_proto_rawDesc = "" +
+const file_homeportv1_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x1eproto/homeportv1/changes.proto\x12\vhomeport.v1\x1a\x1bproto/homeportv1/data.proto\"\xbd\x01\n" +
+	"\x18homeportv1/changes.proto\x12\vhomeport.v1\x1a\x15homeportv1/data.proto\"\xbd\x01\n" +
 	"\x0eChangesRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1b\n" +
 	"\x06tenant\x18\x02 \x01(\tH\x00R\x06tenant\x88\x01\x01\x12\x1c\n" +
@@ -1028,20 +1028,20 @@ const file_proto_homeportv1_changes_proto_rawDesc = "" +
 	"\x0eFEED_STOP_FULL\x10\x04B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
 
 var (
-	file_proto_homeportv1_changes_proto_rawDescOnce sync.Once
-	file_proto_homeportv1_changes_proto_rawDescData []byte
+	file_homeportv1_changes_proto_rawDescOnce sync.Once
+	file_homeportv1_changes_proto_rawDescData []byte
 )
 
-func file_proto_homeportv1_changes_proto_rawDescGZIP() []byte {
-	file_proto_homeportv1_changes_proto_rawDescOnce.Do(func() {
-		file_proto_homeportv1_changes_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_proto_homeportv1_changes_proto_rawDesc), len(file_proto_homeportv1_changes_proto_rawDesc)))
+func file_homeportv1_changes_proto_rawDescGZIP() []byte {
+	file_homeportv1_changes_proto_rawDescOnce.Do(func() {
+		file_homeportv1_changes_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_homeportv1_changes_proto_rawDesc), len(file_homeportv1_changes_proto_rawDesc)))
 	})
-	return file_proto_homeportv1_changes_proto_rawDescData
+	return file_homeportv1_changes_proto_rawDescData
 }
 
-var file_proto_homeportv1_changes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_homeportv1_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
-var file_proto_homeportv1_changes_proto_goTypes = []any{
+var file_homeportv1_changes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_homeportv1_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_homeportv1_changes_proto_goTypes = []any{
 	(FeedStop)(0),               // 0: homeport.v1.FeedStop
 	(*ChangesRequest)(nil),      // 1: homeport.v1.ChangesRequest
 	(*ChangesResponse)(nil),     // 2: homeport.v1.ChangesResponse
@@ -1055,7 +1055,7 @@ var file_proto_homeportv1_changes_proto_goTypes = []any{
 	(*Op)(nil),                  // 10: homeport.v1.Op
 	(Region)(0),                 // 11: homeport.v1.Region
 }
-var file_proto_homeportv1_changes_proto_depIdxs = []int32{
+var file_homeportv1_changes_proto_depIdxs = []int32{
 	3,  // 0: homeport.v1.ChangesResponse.items:type_name -> homeport.v1.Change
 	10, // 1: homeport.v1.Change.ops:type_name -> homeport.v1.Op
 	6,  // 2: homeport.v1.ShardChangesRequest.place:type_name -> homeport.v1.FeedPlace
@@ -1076,29 +1076,29 @@ var file_proto_homeportv1_changes_proto_depIdxs = []int32{
 	0,  // [0:13] is the sub-list for field type_name
 }
 
-func init() { file_proto_homeportv1_changes_proto_init() }
-func file_proto_homeportv1_changes_proto_init() {
-	if File_proto_homeportv1_changes_proto != nil {
+func init() { file_homeportv1_changes_proto_init() }
+func file_homeportv1_changes_proto_init() {
+	if File_homeportv1_changes_proto != nil {
 		return
 	}
-	file_proto_homeportv1_data_proto_init()
-	file_proto_homeportv1_changes_proto_msgTypes[0].OneofWrappers = []any{}
+	file_homeportv1_data_proto_init()
+	file_homeportv1_changes_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_changes_proto_rawDesc), len(file_proto_homeportv1_changes_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeportv1_changes_proto_rawDesc), len(file_homeportv1_changes_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_proto_homeportv1_changes_proto_goTypes,
-		DependencyIndexes: file_proto_homeportv1_changes_proto_depIdxs,
-		EnumInfos:         file_proto_homeportv1_changes_proto_enumTypes,
-		MessageInfos:      file_proto_homeportv1_changes_proto_msgTypes,
+		GoTypes:           file_homeportv1_changes_proto_goTypes,
+		DependencyIndexes: file_homeportv1_changes_proto_depIdxs,
+		EnumInfos:         file_homeportv1_changes_proto_enumTypes,
+		MessageInfos:      file_homeportv1_changes_proto_msgTypes,
 	}.Build()
-	File_proto_homeportv1_changes_proto = out.File
-	file_proto_homeportv1_changes_proto_goTypes = nil
-	file_proto_homeportv1_changes_proto_depIdxs = nil
+	File_homeportv1_changes_proto = out.File
+	file_homeportv1_changes_proto_goTypes = nil
+	file_homeportv1_changes_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: proto/homeportv1/data.proto
+// source: homeportv1/data.proto
 
 package homeportv1
 
@@ -54,11 +54,11 @@ func (x Region) String() string {
 }
 
 func (Region) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_homeportv1_data_proto_enumTypes[0].Descriptor()
+	return file_homeportv1_data_proto_enumTypes[0].Descriptor()
 }
 
 func (Region) Type() protoreflect.EnumType {
-	return &file_proto_homeportv1_data_proto_enumTypes[0]
+	return &file_homeportv1_data_proto_enumTypes[0]
 }
 
 func (x Region) Number() protoreflect.EnumNumber {
@@ -67,7 +67,7 @@ func (x Region) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Region.Descriptor instead.
 func (Region) EnumDescriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{0}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{0}
 }
 
 // Code says why a request was refused. Over HTTP it is the name in lower case, without "CODE_".
@@ -158,11 +158,11 @@ func (x Code) String() string {
 }
 
 func (Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_homeportv1_data_proto_enumTypes[1].Descriptor()
+	return file_homeportv1_data_proto_enumTypes[1].Descriptor()
 }
 
 func (Code) Type() protoreflect.EnumType {
-	return &file_proto_homeportv1_data_proto_enumTypes[1]
+	return &file_homeportv1_data_proto_enumTypes[1]
 }
 
 func (x Code) Number() protoreflect.EnumNumber {
@@ -171,7 +171,7 @@ func (x Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Code.Descriptor instead.
 func (Code) EnumDescriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{1}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{1}
 }
 
 type Error struct {
@@ -211,7 +211,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[0]
+	mi := &file_homeportv1_data_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +223,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[0]
+	mi := &file_homeportv1_data_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +236,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{0}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Error) GetCode() Code {
@@ -344,7 +344,7 @@ type FailedOp struct {
 
 func (x *FailedOp) Reset() {
 	*x = FailedOp{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[1]
+	mi := &file_homeportv1_data_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +356,7 @@ func (x *FailedOp) String() string {
 func (*FailedOp) ProtoMessage() {}
 
 func (x *FailedOp) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[1]
+	mi := &file_homeportv1_data_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +369,7 @@ func (x *FailedOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedOp.ProtoReflect.Descriptor instead.
 func (*FailedOp) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{1}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *FailedOp) GetOp() uint32 {
@@ -426,7 +426,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[2]
+	mi := &file_homeportv1_data_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +438,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[2]
+	mi := &file_homeportv1_data_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +451,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{2}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Tenant) GetName() string {
@@ -582,7 +582,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[3]
+	mi := &file_homeportv1_data_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +594,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[3]
+	mi := &file_homeportv1_data_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +607,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{3}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetQuotaRequest) GetTenant() string {
@@ -653,7 +653,7 @@ type EpochChange struct {
 
 func (x *EpochChange) Reset() {
 	*x = EpochChange{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[4]
+	mi := &file_homeportv1_data_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +665,7 @@ func (x *EpochChange) String() string {
 func (*EpochChange) ProtoMessage() {}
 
 func (x *EpochChange) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[4]
+	mi := &file_homeportv1_data_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +678,7 @@ func (x *EpochChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
 func (*EpochChange) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{4}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EpochChange) GetEpoch() uint64 {
@@ -741,7 +741,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[5]
+	mi := &file_homeportv1_data_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +753,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[5]
+	mi := &file_homeportv1_data_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +766,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{5}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTenantRequest) GetTenant() string {
@@ -837,7 +837,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[6]
+	mi := &file_homeportv1_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +849,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[6]
+	mi := &file_homeportv1_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +862,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{6}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateTenantResponse) GetTenant() *Tenant {
@@ -904,7 +904,7 @@ type GetTenantRequest struct {
 
 func (x *GetTenantRequest) Reset() {
 	*x = GetTenantRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[7]
+	mi := &file_homeportv1_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +916,7 @@ func (x *GetTenantRequest) String() string {
 func (*GetTenantRequest) ProtoMessage() {}
 
 func (x *GetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[7]
+	mi := &file_homeportv1_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +929,7 @@ func (x *GetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTenantRequest.ProtoReflect.Descriptor instead.
 func (*GetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{7}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetTenantRequest) GetTenant() string {
@@ -990,7 +990,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[8]
+	mi := &file_homeportv1_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1002,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[8]
+	mi := &file_homeportv1_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1015,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{8}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Op) GetKey() string {
@@ -1089,7 +1089,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[9]
+	mi := &file_homeportv1_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1101,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[9]
+	mi := &file_homeportv1_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1114,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{9}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Add) GetPath() string {
@@ -1155,7 +1155,7 @@ type OpResult struct {
 
 func (x *OpResult) Reset() {
 	*x = OpResult{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[10]
+	mi := &file_homeportv1_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1167,7 @@ func (x *OpResult) String() string {
 func (*OpResult) ProtoMessage() {}
 
 func (x *OpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[10]
+	mi := &file_homeportv1_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1180,7 @@ func (x *OpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpResult.ProtoReflect.Descriptor instead.
 func (*OpResult) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{10}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpResult) GetValue() int64 {
@@ -1211,7 +1211,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[11]
+	mi := &file_homeportv1_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1223,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[11]
+	mi := &file_homeportv1_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1236,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{11}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitRequest) GetTenant() string {
@@ -1306,7 +1306,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
+	mi := &file_homeportv1_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1318,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
+	mi := &file_homeportv1_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1331,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{12}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitResponse) GetToken() string {
@@ -1390,7 +1390,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
+	mi := &file_homeportv1_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1402,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
+	mi := &file_homeportv1_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1415,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{13}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetTenant() string {
@@ -1463,7 +1463,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
+	mi := &file_homeportv1_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1475,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
+	mi := &file_homeportv1_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1488,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{14}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResponse) GetValue() []byte {
@@ -1547,7 +1547,7 @@ type GetManyRequest struct {
 
 func (x *GetManyRequest) Reset() {
 	*x = GetManyRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
+	mi := &file_homeportv1_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1559,7 @@ func (x *GetManyRequest) String() string {
 func (*GetManyRequest) ProtoMessage() {}
 
 func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
+	mi := &file_homeportv1_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1572,7 @@ func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManyRequest.ProtoReflect.Descriptor instead.
 func (*GetManyRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{15}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetManyRequest) GetTenant() string {
@@ -1619,7 +1619,7 @@ type GetManyResponse struct {
 
 func (x *GetManyResponse) Reset() {
 	*x = GetManyResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
+	mi := &file_homeportv1_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1631,7 @@ func (x *GetManyResponse) String() string {
 func (*GetManyResponse) ProtoMessage() {}
 
 func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
+	mi := &file_homeportv1_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1644,7 @@ func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManyResponse.ProtoReflect.Descriptor instead.
 func (*GetManyResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{16}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetManyResponse) GetItems() []*Record {
@@ -1706,7 +1706,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	mi := &file_homeportv1_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1718,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	mi := &file_homeportv1_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1731,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{17}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotRequest) GetTenant() string {
@@ -1809,7 +1809,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	mi := &file_homeportv1_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1821,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	mi := &file_homeportv1_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1834,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{18}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotResponse) GetOps() []*Op {
@@ -1906,7 +1906,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
+	mi := &file_homeportv1_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1918,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
+	mi := &file_homeportv1_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +1931,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{19}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRequest) GetTenant() string {
@@ -2010,7 +2010,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
+	mi := &file_homeportv1_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2022,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
+	mi := &file_homeportv1_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2035,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{20}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Record) GetKey() string {
@@ -2082,7 +2082,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
+	mi := &file_homeportv1_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2094,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
+	mi := &file_homeportv1_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2107,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{21}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListResponse) GetItems() []*Record {
@@ -2171,7 +2171,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
+	mi := &file_homeportv1_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2183,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[22]
+	mi := &file_homeportv1_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2196,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{22}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadLogRequest) GetOrigin() Region {
@@ -2256,7 +2256,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
+	mi := &file_homeportv1_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2268,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[23]
+	mi := &file_homeportv1_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2281,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{23}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadLogResponse) GetItems() []*LogEntry {
@@ -2339,7 +2339,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[24]
+	mi := &file_homeportv1_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2351,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[24]
+	mi := &file_homeportv1_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2364,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{24}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogEntry) GetOffset() uint64 {
@@ -2459,7 +2459,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[25]
+	mi := &file_homeportv1_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2471,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[25]
+	mi := &file_homeportv1_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2484,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{25}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{25}
 }
 
 // RoutesResponse says where this region keeps each shard. ShardOf maps a tenant to its shard.
@@ -2504,7 +2504,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[26]
+	mi := &file_homeportv1_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2516,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[26]
+	mi := &file_homeportv1_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2529,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{26}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RoutesResponse) GetRegion() Region {
@@ -2579,7 +2579,7 @@ type RouteNode struct {
 
 func (x *RouteNode) Reset() {
 	*x = RouteNode{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[27]
+	mi := &file_homeportv1_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2591,7 @@ func (x *RouteNode) String() string {
 func (*RouteNode) ProtoMessage() {}
 
 func (x *RouteNode) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[27]
+	mi := &file_homeportv1_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2604,7 @@ func (x *RouteNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteNode.ProtoReflect.Descriptor instead.
 func (*RouteNode) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{27}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RouteNode) GetName() string {
@@ -2645,7 +2645,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[28]
+	mi := &file_homeportv1_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2657,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[28]
+	mi := &file_homeportv1_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2670,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{28}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Route) GetCopies() []uint32 {
@@ -2680,11 +2680,11 @@ func (x *Route) GetCopies() []uint32 {
 	return nil
 }
 
-var File_proto_homeportv1_data_proto protoreflect.FileDescriptor
+var File_homeportv1_data_proto protoreflect.FileDescriptor
 
-const file_proto_homeportv1_data_proto_rawDesc = "" +
+const file_homeportv1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xae\x03\n" +
+	"\x15homeportv1/data.proto\x12\vhomeport.v1\"\xae\x03\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.homeport.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12 \n" +
@@ -2945,20 +2945,20 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x13CODE_QUOTA_EXCEEDED\x10\x14B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
 
 var (
-	file_proto_homeportv1_data_proto_rawDescOnce sync.Once
-	file_proto_homeportv1_data_proto_rawDescData []byte
+	file_homeportv1_data_proto_rawDescOnce sync.Once
+	file_homeportv1_data_proto_rawDescData []byte
 )
 
-func file_proto_homeportv1_data_proto_rawDescGZIP() []byte {
-	file_proto_homeportv1_data_proto_rawDescOnce.Do(func() {
-		file_proto_homeportv1_data_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_proto_homeportv1_data_proto_rawDesc), len(file_proto_homeportv1_data_proto_rawDesc)))
+func file_homeportv1_data_proto_rawDescGZIP() []byte {
+	file_homeportv1_data_proto_rawDescOnce.Do(func() {
+		file_homeportv1_data_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_homeportv1_data_proto_rawDesc), len(file_homeportv1_data_proto_rawDesc)))
 	})
-	return file_proto_homeportv1_data_proto_rawDescData
+	return file_homeportv1_data_proto_rawDescData
 }
 
-var file_proto_homeportv1_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
-var file_proto_homeportv1_data_proto_goTypes = []any{
+var file_homeportv1_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_homeportv1_data_proto_goTypes = []any{
 	(Region)(0),                  // 0: homeport.v1.Region
 	(Code)(0),                    // 1: homeport.v1.Code
 	(*Error)(nil),                // 2: homeport.v1.Error
@@ -2991,7 +2991,7 @@ var file_proto_homeportv1_data_proto_goTypes = []any{
 	(*RouteNode)(nil),            // 29: homeport.v1.RouteNode
 	(*Route)(nil),                // 30: homeport.v1.Route
 }
-var file_proto_homeportv1_data_proto_depIdxs = []int32{
+var file_homeportv1_data_proto_depIdxs = []int32{
 	1,  // 0: homeport.v1.Error.code:type_name -> homeport.v1.Code
 	0,  // 1: homeport.v1.Error.owner:type_name -> homeport.v1.Region
 	3,  // 2: homeport.v1.Error.failed:type_name -> homeport.v1.FailedOp
@@ -3023,40 +3023,40 @@ var file_proto_homeportv1_data_proto_depIdxs = []int32{
 	0,  // [0:24] is the sub-list for field type_name
 }
 
-func init() { file_proto_homeportv1_data_proto_init() }
-func file_proto_homeportv1_data_proto_init() {
-	if File_proto_homeportv1_data_proto != nil {
+func init() { file_homeportv1_data_proto_init() }
+func file_homeportv1_data_proto_init() {
+	if File_homeportv1_data_proto != nil {
 		return
 	}
-	file_proto_homeportv1_data_proto_msgTypes[2].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[3].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[5].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[7].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[8].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[9].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[10].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[11].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[13].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[15].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[17].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[19].OneofWrappers = []any{}
-	file_proto_homeportv1_data_proto_msgTypes[22].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[2].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[3].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[5].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[7].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[8].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[9].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[10].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[11].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[13].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[15].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[17].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[19].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_data_proto_rawDesc), len(file_proto_homeportv1_data_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeportv1_data_proto_rawDesc), len(file_homeportv1_data_proto_rawDesc)),
 			NumEnums:      2,
 			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_proto_homeportv1_data_proto_goTypes,
-		DependencyIndexes: file_proto_homeportv1_data_proto_depIdxs,
-		EnumInfos:         file_proto_homeportv1_data_proto_enumTypes,
-		MessageInfos:      file_proto_homeportv1_data_proto_msgTypes,
+		GoTypes:           file_homeportv1_data_proto_goTypes,
+		DependencyIndexes: file_homeportv1_data_proto_depIdxs,
+		EnumInfos:         file_homeportv1_data_proto_enumTypes,
+		MessageInfos:      file_homeportv1_data_proto_msgTypes,
 	}.Build()
-	File_proto_homeportv1_data_proto = out.File
-	file_proto_homeportv1_data_proto_goTypes = nil
-	file_proto_homeportv1_data_proto_depIdxs = nil
+	File_homeportv1_data_proto = out.File
+	file_homeportv1_data_proto_goTypes = nil
+	file_homeportv1_data_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: proto/homeportv1/homeport.proto
+// source: homeportv1/homeport.proto
 
 // The public interface of Homeport. The HTTP API is a translation of these messages.
 
@@ -32,7 +32,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_proto_homeportv1_homeport_proto_msgTypes[0]
+	mi := &file_homeportv1_homeport_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +44,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_homeport_proto_msgTypes[0]
+	mi := &file_homeportv1_homeport_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +57,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_homeport_proto_rawDescGZIP(), []int{0}
+	return file_homeportv1_homeport_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -98,7 +98,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_proto_homeportv1_homeport_proto_msgTypes[1]
+	mi := &file_homeportv1_homeport_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -110,7 +110,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_homeport_proto_msgTypes[1]
+	mi := &file_homeportv1_homeport_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -123,7 +123,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_homeport_proto_rawDescGZIP(), []int{1}
+	return file_homeportv1_homeport_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -271,7 +271,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_proto_homeportv1_homeport_proto_msgTypes[2]
+	mi := &file_homeportv1_homeport_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +283,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_homeport_proto_msgTypes[2]
+	mi := &file_homeportv1_homeport_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +296,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_homeport_proto_rawDescGZIP(), []int{2}
+	return file_homeportv1_homeport_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1025,7 +1025,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_proto_homeportv1_homeport_proto_msgTypes[3]
+	mi := &file_homeportv1_homeport_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1037,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_homeport_proto_msgTypes[3]
+	mi := &file_homeportv1_homeport_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1050,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_homeport_proto_rawDescGZIP(), []int{3}
+	return file_homeportv1_homeport_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1567,7 +1567,7 @@ type TenantScope struct {
 
 func (x *TenantScope) Reset() {
 	*x = TenantScope{}
-	mi := &file_proto_homeportv1_homeport_proto_msgTypes[4]
+	mi := &file_homeportv1_homeport_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1579,7 @@ func (x *TenantScope) String() string {
 func (*TenantScope) ProtoMessage() {}
 
 func (x *TenantScope) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_homeport_proto_msgTypes[4]
+	mi := &file_homeportv1_homeport_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1592,7 @@ func (x *TenantScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantScope.ProtoReflect.Descriptor instead.
 func (*TenantScope) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_homeport_proto_rawDescGZIP(), []int{4}
+	return file_homeportv1_homeport_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TenantScope) GetFirstHome() Region {
@@ -1616,11 +1616,11 @@ func (x *TenantScope) GetFirstEpoch() uint64 {
 	return 0
 }
 
-var File_proto_homeportv1_homeport_proto protoreflect.FileDescriptor
+var File_homeportv1_homeport_proto protoreflect.FileDescriptor
 
-const file_proto_homeportv1_homeport_proto_rawDesc = "" +
+const file_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
-	"\x1fproto/homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x1cproto/homeportv1/admin.proto\x1a\x1eproto/homeportv1/changes.proto\x1a\x1bproto/homeportv1/data.proto\"@\n" +
+	"\x19homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x16homeportv1/admin.proto\x1a\x18homeportv1/changes.proto\x1a\x15homeportv1/data.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\xe9\x02\n" +
 	"\rResponseBatch\x123\n" +
@@ -1757,19 +1757,19 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\bExchange\x12\x19.homeport.v1.RequestBatch\x1a\x1a.homeport.v1.ResponseBatch(\x010\x01B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
 
 var (
-	file_proto_homeportv1_homeport_proto_rawDescOnce sync.Once
-	file_proto_homeportv1_homeport_proto_rawDescData []byte
+	file_homeportv1_homeport_proto_rawDescOnce sync.Once
+	file_homeportv1_homeport_proto_rawDescData []byte
 )
 
-func file_proto_homeportv1_homeport_proto_rawDescGZIP() []byte {
-	file_proto_homeportv1_homeport_proto_rawDescOnce.Do(func() {
-		file_proto_homeportv1_homeport_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_proto_homeportv1_homeport_proto_rawDesc), len(file_proto_homeportv1_homeport_proto_rawDesc)))
+func file_homeportv1_homeport_proto_rawDescGZIP() []byte {
+	file_homeportv1_homeport_proto_rawDescOnce.Do(func() {
+		file_homeportv1_homeport_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_homeportv1_homeport_proto_rawDesc), len(file_homeportv1_homeport_proto_rawDesc)))
 	})
-	return file_proto_homeportv1_homeport_proto_rawDescData
+	return file_homeportv1_homeport_proto_rawDescData
 }
 
-var file_proto_homeportv1_homeport_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
-var file_proto_homeportv1_homeport_proto_goTypes = []any{
+var file_homeportv1_homeport_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_homeportv1_homeport_proto_goTypes = []any{
 	(*RequestBatch)(nil),              // 0: homeport.v1.RequestBatch
 	(*ResponseBatch)(nil),             // 1: homeport.v1.ResponseBatch
 	(*Request)(nil),                   // 2: homeport.v1.Request
@@ -1849,7 +1849,7 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*ListAuditResponse)(nil),         // 76: homeport.v1.ListAuditResponse
 	(*Credential)(nil),                // 77: homeport.v1.Credential
 }
-var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
+var file_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
 	3,  // 1: homeport.v1.ResponseBatch.responses:type_name -> homeport.v1.Response
 	5,  // 2: homeport.v1.ResponseBatch.region:type_name -> homeport.v1.Region
@@ -1962,15 +1962,15 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	0,  // [0:79] is the sub-list for field type_name
 }
 
-func init() { file_proto_homeportv1_homeport_proto_init() }
-func file_proto_homeportv1_homeport_proto_init() {
-	if File_proto_homeportv1_homeport_proto != nil {
+func init() { file_homeportv1_homeport_proto_init() }
+func file_homeportv1_homeport_proto_init() {
+	if File_homeportv1_homeport_proto != nil {
 		return
 	}
-	file_proto_homeportv1_admin_proto_init()
-	file_proto_homeportv1_changes_proto_init()
-	file_proto_homeportv1_data_proto_init()
-	file_proto_homeportv1_homeport_proto_msgTypes[2].OneofWrappers = []any{
+	file_homeportv1_admin_proto_init()
+	file_homeportv1_changes_proto_init()
+	file_homeportv1_data_proto_init()
+	file_homeportv1_homeport_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Commit)(nil),
 		(*Request_Get)(nil),
 		(*Request_List)(nil),
@@ -2013,7 +2013,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_WhoAmI)(nil),
 		(*Request_FinishUpgrade)(nil),
 	}
-	file_proto_homeportv1_homeport_proto_msgTypes[3].OneofWrappers = []any{
+	file_homeportv1_homeport_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Error)(nil),
 		(*Response_Commit)(nil),
 		(*Response_Get)(nil),
@@ -2050,17 +2050,17 @@ func file_proto_homeportv1_homeport_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_homeport_proto_rawDesc), len(file_proto_homeportv1_homeport_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeportv1_homeport_proto_rawDesc), len(file_homeportv1_homeport_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_proto_homeportv1_homeport_proto_goTypes,
-		DependencyIndexes: file_proto_homeportv1_homeport_proto_depIdxs,
-		MessageInfos:      file_proto_homeportv1_homeport_proto_msgTypes,
+		GoTypes:           file_homeportv1_homeport_proto_goTypes,
+		DependencyIndexes: file_homeportv1_homeport_proto_depIdxs,
+		MessageInfos:      file_homeportv1_homeport_proto_msgTypes,
 	}.Build()
-	File_proto_homeportv1_homeport_proto = out.File
-	file_proto_homeportv1_homeport_proto_goTypes = nil
-	file_proto_homeportv1_homeport_proto_depIdxs = nil
+	File_homeportv1_homeport_proto = out.File
+	file_homeportv1_homeport_proto_goTypes = nil
+	file_homeportv1_homeport_proto_depIdxs = nil
 }

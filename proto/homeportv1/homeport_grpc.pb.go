@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: proto/homeportv1/homeport.proto
+// source: homeportv1/homeport.proto
 
 // The public interface of Homeport. The HTTP API is a translation of these messages.
 
@@ -587,5 +587,5 @@ var Homeport_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "proto/homeportv1/homeport.proto",
+	Metadata: "homeportv1/homeport.proto",
 }

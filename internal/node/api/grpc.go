@@ -77,7 +77,7 @@ func (s *Server) service() *grpc.ServiceDesc {
 		{StreamName: "Changes", ServerStreams: true, Handler: s.changesOverGRPC},
 	}
 	service.Methods = nil
-	methods := pb.File_proto_homeportv1_homeport_proto.Services().Get(0).Methods()
+	methods := pb.File_homeportv1_homeport_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {
 		method := methods.Get(i)
 		for _, field := range requestKinds() {

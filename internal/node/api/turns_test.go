@@ -143,7 +143,7 @@ func TestNoKindOfRequestAvoidsTheGate(t *testing.T) {
 	a := startAudited(t, false, func(a *auditor) Backend { return a })
 	conn, plain := dial(t, a.server), dialFrames(t, a.server, adminToken)
 	stream := must(pb.NewHomeportClient(conn).Exchange(bearing(t, adminToken)))
-	methods := pb.File_proto_homeportv1_homeport_proto.Services().Get(0).Methods()
+	methods := pb.File_homeportv1_homeport_proto.Services().Get(0).Methods()
 	for _, kind := range requestKinds() {
 		request := &pb.Request{}
 		body := request.ProtoReflect().Mutable(kind).Message()

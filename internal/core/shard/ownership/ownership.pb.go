@@ -1025,7 +1025,7 @@ var File_internal_core_shard_ownership_ownership_proto protoreflect.FileDescript
 
 const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\n" +
-	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\xaf\x02\n" +
+	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x15homeportv1/data.proto\"\xaf\x02\n" +
 	"\x03Log\x12\x18\n" +
 	"\atrimmed\x18\x01 \x01(\x04R\atrimmed\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12.\n" +

@@ -7963,7 +7963,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xbc\x17\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\xbc\x17\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +

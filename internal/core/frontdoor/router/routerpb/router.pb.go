@@ -669,7 +669,7 @@ var File_internal_core_frontdoor_router_routerpb_router_proto protoreflect.FileD
 
 const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x91\x05\n" +
+	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\x91\x05\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +

@@ -2142,7 +2142,7 @@ var File_internal_core_region_directory_directorypb_directory_proto protoreflect
 
 const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x1cproto/homeportv1/admin.proto\"\xf1\x02\n" +
+	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x16homeportv1/admin.proto\"\xf1\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +

@@ -293,7 +293,7 @@ var File_internal_core_region_failover_failoverpb_failover_proto protoreflect.Fi
 
 const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xcb\x03\n" +
+	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\"\xcb\x03\n" +
 	"\x06Record\x124\n" +
 	"\toperation\x18\x01 \x01(\v2\x16.homeport.v1.OperationR\toperation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +

@@ -2864,7 +2864,7 @@ var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescrip
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a/internal/core/region/lease/leasepb/grants.proto\x1a\x1bproto/homeportv1/data.proto\"\x8c\x05\n" +
+	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a/internal/core/region/lease/leasepb/grants.proto\x1a\x15homeportv1/data.proto\"\x8c\x05\n" +
 	"\fFailoverTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12/\n" +
 	"\bsurvivor\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\bsurvivor\x12\x16\n" +

@@ -1423,7 +1423,7 @@ var File_internal_core_shard_mirror_mirrorpb_mirror_proto protoreflect.FileDescr
 
 const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x91\x04\n" +
+	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x19homeportv1/homeport.proto\"\x91\x04\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
