@@ -741,6 +741,7 @@ what that cost, which test shows it and who found it.
 - [1321. A reload undid signing out](bugs/1321-a-reload-undid-signing-out.md)
 - [1322. A region that could not judge a token was misjudged](bugs/1322-a-region-that-refused-a-token-was-misjudged.md)
 - [1323. Four faults of the console's pages](bugs/1323-four-faults-of-the-consoles-pages.md)
+- [1334. A backup to a mounted bucket was written whole, and then deleted](bugs/1334-no-backup-to-a-mounted-bucket.md)
 - [1420. The plan of `recover` did not foresee three waits](bugs/1420-a-plan-did-not-foresee-three-waits.md)
 - [1421. `recover` misses a second directory](bugs/1421-recover-misses-a-second-directory.md)
 

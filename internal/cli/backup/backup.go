@@ -50,8 +50,11 @@ func backUp(s *session.Session, cluster archive.Cluster, path string, tenants []
 	}
 	var totals archive.Totals
 	var leftOut error
-	dir, _ := userfile.Place(path)
-	cluster.TempDir = dir
+	dir, replaces := userfile.Place(path)
+	mounted := userfile.IsMounted(dir)
+	if !mounted {
+		cluster.TempDir = dir
+	}
 	saved := &userfile.Elsewhere{Path: path}
 	err := userfile.Write(path, 0o600, func(to io.Writer) (err error) {
 		totals, err = cluster.Backup(s.Ctx, to, tenants)
@@ -59,7 +62,10 @@ func backUp(s *session.Session, cluster archive.Cluster, path string, tenants []
 			return err
 		}
 		leftOut = err
-		if _, replaces := userfile.Place(path); replaces { // That backup may be all that is left of those tenants.
+		if !mounted { // Another backup may have taken the name meanwhile.
+			_, replaces = userfile.Place(path)
+		}
+		if replaces { // That backup may be all that is left of those tenants.
 			saved.Path = filepath.Join(dir, filepath.Base(path)+".incomplete")
 			return saved
 		}

@@ -17,14 +17,15 @@ import (
 )
 
 // Write sends data to wherever a path leads, and never replaces a link, a pipe or a device.
-// A regular file appears under its name, with the given mode, only once it is whole and on disk.
+// A regular file appears under its name, with the given mode, only once it is whole and on disk. In a mounted folder
+// a new one is written under its name, and a bucket then shows it once it is closed.
 func Write(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	target, regular, err := follow(path)
 	if err != nil {
 		return err
 	}
 	if regular {
-		return replace(target, mode, write)
+		return writeRegular(target, mode, write)
 	}
 	// Opened for reading too, as os.Create does, a pipe with no reader would take the data and drop it.
 	stream, err := os.OpenFile(target, os.O_WRONLY|os.O_APPEND, 0)
@@ -92,8 +93,24 @@ func holdsDescriptors(dir string) bool {
 	return inProc || dir == "/dev/fd"
 }
 
+func writeRegular(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	dir, replaces := Place(path)
+	switch {
+	case !IsMounted(dir):
+	case !replaces:
+		return WriteOnce(path, mode, write)
+	default:
+		if err := canRename(path, mode); err != nil {
+			return err
+		}
+	}
+	return replace(path, mode, write)
+}
+
+func partialName(path string) string { return path + ".partial-" + rand.Text()[:8] }
+
 func replace(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	partial := path + ".partial-" + rand.Text()[:8]
+	partial := partialName(path)
 	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
