@@ -34,7 +34,7 @@ bench: build
 	bin/homeport bench --cluster "$$dir/cluster.json" --workload $(WORKLOAD) --scale $(SCALE) \
 		--json bin/bench.json --raw bin/bench.raw.gz
 
-# Beside 59cbc9ed (or the commits in BESIDE), the baseline commit, PostgreSQL and Valkey, on Debian or Ubuntu.
+# Beside af4c072f (or the commits in BESIDE), the baseline commit, PostgreSQL and Valkey, on Debian or Ubuntu.
 # For more choices: benchmarks/compare/run -h
 compare: ROUNDS ?= 1
 compare:

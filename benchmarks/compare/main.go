@@ -94,7 +94,11 @@ func compare(ctx context.Context, earlier []system) error {
 func runTrial(ctx context.Context, trial string, systems []system, at site, found findings) error {
 	for _, s := range systems {
 		if err := withCluster(ctx, s, at, trial, func(at site, c bench.Config) error {
-			report, err := s.measure(ctx, at, c)
+			measure := s.measure
+			if trial == "one-tenant" {
+				measure = s.climb
+			}
+			report, err := measure(ctx, at, c)
 			if err == nil {
 				found.add(s, report)
 			}

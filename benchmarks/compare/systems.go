@@ -49,6 +49,28 @@ func measure(ctx context.Context, _ site, c bench.Config) (*results.Report, erro
 	return report, raw.Verdict.Err()
 }
 
+// keptUp is the share of a step's writes that a system must make within the step, to be offered the next.
+const keptUp = 0.8
+
+// climb runs a workload's phases one at a time, each on new tenants, and ends with the first that the system does not
+// keep up with. Higher rates would only pile up writes, which the generator must see through before it can end.
+func (s system) climb(ctx context.Context, at site, c bench.Config) (*results.Report, error) {
+	steps, all := c.Workload.Phases, &results.Report{Workload: c.Workload.Name}
+	for i := range steps {
+		step := *c.Workload
+		step.Seed, step.Phases = step.Seed+1, steps[i:i+1]
+		c.Workload = &step
+		report, err := s.measure(ctx, at, c)
+		if err != nil {
+			return nil, err
+		}
+		if all.Phases = append(all.Phases, last(report)); last(report).WritesPerS < keptUp*steps[i].WritesPerS {
+			break
+		}
+	}
+	return all, nil
+}
+
 // homeport is a local cluster of this version.
 func homeport(binary string) system {
 	return system{"Homeport", func(_ context.Context, at site, c *bench.Config) (func() error, error) {
