@@ -18,6 +18,9 @@ const (
 	// large write over a slow link would never arrive.
 	ticksToRetry  = 20
 	ticksToRedial = 400
+	// callsPerTick is how many calls of a node that answers are looked at in a tick, on average. New calls wait while
+	// that is done, and a backlog of tens of thousands would take the whole tick.
+	callsPerTick = 4096
 )
 
 // health is how a node seems, from the best to the worst.
@@ -84,6 +87,11 @@ func (n *node) sweep(now time.Time) {
 			other.probe()
 		}
 	}
+	if n.unsweptTicks++; n.health() == answering && n.unsweptTicks*callsPerTick < int(n.owed.Load()) {
+		return
+	}
+	ticks := n.unsweptTicks
+	n.unsweptTicks = 0
 	n.takeBack(func(k *call, sent bool) bool {
 		if now.After(k.deadline) || !sent && now.After(k.expiry) || k.abandoned() {
 			return true
@@ -94,7 +102,7 @@ func (n *node) sweep(now time.Time) {
 		if !sent {
 			return quiet >= k.timeout() && k.betterOffElsewhere(n)
 		}
-		if n.stalls(k) {
+		if n.stalls(k, ticks) {
 			return true
 		}
 		return !k.once && k.traits.repeatable && quiet >= k.timeout()<<min((k.attempts-1)/attemptsPerRegion, 4)

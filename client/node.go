@@ -40,6 +40,8 @@ type node struct {
 
 	hello atomic.Pointer[pb.ResponseBatch] // what it last said of itself, or nil
 
+	unsweptTicks int // since its calls were last looked at; only sweep uses it
+
 	mu        sync.Mutex
 	queue     []*call
 	due       time.Duration // when the queue leaves

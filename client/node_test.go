@@ -32,6 +32,23 @@ func TestCallsLeaveASilentNodeWithNoFurtherWait(t *testing.T) {
 	}
 }
 
+func TestTheBacklogOfANodeThatAnswersIsSweptLessOftenButStillExpires(t *testing.T) {
+	closed, cancel := context.WithCancel(t.Context())
+	cancel()
+	c, now, ended := &cluster{ctx: closed}, time.Now(), 0
+	n := newNode(newRegion(c, pb.East, nil), "swamped")
+	for id := range uint64(4 * callsPerTick) {
+		n.sent[id] = &call{cluster: c, region: n.region, deadline: now.Add(-time.Second), done: func(Result) { ended++ }}
+		n.owed.Add(1)
+	}
+	for ticks, want := range []int{0, 0, 0, 4 * callsPerTick} {
+		n.heard(&pb.ResponseBatch{})
+		if n.sweep(now); ended != want {
+			t.Errorf("%d calls had ended after %d ticks, and not %d", ended, ticks+1, want)
+		}
+	}
+}
+
 func TestAReplicaThatIsBehindIsNotChosenBecauseTheOthersAreBusy(t *testing.T) {
 	r := newRegion(&cluster{}, pb.East, nil)
 	leader, behind, follower := newNode(r, "leader"), newNode(r, "behind"), newNode(r, "follower")

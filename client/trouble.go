@@ -92,14 +92,14 @@ func (k *call) hasBetterRegion() bool {
 	return other != nil && other.suits(k)
 }
 
-// stalls counts a tick for which the node has held a write, and reports whether to try the other region instead. A node
+// stalls counts ticks for which the node has held a write, and reports whether to try the other region instead. A node
 // that is only busy goes on answering other writes, and to send it this one by way of the link would add to its load.
-func (n *node) stalls(k *call) bool {
+func (n *node) stalls(k *call, ticks int) bool {
 	// A write for both regions needs this one wherever it enters.
 	if !k.traits.writes || k.once || k.both {
 		return false
 	}
-	k.heldTicks++
+	k.heldTicks += ticks
 	patience := ticksToStall << min(k.stalls, 4)
 	if k.region.fails(k) {
 		patience = ticksToRetry
