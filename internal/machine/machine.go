@@ -25,6 +25,8 @@ type Machine interface {
 	Random() uint64
 	// Cores is how many the process may use. No answer may depend on it. Safe from any goroutine.
 	Cores() int
+	// Spare is how many more of them it could lately have used, from zero up. No answer may depend on it. Safe from any goroutine.
+	Spare() float64
 	// Log returns the process's logger. Safe from any goroutine.
 	Log() *slog.Logger
 	// Observe tells the metrics how long a stage of a write took.

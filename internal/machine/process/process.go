@@ -83,6 +83,7 @@ func (p *Process) Self() machine.Sender { return p.self }
 func (p *Process) Now() machine.Instant { return clock.Now() }
 func (p *Process) Wall() time.Time      { return time.Now() }
 func (p *Process) Cores() int           { return threads.Limit() }
+func (p *Process) Spare() float64       { return threads.Spare() }
 func (p *Process) Log() *slog.Logger    { return p.config.Log }
 
 func (p *Process) Observe(stage machine.Stage, took time.Duration) {

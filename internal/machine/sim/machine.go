@@ -158,6 +158,9 @@ func (m *Machine) Log() *slog.Logger { return m.log }
 // Cores is one, since a simulated machine does one thing at a time.
 func (m *Machine) Cores() int { return 1 }
 
+// Spare implements machine.Machine.
+func (m *Machine) Spare() float64 { return 1 }
+
 func (m *Machine) Observe(machine.Stage, time.Duration) {}
 
 func (m *Machine) Send(to machine.Peer, topic machine.Topic, body []byte) {

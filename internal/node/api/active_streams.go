@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/internal/system/usage"
+	"tidewell.dev/homeport/internal/system/threads"
 )
 
 const (
@@ -34,22 +34,19 @@ const (
 //
 // It counts streams and not batches, so a caller that ignores the gap does not widen it for the others.
 type activeStreams struct {
-	unit       time.Duration
-	processors int
-	// busy returns the share of the processors that has been taken since its last call.
-	busy func() float64
-	gap  atomic.Int64
+	unit time.Duration
+	// slack returns how many processors the process may use, and how many of them are to spare.
+	slack func() (processors int, spare float64)
+	gap   atomic.Int64
 	// fullUntil is a machine.Instant, shortly after the machine last had no more than leastIdle to spare.
 	fullUntil atomic.Int64
 
 	mu    sync.Mutex
 	tally periodCount // of busy streams
-	load  float64     // a moving average of busy
 }
 
-func newActiveStreams(unit time.Duration, processors int) *activeStreams {
-	gauge := &usage.Gauge{Processors: processors}
-	return &activeStreams{unit: unit, processors: processors, busy: gauge.Busy}
+func newActiveStreams(unit time.Duration) *activeStreams {
+	return &activeStreams{unit: unit, slack: func() (int, float64) { return threads.Limit(), threads.Spare() }}
 }
 
 // periodCount counts something afresh in each activeStreamsPeriod.
@@ -82,10 +79,11 @@ func (c *activeStreams) noteBatch(stream *periodCount, now machine.Instant) {
 	if !began {
 		return
 	}
-	c.load = (c.load + c.busy()) / 2
-	gap := float64(c.unit) * math.Sqrt(float64(streams)/float64(c.processors)) / max(1-c.load, leastIdle)
+	processors, spare := c.slack()
+	idle := spare / float64(processors)
+	gap := float64(c.unit) * math.Sqrt(float64(streams)/float64(processors)) / max(idle, leastIdle)
 	c.gap.Store(int64(min(gap, float64(longestGap))))
-	if 1-c.load <= leastIdle {
+	if idle <= leastIdle {
 		c.fullUntil.Store(int64(now.Add(4 * activeStreamsPeriod)))
 	}
 }

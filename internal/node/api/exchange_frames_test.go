@@ -219,9 +219,8 @@ func TestTheGapGrowsWithBusyStreamsAndNotWithBatches(t *testing.T) {
 		{streams: 1000, batches: busyBatches, gap: longestGap},
 		{streams: 1000, batches: busyBatches - 1},
 	} {
-		c, streams := newActiveStreams(unitReadGap, 2), make([]periodCount, test.streams)
-		c.load = test.load
-		c.busy = func() float64 { return test.load }
+		c, streams := newActiveStreams(unitReadGap), make([]periodCount, test.streams)
+		c.slack = func() (int, float64) { return 2, 2 * (1 - test.load) }
 		for period := range 2 {
 			for i := range test.streams * test.batches {
 				c.noteBatch(&streams[i%test.streams], machine.Instant(period)*machine.Instant(activeStreamsPeriod))

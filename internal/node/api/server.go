@@ -168,8 +168,8 @@ func New(config Config) *Server {
 	s.connections.ShedsLate = config.Upstream != nil
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
-	s.readers = newActiveStreams(unitReadGap, processors)
-	s.writers = newActiveStreams(unitWriteGap, processors)
+	s.readers = newActiveStreams(unitReadGap)
+	s.writers = newActiveStreams(unitWriteGap)
 	s.thaw.Start(s.draining)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
 	s.stopGRPCOnGoAway()

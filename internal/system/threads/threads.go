@@ -5,6 +5,7 @@
 // to find nothing, spins, and sleeps again. A node that one thread can serve is cheaper on one, and no slower.
 //
 // Go stops following the process's CPU limit once a program sets GOMAXPROCS, so this package follows it in Go's place.
+// It also measures how much of that limit is to spare, which is what gaps and rounds follow.
 package threads
 
 import (
@@ -32,10 +33,12 @@ const (
 func Govern(ctx context.Context, least int, resize func(processors int)) {
 	defer func() { runtime.GOMAXPROCS(Limit()) }()
 	g, asked := newGovernor(least, Limit(), countCores()), time.Now()
+	var slack gauge
 	for began, spent := time.Now(), usage.CPU(); ctx.Err() == nil; {
 		time.Sleep(period)
 		took, used := time.Since(began), usage.CPU()-spent
 		began, spent = began.Add(took), spent+used
+		slack.observe(began, spent)
 		threads := g.observe(float64(used)/float64(took), took-period)
 		// No limit is less than one thread, so a process that needs no more does not ask.
 		if (threads > 1 || g.most == 1) && began.Sub(asked) >= limitPeriod {
