@@ -39,7 +39,7 @@ var surroundingMutants = []mutant{
 	},
 	{
 		"wait at a node that answers only pings",
-		[]edit{{"../../client/health.go", "if n.stalls(k) {", "if false {"}},
+		[]edit{{"../../client/health.go", "if n.stalls(k, ticks) {", "if false {"}},
 		catcher{"client", "TestAWriteGoesAroundNodesThatAnswerOnlyPings"},
 	},
 }
