@@ -39,6 +39,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Safe writes](decisions/safe-writes.md): one rule for the feed, for callers, and for creations and quotas
 - [The change feed](decisions/the-change-feed.md): a cursor of two offsets a shard, and resets that wait for the logs
 - [The ledger says what will happen](decisions/the-ledger-says-what-will-happen.md): a conflict comes from a rehearsal, and force passes no condition of an add
+- [No add rests on an override](decisions/no-add-rests-on-an-override.md)
 - [Reconciling in bulk](decisions/reconciling-in-bulk.md): steps that judge as one replay does, and a summary by trial
 - [A cheaper replay](decisions/a-cheaper-replay.md): what a step remembers and prefetches, and what is left in filing
 - [Deleting a tenant](decisions/deleting-a-tenant.md): an order that nothing undoes, a tombstone that can be, and a purge that waits for both regions

@@ -49,13 +49,24 @@ func (op *Op) Fields(visit func(f Field, set bool)) {
 	case op.Merge:
 		op.patch.fields(Root, visit)
 	case op.Add != nil:
-		f := Root
-		for _, name := range op.path {
-			visit(f, false)
-			f = f.child(name)
-		}
-		visit(f, true)
+		op.path.fields(visit)
 	}
+}
+
+// Compared visits each field on the way to one that the operation's `if` compares, and with last true that field.
+func (op *Op) Compared(visit func(f Field, last bool)) {
+	for _, c := range op.conditions {
+		c.path.fields(visit)
+	}
+}
+
+func (p path) fields(visit func(f Field, last bool)) {
+	f := Root
+	for _, name := range p {
+		visit(f, false)
+		f = f.child(name)
+	}
+	visit(f, true)
 }
 
 func (v *value) fields(f Field, visit func(f Field, set bool)) {

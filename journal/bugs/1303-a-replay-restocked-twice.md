@@ -8,7 +8,7 @@
 
 **Fix.** In a commit that has an add, those are guards. The prompt says what becomes of adds and merges. See [the decision](../decisions/the-ledger-says-what-will-happen.md).
 
-**Left.** [A forced write can meet the next item's guard](1570-a-forced-write-meets-the-next-guard.md).
+**Later.** [A forced write could meet the next item's guard](1570-a-forced-write-meets-the-next-guard.md).
 
 **Test.** `TestForceWorksNoAddOutBeneathAConditionThatFails`, and the stories in `test/stories/ledger/guarded_adds_test.go`, before and after an upgrade is finished.
 

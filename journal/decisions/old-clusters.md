@@ -44,4 +44,4 @@ One node of each region rebuilds its filters at once, one after 5 s, and one nev
 
 With the deletion of bug 1301 put back, 11 of the first 12 old seeds fail.
 
-On the mended code, about 250 old seeds showed no replica in doubt. They showed that the checker knew nothing of emptied items, which a full disk brings about too. And they found [bug 1480](../bugs/1480-a-conflict-differs-while-a-key-expires.md). Until that is fixed, the buyers misuse no key before the last leap.
+On the mended code, about 250 old seeds showed no replica in doubt. They showed that the checker knew nothing of emptied items, which a full disk brings about too. And they found [bug 1480](../bugs/1480-a-conflict-differs-while-a-key-expires.md).

@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/json"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -47,7 +48,7 @@ func (k stockKeeper) judgeGuards(ops []*pb.Op, at stockAt, changesToo bool) outc
 		case len(workOut(ops, op.Key, v.value).failed) > 0:
 			return fail
 		case !op.Check && !changesToo:
-		case k.mayNameRemade(op, v):
+		case k.mayNameRemade(op, v) && (!changesToo || k.mayHaveNamedDocument(op, v)):
 			result = unsure
 		case !k.mayHold(op, v):
 			return fail
@@ -65,6 +66,54 @@ func (k stockKeeper) mayNameRemade(op *pb.Op, v version) bool {
 	}
 	named := k.etags[op.GetIfMatch()]
 	return named == nil || named.fate != survived && v.write.mayRepeat(named)
+}
+
+// mayHaveNamedDocument reports whether a record may hold what the write with an operation's ETag left in it.
+func (k stockKeeper) mayHaveNamedDocument(op *pb.Op, v version) bool {
+	named := k.etags[op.GetIfMatch()]
+	if named == nil || named.line == nil {
+		return true
+	}
+	left, sure := named.line.at(op.Key, named.seq)
+	var was, is any
+	return !sure || json.Unmarshal(left.value, &was) != nil || json.Unmarshal(v.value, &is) != nil || reflect.DeepEqual(was, is)
+}
+
+// remakes is the set of records that replays have put, deleted or merged into. The history does not show which of those
+// replays overrode something, and no condition of a commit with an add may rest on one that did.
+type remakes map[string]bool
+
+func (r remakes) note(ops []*pb.Op) {
+	for _, op := range ops {
+		r[op.Key] = r[op.Key] || !op.Check && op.Add == nil
+	}
+}
+
+// doubt turns the pass of such a commit into no verdict.
+func (r remakes) doubt(o outcome, ops []*pb.Op) outcome {
+	rests := func(op *pb.Op) bool {
+		return r[op.Key] && (op.Check || op.IfAbsent || op.IfMatch != nil || op.If != nil)
+	}
+	if o == pass && hasAdd(ops) && slices.ContainsFunc(ops, rests) {
+		return unsure
+	}
+	return o
+}
+
+// replayed returns the remakes of the items that have been made again.
+func (k stockKeeper) replayed() remakes {
+	made := remakes{}
+	for _, item := range slices.Concat(k.ledger, k.requests) {
+		if item.State != pb.StrandedState_STRANDED_STATE_REPLAYED {
+			continue
+		}
+		if len(item.Asked) > 0 {
+			made.note(item.Asked)
+		} else {
+			made.note(opsOf(item))
+		}
+	}
+	return made
 }
 
 // guardsLevel is the feature level from which no leader replays an add beneath a condition that fails.
@@ -107,6 +156,7 @@ func (k stockKeeper) outlooks() map[*write]outlook {
 		return now(key)
 	}
 	outlooks := map[*write]outlook{}
+	madeNow, madeInTurn := k.replayed(), k.replayed()
 	first := len(k.requests) == 0
 	known := first && !k.partlyKnown() && !k.hasCreation(pb.StrandedState_STRANDED_STATE_OPEN)
 	for _, item := range k.ledger {
@@ -119,15 +169,16 @@ func (k stockKeeper) outlooks() map[*write]outlook {
 			first, known = false, false
 			continue
 		}
-		o := outlook{now: k.judgeGuards(k.asked(w), now, hasAdd(k.asked(w))), first: first}
+		o := outlook{now: madeNow.doubt(k.judgeGuards(k.asked(w), now, hasAdd(k.asked(w))), k.asked(w)), first: first}
 		if known {
-			o.inTurn = k.judgeGuards(k.asked(w), inTurn, hasAdd(k.asked(w)))
+			o.inTurn = madeInTurn.doubt(k.judgeGuards(k.asked(w), inTurn, hasAdd(k.asked(w))), k.asked(w))
 		}
 		outlooks[w], first = o, false
 		alone := len(k.itemsLike(w)) == 1 && len(item.Resolves) == 0 && !k.mayBeExcluded(item)
 		known = o.inTurn != unsure && alone && item.Conflict != pb.StrandedConflict_STRANDED_CONFLICT_TENANT
 		if known && o.inTurn == pass {
 			k.force(w, inTurn, forced)
+			madeInTurn.note(k.asked(w))
 		}
 	}
 	return outlooks

@@ -70,7 +70,7 @@ var editMutants = []mutant{
 	},
 	{
 		"judge no check at a replay",
-		[]edit{{"shard/rework.go", "op.Check || guardsAdd", "guardsAdd"}},
+		[]edit{{"shard/rework.go", "!op.Check && !guardsAdd", "!guardsAdd"}},
 		editConflicts,
 	},
 	{

@@ -47,15 +47,12 @@ func (r *run) configureAging(p *process, c *core.Config) {
 // withAge puts the years of a cluster before the ordeals of its seed.
 func (r *run) withAge(ordeals []func()) []func() {
 	plan := rand.New(rand.NewPCG(r.seed, 1301))
-	// While a misused key expires, the regions give its item different conflicts (bug 1480).
-	r.clients.market.NoMisusedKeys = true
 	past := []func(){
 		func() { r.outliveCounts(plan) },
 		func() { r.reopen(); r.sufferLongOutage(plan) },
 		func() { r.reopen(); r.growOld(plan) },
 		func() {
 			r.reopen()
-			r.clients.market.NoMisusedKeys = false
 			ordeals[0]()
 		},
 	}

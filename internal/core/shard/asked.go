@@ -50,7 +50,7 @@ type working struct {
 	logs   *ownership.ShardState
 	// read returns a stored record, and unmet judges all that an operation asks of it but for its document.
 	read  func(*edit.Record) []byte
-	unmet func(op *pb.Op, stored []byte) error
+	unmet func(op *edit.Op, stored []byte) error
 
 	stored   map[string][]byte
 	obstacle string // the key that a refusal is about
@@ -108,7 +108,7 @@ func (w *working) apply(r *edit.Record, stored []byte) (document []byte, _ *pb.E
 		w.charge(size)
 	}
 	for _, op := range r.Ops {
-		op.Failure = w.unmet(op.Op, stored)
+		op.Failure = w.unmet(op, stored)
 	}
 	document = r.Apply(document)
 	w.charge(r.Visited * chargePerMember)
@@ -141,7 +141,7 @@ func (cm *committer) workOut(c *change, r *pb.CommitRequest, lost []*shardpb.Los
 		read: func(of *edit.Record) []byte {
 			return cm.replaced(c, c.Record(r.Tenant, of.Key), of.Ops[0].Index, lost)
 		},
-		unmet: func(op *pb.Op, stored []byte) error { return unmet(c.shardState, op, stored) },
+		unmet: func(op *edit.Op, stored []byte) error { return unmet(c.shardState, op.Op, stored) },
 	}
 	made, refusal := w.workOut()
 	if refusal == nil {

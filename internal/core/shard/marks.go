@@ -40,6 +40,11 @@ const (
 	markPassed markKind = 'p'
 	markBase   markKind = 'b' // see stranded_edits.go
 	markCommit markKind = 'c' // see retried.go
+
+	// See overrides.go.
+	markOverridden          markKind = 'o'
+	markOverriddenWithin    markKind = 'w'
+	markExistenceOverridden markKind = 'e'
 )
 
 // fieldMark names one of a record's marks.

@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -296,11 +297,16 @@ func (s *source) judgeRetryOfWrite(item *shardpb.Item, now present) verdict {
 	switch {
 	case retry != nil && !s.isOtherUse(retry, item, now):
 		return verdict{made: true, madeBy: retry.Seq, replaced: retry.Replaced}
-	case holder != nil && !s.isOtherUse(holder, item, now):
+	case holder != nil && !s.isOtherUse(holder, item, now) && !s.hasLetGo(holder, now):
 		return verdict{conflict: conflictKey}
 	default:
 		return verdict{}
 	}
+}
+
+// hasLetGo reports whether a write's key has expired. The regions agree on that, while each drops the record in its own time.
+func (s *source) hasLetGo(holder *keyspace.IdempotencyRecord, now present) bool {
+	return s.Allows(release.Rolling) && holder.Within(now.wholeState().KeysExpired)
 }
 
 // isOtherUse reports whether an idempotency record is of a use of an item's key that neither repeats the item nor has taken the key

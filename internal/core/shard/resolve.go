@@ -216,6 +216,7 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 			return e
 		}
 	}
+	overrides := !c.dry && c.replayOverrides(item, before)
 	if w.Asked != nil {
 		made, e := c.workOutAgain(item)
 		if e != nil {
@@ -228,13 +229,18 @@ func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *sha
 		return e
 	}
 	replaced, under := c.replacedByReplay(item, w, before)
+	seq := c.current(w.Tenant).Seq + 1
+	var marks []*shardpb.MarkChange
+	if overrides {
+		marks = c.marksOfOverride(w, seq, before)
+	}
 	rs.committer.write(c, &shardpb.Entry{
 		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint, Replaced: replaced,
 		Resolutions: []*shardpb.Resolution{{
 			Item: ledger.NameOf(item), State: ledger.Replayed, Actor: r.Actor, Order: r.Order,
-			RemadeBy: c.current(w.Tenant).Seq + 1, Replaced: replaced, Beneath: under,
+			RemadeBy: seq, Replaced: replaced, Beneath: under,
 		}},
-		Asked: w.Asked, Resolves: w.Resolves,
+		Asked: w.Asked, Resolves: w.Resolves, Marks: marks,
 	}, before, added)
 	if c.afterFirstRelease {
 		rs.closeWholeOf(c, item)

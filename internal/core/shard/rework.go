@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -78,14 +79,19 @@ func (j judging) reworking(now present) *working {
 	return &working{
 		source: j.source, Commit: commit, tenant: w.Tenant, logs: logs,
 		read: func(r *edit.Record) []byte { return j.Get(j.Record(w.Tenant, r.Key)) },
-		unmet: func(op *pb.Op, stored []byte) error {
-			isGuard := op.Check || guardsAdd
-			if !isGuard || namesETag(op) && j.holdsRemakeOf(op.GetIfMatch(), op.Key, stored) {
+		unmet: func(op *edit.Op, stored []byte) error {
+			if !op.Check && !guardsAdd {
 				return nil
 			}
-			failure := unmet(logs, op, stored)
-			if failure != nil && !op.Check {
+			failure := unmet(logs, op.Op, stored)
+			if failure != nil && namesETag(op.Op) && j.holdsRemakeOf(op.GetIfMatch(), op.Key, stored) {
+				failure = nil
+			}
+			switch {
+			case failure != nil && !op.Check:
 				return errWouldAddTwice
+			case failure == nil && guardsAdd && j.restsOnOverride(op):
+				return errRestsOnOverride
 			}
 			return failure
 		},
@@ -107,10 +113,25 @@ func (s *source) addsUnderCondition(w *shardpb.Entry) bool {
 
 // holdsRemakeOf reports whether a record is what a stranded write with this ETag left, made again under another.
 func (j judging) holdsRemakeOf(etag, key string, stored []byte) bool {
-	seq := keyspace.ParseRecord(stored).Seq
-	hadIt := func(r *shardpb.Item) bool { return ledger.PositionOf(r).ETag() == etag }
-	return stored != nil && slices.ContainsFunc(j.remadeBy(j.item.Write.Tenant, seq), hadIt) &&
-		j.beneathEdits(key, seq) <= j.fork
+	tenant, record := j.item.Write.Tenant, keyspace.ParseRecord(stored)
+	remade := j.remadeBy(tenant, record.Seq)
+	named := slices.IndexFunc(remade, func(r *shardpb.Item) bool { return ledger.PositionOf(r).ETag() == etag })
+	if stored == nil || named < 0 || j.beneathEdits(key, record.Seq) > j.fork {
+		return false
+	}
+	if !j.refusesStrictly() {
+		return true
+	}
+	// A put may have been retried over a later write. An edit may have been made without the edits beneath it.
+	return j.behind(j.ownMark(tenant, key, record.Seq).Base) <= j.fork && j.left(remade[named], key, record.Compressed)
+}
+
+// left reports whether a stranded write left this document in a record.
+func (s *source) left(outline *shardpb.Item, key string, compressed []byte) bool {
+	item := outline.CloneVT()
+	s.LoadOps(item)
+	tenant := item.Write.Tenant
+	return bytes.Equal(s.Decompress(tenant, documentLeft(item.Write, key)), s.Decompress(tenant, compressed))
 }
 
 // judgeAsked is judgeRecords for a write that was worked out. It prefers a conflict that force would end to a guard.
@@ -145,8 +166,7 @@ func (j judging) judgeAsked(now present) (v verdict, made outcome) {
 func (j judging) judgeEdits(op int, r *edit.Record, stored []byte) pb.StrandedConflict {
 	w, current := j.item.Write, keyspace.ParseRecord(stored)
 	asFound := current.Place() == keyspace.ParseRecord(w.Undo.Before[op]).Place()
-	editsByETag := slices.ContainsFunc(r.Ops, func(op *edit.Op) bool { return !op.Check && namesETag(op.Op) })
-	if stored == nil || asFound || editsByETag {
+	if stored == nil || asFound || editsByETag(r) {
 		return j.judgeRecord(op, stored)
 	}
 	own, minded := j.ownMark(w.Tenant, r.Key, current.Seq), marksMinded(r)
@@ -160,6 +180,10 @@ func (j judging) judgeEdits(op int, r *edit.Record, stored []byte) pb.StrandedCo
 		return conflictEarlier
 	}
 	return noConflict
+}
+
+func editsByETag(r *edit.Record) bool {
+	return slices.ContainsFunc(r.Ops, func(op *edit.Op) bool { return !op.Check && namesETag(op.Op) })
 }
 
 // workOutAgain returns what the replay of a loaded item writes.

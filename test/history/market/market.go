@@ -40,8 +40,6 @@ type Market struct {
 	// Safe gives some writes the durability `safe`, and some repeats of writes that did not have it, and adds
 	// changes of quota. That begins once a status has shown a feature level that allows it.
 	Safe bool
-	// NoMisusedKeys keeps the buyers from giving one idempotency key to two writes.
-	NoMisusedKeys bool
 
 	rand    *rand.Rand
 	prefix  string

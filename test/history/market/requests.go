@@ -138,7 +138,7 @@ func (m *Market) repeat() *pb.Request {
 		commit.Epoch = 0
 	}
 	commit.Safe = m.asksForSafe() && m.chance(0.3)
-	if m.chance(0.05) && !m.NoMisusedKeys {
+	if m.chance(0.05) {
 		m.serial++
 		commit.Ops[0].Value = m.document()
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -44,7 +43,6 @@ func forceEach(c *Cluster) {
 const cancelled = `{"status":"cancelled"}`
 
 func TestAForcedPutMeetsNoETagOfALaterRestock(t *testing.T) {
-	knownissue.Expect(t, 1570, `the record stock is .*:3}`)
 	c, opened := openShop(t)
 	c.Cut()
 	put := &pb.Op{Key: "order", Value: []byte(`{"status":"open","note":1}`), IfMatch: &opened}
@@ -55,8 +53,19 @@ func TestAForcedPutMeetsNoETagOfALaterRestock(t *testing.T) {
 	c.WantRecord("stock", `{"n":2}`)
 }
 
+func TestARetriedPutMeetsNoETagOfALaterRestock(t *testing.T) {
+	c, opened := openShop(t)
+	c.Cut()
+	put := Put("acme", "order", `{"status":"open","note":1}`, "note")
+	noted := c.Must(East, put).GetCommit().Etag
+	c.Strand("acme", commitInShop(mergeIntoOrder(cancelled, noted), addCrates(1)))
+	c.Insist(West, commitInShop(mergeIntoOrder(cancelled, opened), addCrates(1)), "")
+	c.Insist(West, put, "")
+	forceEach(c)
+	c.WantRecord("stock", `{"n":2}`)
+}
+
 func TestAForcedMergeMeetsNoIfOfALaterRestock(t *testing.T) {
-	knownissue.Expect(t, 1570, `the record stock is .*:3}`)
 	c, opened := openShop(t)
 	cancelIfPacked := mergeIntoOrder(cancelled, "")
 	cancelIfPacked.If = []byte(`{"/status":"packed"}`)
@@ -69,7 +78,6 @@ func TestAForcedMergeMeetsNoIfOfALaterRestock(t *testing.T) {
 }
 
 func TestForceRestocksNothingWhoseReservationItRefused(t *testing.T) {
-	knownissue.Expect(t, 1571, `the record stock is .*:1}`)
 	c, opened := openShop(t)
 	c.Cut()
 	reservation := commitInShop(mergeIntoOrder(`{"status":"reserved"}`, opened), addCrates(-1))
@@ -79,4 +87,97 @@ func TestForceRestocksNothingWhoseReservationItRefused(t *testing.T) {
 	c.Insist(West, commitInShop(addCrates(-1)), "")
 	forceEach(c)
 	c.WantRecord("stock", `{"n":0}`)
+}
+
+// The note has no condition and another field, so it needs no force. The ETag after it still names another document.
+func TestAnETagDoesNotMatchAnEditThatLacksTheEditsBeneathIt(t *testing.T) {
+	c, opened := openShop(t)
+	c.Cut()
+	c.Must(East, commitInShop(mergeIntoOrder(`{"status":"reserved"}`, opened), addCrates(-1)))
+	noted := c.Must(East, commitInShop(mergeIntoOrder(`{"note":"rush"}`, ""))).GetCommit().Etag
+	c.Strand("acme", commitInShop(mergeIntoOrder(cancelled, noted), addCrates(1)))
+	c.Insist(West, commitInShop(addCrates(-1)), "")
+	forceEach(c)
+	c.WantRecord("stock", `{"n":0}`)
+}
+
+func TestAPutOverAnIncompleteRunOfEditsMeetsNoLaterGuard(t *testing.T) {
+	c, opened := openShop(t)
+	c.Cut()
+	c.Must(East, commitInShop(mergeIntoOrder(`{"status":"reserved"}`, opened), addCrates(-1)))
+	c.Must(East, commitInShop(mergeIntoOrder(`{"note":"rush"}`, "")))
+	packed := c.Must(East, commitInShop(&pb.Op{Key: "order", Value: []byte(`{"status":"packed"}`)})).GetCommit().Etag
+	c.Strand("acme", commitInShop(mergeIntoOrder(cancelled, packed), addCrates(1)))
+	c.Insist(West, commitInShop(addCrates(-1)), "")
+	forceEach(c)
+	c.WantRecord("stock", `{"n":0}`)
+}
+
+func mergeIntoOrderIf(patch, condition string) *pb.Op {
+	op := mergeIntoOrder(patch, "")
+	op.If = []byte(condition)
+	return op
+}
+
+func TestAnOverridePassesThroughTheConditionsThatRestOnIt(t *testing.T) {
+	c, opened := openShop(t)
+	ifPacked := &pb.Op{Key: "order", Check: true, If: []byte(`{"/status":"packed"}`)}
+	c.Strand("acme",
+		commitInShop(mergeIntoOrder(`{"status":"packed"}`, opened)),
+		commitInShop(ifPacked, &pb.Op{Key: "parcel", Value: []byte(`{}`)}),
+		commitInShop(&pb.Op{Key: "parcel", IfMatch: new("*")}, addCrates(1)))
+	c.Insist(West, commitInShop(mergeIntoOrder(cancelled, opened), addCrates(1)), "")
+	forceEach(c)
+	c.WantRecord("stock", `{"n":2}`)
+}
+
+func TestAForcedDeleteLetsNoOrderTakeItsStockTwice(t *testing.T) {
+	c, _ := openShop(t)
+	place := &pb.Op{Key: "order", Value: []byte(`{"status":"placed"}`), IfAbsent: true}
+	c.Must(East, commitInShop(addCrates(4)))
+	c.Converge()
+	c.Strand("acme", commitInShop(&pb.Op{Key: "order"}), commitInShop(place, addCrates(-1)))
+	c.Insist(West, commitInShop(&pb.Op{Key: "order"}), "")
+	c.Insist(West, commitInShop(place.CloneVT(), addCrates(-1), &pb.Op{Key: "receipt", Value: []byte(`{}`)}), "")
+	forceEach(c)
+	c.WantRecord("stock", `{"n":4}`)
+}
+
+func TestAnOverrideOutlastsATakeoverThatStrandsIt(t *testing.T) {
+	c, opened := openShop(t)
+	c.Strand("acme",
+		commitInShop(mergeIntoOrder(`{"status":"packed"}`, opened)),
+		commitInShop(mergeIntoOrderIf(cancelled, `{"/status":"packed"}`), addCrates(1)))
+	c.Insist(West, commitInShop(mergeIntoOrder(cancelled, opened), addCrates(1)), "")
+	c.BringBack(East)
+	items := c.Ledger(West)
+	c.StrandInWest(Force(items[0].Id))
+	c.BringBack(West)
+	both := c.Ledger(East)
+	c.Insist(East, Force(both[len(both)-1].Id), "")
+	c.Do(East, Force(items[1].Id))
+	c.Converge()
+	c.WantRecord("stock", `{"n":2}`)
+}
+
+func TestAForcedMergeLeavesConditionsOnOtherFieldsAlone(t *testing.T) {
+	c, opened := openShop(t)
+	c.Strand("acme",
+		commitInShop(mergeIntoOrder(`{"note":"rush"}`, "")),
+		commitInShop(mergeIntoOrderIf(cancelled, `{"/status":"open"}`), addCrates(1)))
+	c.Insist(West, commitInShop(mergeIntoOrder(`{"note":"later"}`, opened)), "")
+	forceEach(c)
+	c.WantRecord("stock", `{"n":2}`)
+}
+
+func TestAForcedAddLeavesTheGuardsAfterItAlone(t *testing.T) {
+	c, opened := openShop(t)
+	c.Cut()
+	reservation := commitInShop(mergeIntoOrder(`{"status":"reserved"}`, opened), addCrates(-1))
+	reserved := c.Must(East, reservation).GetCommit().Etag
+	c.Strand("acme", commitInShop(mergeIntoOrder(cancelled, reserved), addCrates(1)))
+	c.Insist(West, commitInShop(&pb.Op{Key: "stock", Value: []byte(`{"n":7}`)}), "")
+	forceEach(c)
+	c.WantRecord("stock", `{"n":7}`)
+	c.WantRecord("order", cancelled)
 }
