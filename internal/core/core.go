@@ -95,6 +95,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	d := directory.New(m, directory.Config{
 		Shards: c.Shards, Founders: c.Founders, Remote: c.Remote, Zone: c.Zone, GRPC: c.GRPC, HTTP: c.HTTP,
 		ReplaceAfter: c.ReplaceAfter, Version: c.Version, NewestLevel: c.NewestLevel, FS: c.FS, Dir: c.Dir,
+		NameIsNew: c.NameIsNew,
 	})
 	l := lease.New(m, d, lease.Config{
 		Length: c.Lease, Witness: c.Witness, ManualFailover: c.ManualFailover, NameIsNew: c.NameIsNew,

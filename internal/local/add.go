@@ -80,6 +80,9 @@ func (c *Cluster) launchMore(region string, nodes int) (added []clusterfile.Node
 		}
 		s.Added = map[string]int{east: s.Added[east], west: s.Added[west]}
 		s.Added[region] += nodes
+		if err := s.reservePorts(); err != nil {
+			return err
+		}
 		members := s.region(region)[had:]
 		if err := checkPortsOf(members); err != nil {
 			return err

@@ -38,6 +38,8 @@ type state struct {
 	Name   string
 	Added  map[string]int // nodes beyond the founders, by region
 	Blocks []link.Block
+	// Reserved has, with FreePorts, the port that stands for each offset from a base port.
+	Reserved map[int]int
 
 	// Unfounded holds from the first launch until the cluster has been founded.
 	Unfounded bool
@@ -60,7 +62,13 @@ func (m member) isNode() bool { return m.site == east || m.site == west }
 // served returns the region of a gateway.
 func (m member) served() string { return strings.TrimPrefix(m.name, gatewayPrefix) }
 
-func (s *state) address(port int) string { return fmt.Sprintf("127.0.0.1:%d", s.BasePort+port) }
+func (s *state) address(offset int) string {
+	port := s.BasePort + offset
+	if s.BasePort == FreePorts {
+		port = s.Reserved[offset]
+	}
+	return fmt.Sprintf("127.0.0.1:%d", port)
+}
 
 func (s *state) region(region string) []member {
 	members := make([]member, s.Nodes+s.Added[region])

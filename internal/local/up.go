@@ -18,6 +18,14 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
+// FreePorts, as a BasePort, has the kernel choose each port. The folder's cluster then keeps those.
+const FreePorts = -1
+
+// Tiny returns the options of the smallest cluster that can fail over, for an application's tests.
+func Tiny() Options {
+	return Options{Nodes: 1, Shards: 2, BasePort: FreePorts, RTT: 10 * time.Millisecond, Memory: "256MiB"}
+}
+
 // Options describe a cluster. Nodes, Shards and BasePort default to what the folder's cluster has,
 // if there is one, and cannot be changed.
 type Options struct {
@@ -25,7 +33,7 @@ type Options struct {
 	Binary   string // by default, this executable
 	Nodes    int    // in each region; by default 3
 	Shards   int    // by default 48, or two for each node if that is more
-	BasePort int    // by default 7100
+	BasePort int    // by default 7100; or FreePorts
 
 	RTT            time.Duration // by default 70 ms
 	LinkMbit       int           // each way between two sites; by default no limit
@@ -92,7 +100,7 @@ func (c *Cluster) launchAll(o Options) error {
 	if err != nil {
 		return err
 	}
-	for _, step := range []func(*state) error{c.checkDown, checkPorts, c.issueMissing, c.save, c.launchLink} {
+	for _, step := range []func(*state) error{c.checkDown, (*state).reservePorts, checkPorts, c.issueMissing, c.save, c.launchLink} {
 		if err := step(s); err != nil {
 			return err
 		}
@@ -117,7 +125,7 @@ func (c *Cluster) plan(o Options) (*state, error) {
 		return nil, fmt.Errorf("nodes: %d is not from 1 to %d", o.Nodes, MostNodes)
 	case o.Shards < 1 || o.Shards > limits.Shards:
 		return nil, fmt.Errorf("shards: %d is not from 1 to %d", o.Shards, limits.Shards)
-	case o.BasePort < 1024 || o.BasePort+Ports > 1<<16:
+	case o.BasePort != FreePorts && (o.BasePort < 1024 || o.BasePort+Ports > 1<<16):
 		return nil, fmt.Errorf("base-port: %d is not from 1024 to %d", o.BasePort, 1<<16-Ports)
 	case o.RTT < 0:
 		return nil, fmt.Errorf("rtt: %v is negative", o.RTT)
@@ -125,7 +133,7 @@ func (c *Cluster) plan(o Options) (*state, error) {
 		return nil, fmt.Errorf("link-mbit: %d is negative", o.LinkMbit)
 	case s.Name != "" && (o.Nodes != was.Nodes || o.Shards != was.Shards || o.BasePort != was.BasePort):
 		return nil, fmt.Errorf("the cluster in %s was created with --nodes %d --shards %d --base-port %d: keep to those, or use another folder",
-			c.dir, was.Nodes, was.Shards, was.BasePort)
+			c.dir, was.Nodes, was.Shards, max(was.BasePort, 0))
 	}
 	var err error
 	if o.Binary == "" {

@@ -1,6 +1,8 @@
 package lab
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"tidewell.dev/homeport/internal/local"
 )
@@ -55,6 +58,9 @@ A TARGET is a node such as east-0, a region, witness, or a gateway such as gatew
 			}
 			return c.Start(target)
 		}),
+		whole("wait", "Return once both regions serve, as after a heal or a start", func(c *local.Cluster) error {
+			return c.WaitServing(command.Root().Context())
+		}),
 		part("pause TARGET", "west-1", "Send SIGSTOP", (*local.Cluster).Pause),
 		part("resume TARGET", "west-1", "Send SIGCONT", (*local.Cluster).Resume),
 		part("wipe NODE", "east-2", "Kill a node and empty its data folder", (*local.Cluster).Wipe),
@@ -84,18 +90,17 @@ func localAction(
 
 func localUpCommand(dir *string) *cobra.Command {
 	var options local.Options
-	var detach bool
+	var detach, tiny, untilEOF bool
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start the cluster, with any data that the folder has",
 		Example: `  homeport local up --dir .homeport
+  homeport local up --dir /tmp/small --tiny
   homeport local up --dir /tmp/big --nodes 12 --tls --set replace-after=30s --base-port 9000 --detach`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.Dir, options.Tethered = *dir, !detach
-			if options.RTT == 0 {
-				options.RTT = time.Nanosecond // zero would mean the default
-			}
+			settleDefaults(&options, command.Flags(), tiny)
 			cluster, err := local.Up(command.Context(), options)
 			switch {
 			case err == nil:
@@ -109,7 +114,15 @@ func localUpCommand(dir *string) *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), "Ctrl-C stops it.")
-			cluster.Wait(command.Context())
+			ctx, stop := context.WithCancel(command.Context())
+			defer stop()
+			if untilEOF {
+				go func() {
+					_, _ = io.Copy(io.Discard, command.InOrStdin())
+					stop()
+				}()
+			}
+			cluster.Wait(ctx)
 			return cluster.Down()
 		},
 	}
@@ -117,7 +130,8 @@ func localUpCommand(dir *string) *cobra.Command {
 	flags.IntVar(&options.Nodes, "nodes", 0, fmt.Sprintf("nodes in each region, up to %d (default 3)", local.MostNodes))
 	flags.IntVar(&options.Shards, "shards", 0, "shards of a new cluster (default 48, or 2 for each node)")
 	flags.IntVar(&options.Zones, "zones", 0, "zones to deal each region's nodes into")
-	flags.IntVar(&options.BasePort, "base-port", 0, "the first of the 1,000 ports that it may use (default 7100)")
+	flags.IntVar(&options.BasePort, "base-port", 0,
+		"the first of the 1,000 ports that it may use, or 0 for free ones (default 7100)")
 	flags.DurationVar(&options.RTT, "rtt", 70*time.Millisecond, "the round trip between sites")
 	// A limit shows what a narrow link does to large writes: four of 4 MiB took 1.8 s at 100 Mbit/s, and 7.3 s at 20.
 	// Off, since it only slows the cluster. Set it to try your own link. See journal/decisions/large-far-writes.md.
@@ -141,7 +155,34 @@ func localUpCommand(dir *string) *cobra.Command {
 	// This frees the terminal. Off, so that no process is left behind unasked. Turn it on in scripts. Gain not
 	// measured. See journal/decisions/local-cluster.md.
 	flags.BoolVar(&detach, "detach", false, "return once both regions serve, and leave them running")
+	// This starts in half the time and a twentieth of the memory. Off, since a region of one node cannot outlive that
+	// node. Turn it on in an application's tests. See journal/decisions/clients-in-other-languages.md.
+	flags.BoolVar(&tiny, "tiny", false,
+		"for tests: by default 1 node a region, 2 shards, 256MiB, a round trip of 10ms and free ports")
+	// With this the cluster ends with the program that holds the pipe, however that ends. Off, since a job in the
+	// background has no input. The test helpers in sdk turn it on. See journal/decisions/clients-in-other-languages.md.
+	flags.BoolVar(&untilEOF, "until-eof", false, "stop when standard input closes")
+	command.MarkFlagsMutuallyExclusive("detach", "until-eof")
 	return command
+}
+
+// settleDefaults tells a zero that was given from a flag that was left out, which local.Options cannot.
+func settleDefaults(o *local.Options, flags *pflag.FlagSet, tiny bool) {
+	if flags.Changed("base-port") && o.BasePort == 0 {
+		o.BasePort = local.FreePorts
+	}
+	o.RTT = cmp.Or(o.RTT, time.Nanosecond)
+	if !tiny {
+		return
+	}
+	small := local.Tiny()
+	o.Nodes = cmp.Or(o.Nodes, small.Nodes)
+	o.Shards = cmp.Or(o.Shards, small.Shards)
+	o.BasePort = cmp.Or(o.BasePort, small.BasePort)
+	o.Memory = cmp.Or(o.Memory, small.Memory)
+	if !flags.Changed("rtt") {
+		o.RTT = small.RTT
+	}
 }
 
 func localAddCommand(dir *string) *cobra.Command {

@@ -75,7 +75,7 @@ func (c *bootstrapper) tick() {
 		return
 	}
 	// If there is a controller the agent will have found it in a few ticks, and the region need not be asked.
-	if now.Sub(c.started) < 5*tick {
+	if now.Sub(c.started) < 5*tick && !c.foundsAlone() {
 		return
 	}
 	if c.agent.connected() {

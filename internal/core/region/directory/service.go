@@ -37,6 +37,8 @@ type Config struct {
 	// Version is this binary's, and NewestLevel the highest feature level that it knows.
 	Version     string
 	NewestLevel release.Level
+	// NameIsNew says that the cluster's name was made up for this start, so no node has ever been added to it.
+	NameIsNew bool
 	// FS and Dir are where the node keeps its last cluster maps.
 	FS  vfs.FS
 	Dir string
@@ -235,7 +237,14 @@ func (s *Service) known() []*member {
 
 // heardAll reports whether the process has run for long enough that any live node which counts on it
 // has called. That is the only way to learn of nodes that were added after its disk was last written.
-func (s *Service) heardAll() bool { return s.m.Now().Sub(s.started) > silence(len(s.known())) }
+func (s *Service) heardAll() bool {
+	return s.foundsAlone() || s.m.Now().Sub(s.started) > silence(len(s.known()))
+}
+
+// foundsAlone reports whether the region can have no node but this one, so that there is nobody to wait for.
+func (s *Service) foundsAlone() bool {
+	return s.config.NameIsNew && len(s.config.Founders) == 1 && len(s.near.clusterMap.Members) == 0
+}
 
 // seats returns the nodes that hold the directory by the last cluster map, or else the first founders.
 func (s *Service) seats() []string {
