@@ -135,6 +135,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Backups from outside](decisions/backups-from-outside.md): a tenant at one moment, with nothing held open for it (*partly superseded*)
 - [A moment that a replica holds](decisions/a-moment-that-a-replica-holds.md): streaming a large, busy tenant, for backups and for the feed
 - [A cluster on one machine](decisions/local-cluster.md): a link that can be cut without root, and no process left behind
+- [Clients in other languages](decisions/clients-in-other-languages.md): Python and TypeScript over HTTP, and a cluster for tests in a second
 - [Feature levels and rolling upgrades](decisions/feature-levels.md): one number for the wire and the disk, raised by an operator in two steps
 - [Upgrading from the first release](decisions/upgrading-from-the-first-release.md): both regions stop, and nothing is rewritten
 - [A process and its surroundings](decisions/a-process-and-its-surroundings.md): planned stops, file descriptors, and a region that answers only pings
@@ -736,6 +737,7 @@ what that cost, which test shows it and who found it.
 - [1660. A new CPU limit was ignored](bugs/1660-a-new-cpu-limit-was-ignored.md)
 - [1330. No build with Go 1.27](bugs/1330-no-build-with-go-1-27.md)
 - [1332. The example shop hung on a new item after a takeover](bugs/1332-the-shop-hung-on-a-new-item-after-a-takeover.md)
+- [1333. Generated types refused a commit's condition](bugs/1333-generated-types-refused-a-condition.md)
 - [1336. A removal failed at a node that had just died](bugs/1336-a-removal-failed-at-a-dead-node.md)
 - [1540. A slow phase of `bench` was reported with zeros](bugs/1540-a-slow-phase-was-reported-with-zeros.md)
 - [1320. The console judged by other rules than `homeport status`](bugs/1320-the-console-judged-by-its-own-rules.md)

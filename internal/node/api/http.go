@@ -20,6 +20,9 @@ import (
 
 func (s *Server) newHTTP() *http.Server {
 	routes := rest.Handler(overHTTP{s}, s.metricsHandler(), console.Handler(s.config.RemoteURLs))
+	if s.config.Cluster != nil {
+		routes = rest.KeepingToCluster(s.config.Cluster, s.config.Region, routes)
+	}
 	return conn.Gated(&http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if s.withdrawn.Load() || s.revocationOf(conn.HTTPConnectionOf(r.Context()).Raw) != nil {

@@ -18,13 +18,15 @@ import (
 
 const schemaPrefix = "#/components/schemas/"
 
-// openAPI returns the document that describes the routes.
-func openAPI(routes []*route) []byte {
+// OpenAPI returns the document that describes the routes. The types of the clients in sdk are generated from it.
+func OpenAPI() []byte {
 	schemas := huma.NewMapRegistry(schemaPrefix, huma.DefaultSchemaNamer)
 	document := &huma.OpenAPI{
 		OpenAPI: "3.1.0",
 		Info: &huma.Info{Title: "Homeport", Version: "1",
-			Description: "JSON records of many tenants, each written in one region and read in both. Any node answers for its region."},
+			Description: "JSON records of many tenants, each written in one region and read in both. " +
+				"Any node answers for its region. A request with the header `Homeport-Cluster: NAME` is answered 421 " +
+				"by a node of any other cluster."},
 		Components: &huma.Components{
 			Schemas:         schemas,
 			SecuritySchemes: map[string]*huma.SecurityScheme{"bearer": {Type: "http", Scheme: "bearer"}},
@@ -32,7 +34,7 @@ func openAPI(routes []*route) []byte {
 		Security: []map[string][]string{{"bearer": {}}},
 	}
 	refusals := describeRefusals(schemas)
-	for _, r := range routes {
+	for _, r := range allRoutes() {
 		operation := &huma.Operation{Method: r.method, Path: r.path, OperationID: r.id, Summary: r.summary,
 			Parameters: r.parameters, Responses: maps.Clone(refusals)}
 		if r.takes != nil {
@@ -145,6 +147,12 @@ func messageSchema(schemas huma.Registry, message protoreflect.MessageDescriptor
 	return &huma.Schema{Ref: schemaPrefix + name}
 }
 
+// choices are the values of the strings by which a program tells one kind of item from another.
+var choices = map[protoreflect.FullName][]any{
+	"homeport.v1.Change.kind":        {pb.ChangeReset, pb.ChangeRecords, pb.ChangeWrite, pb.ChangeDeleted},
+	"homeport.v1.StrandedWrite.kind": {pb.KindWrite, pb.KindCreation},
+}
+
 func memberSchema(schemas huma.Registry, m member) *huma.Schema {
 	switch m.field.Kind() {
 	case protoreflect.MessageKind:
@@ -152,9 +160,12 @@ func memberSchema(schemas huma.Registry, m member) *huma.Schema {
 	case protoreflect.BytesKind:
 		return documentSchema()
 	case protoreflect.StringKind:
-		return &huma.Schema{Type: "string", Nullable: m.nullable}
+		return &huma.Schema{Type: "string", Nullable: m.nullable, Enum: choices[m.field.FullName()]}
 	case protoreflect.EnumKind:
-		schema := &huma.Schema{Type: "string", Nullable: true, Enum: []any{nil}}
+		schema := &huma.Schema{Type: "string", Nullable: m.nullable}
+		if m.nullable {
+			schema.Enum = []any{nil}
+		}
 		for value := range each(m.field.Enum().Values()) {
 			if value.Number() != 0 {
 				schema.Enum = append(schema.Enum, enumName(m.field.Enum(), value.Number()))
@@ -165,6 +176,9 @@ func memberSchema(schemas huma.Registry, m member) *huma.Schema {
 		return &huma.Schema{Type: "boolean"}
 	case protoreflect.DoubleKind:
 		return &huma.Schema{Type: "number"}
+	}
+	if m.hex {
+		return &huma.Schema{Type: "string"}
 	}
 	return &huma.Schema{Type: "integer", Format: "int64", Nullable: m.nullable}
 }

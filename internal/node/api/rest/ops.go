@@ -36,7 +36,7 @@ type op struct {
 
 	If          json.RawMessage `json:"if,omitempty"`
 	IfMatch     condition       `json:"if_match,omitempty" minLength:"1" maxLength:"256" doc:"As the header If-Match."`
-	IfNoneMatch condition       `json:"if_none_match,omitempty" pattern:"^\\*$" doc:"As the header If-None-Match."`
+	IfNoneMatch condition       `json:"if_none_match,omitempty" enum:"*" doc:"As the header If-None-Match."`
 }
 
 // condition is a string that can be neither null nor empty: the ETag of a read that failed must not make a write
@@ -55,11 +55,11 @@ const pointerPattern = `^(/([^~/]|~[01])*)*$`
 
 func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 	type members = map[string]*huma.Schema
-	form := func(required, optional members) *huma.Schema {
+	form := func(title string, required, optional members) *huma.Schema {
 		all := members{
 			"if_match": s.Properties["if_match"], "if_none_match": s.Properties["if_none_match"],
 			"if": {
-				Type: "object", MinProperties: new(1),
+				Type: "object", MinProperties: new(1), AdditionalProperties: true,
 				Description: "Only if the record holds each value at its JSON Pointer.",
 				Extensions:  map[string]any{"propertyNames": map[string]any{"pattern": pointerPattern}},
 			},
@@ -67,7 +67,7 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 		maps.Copy(all, required)
 		maps.Copy(all, optional)
 		names := slices.Sorted(maps.Keys(required))
-		return &huma.Schema{Type: "object", Properties: all, Required: names, AdditionalProperties: false}
+		return &huma.Schema{Title: title, Type: "object", Properties: all, Required: names, AdditionalProperties: false}
 	}
 	integer := func(about string) *huma.Schema {
 		return &huma.Schema{Type: "integer", Format: "int64", Description: about}
@@ -77,12 +77,13 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 		Description: "A JSON Pointer (RFC 6901) to an integer.",
 	}
 	return &huma.Schema{OneOf: []*huma.Schema{
-		form(members{"put": nameSchema("order-1"), "value": documentSchema()}, nil),
-		form(members{"delete": nameSchema("cart-1")}, nil),
-		form(members{"add": nameSchema("stock-1"), "path": path, "by": integer("What to add.")},
+		form("PutOp", members{"put": nameSchema("order-1"), "value": documentSchema()}, nil),
+		form("DeleteOp", members{"delete": nameSchema("cart-1")}, nil),
+		form("AddOp", members{"add": nameSchema("stock-1"), "path": path, "by": integer("What to add.")},
 			members{"min": integer("The least sum allowed."), "max": integer("The greatest sum allowed.")}),
-		form(members{"merge": nameSchema("order-1"), "value": {Description: "A JSON Merge Patch (RFC 7396)."}}, nil),
-		form(members{"check": nameSchema("buyer-1")}, nil),
+		form("MergeOp",
+			members{"merge": nameSchema("order-1"), "value": {Description: "A JSON Merge Patch (RFC 7396)."}}, nil),
+		form("CheckOp", members{"check": nameSchema("buyer-1")}, nil),
 	}}
 }
 

@@ -35,6 +35,8 @@ const problemType = "application/problem+json"
 
 // problem is an error as RFC 9457 has it.
 type problem struct {
+	_ struct{} `additionalProperties:"true"` // Later releases may add members.
+
 	Title   string `json:"title"`
 	Status  int    `json:"status"`
 	Code    string `json:"code" doc:"Why the request was refused."`
@@ -44,12 +46,14 @@ type problem struct {
 	Owner   string `json:"owner,omitempty" enum:"east,west" doc:"The current owner, with stale_epoch."`
 	Token   string `json:"token,omitempty" doc:"What Homeport-Token has. With lost, of a log: the mark to go on with."`
 
-	Failed []failedOp `json:"failed,omitempty" doc:"With precondition_failed: each operation that its record does not allow."`
+	Failed []failedOp `json:"failed,omitempty" nullable:"false" doc:"With precondition_failed: each operation that its record does not allow."`
 
 	Provisional bool `json:"provisional,omitempty" doc:"With stranded, until the deposed region has rejoined: a rival takeover, or the loss of the survivor's disks, could still put the write back in force."`
 }
 
 type failedOp struct {
+	_ struct{} `additionalProperties:"true"`
+
 	Op   uint32  `json:"op" doc:"Its index in the commit."`
 	Key  string  `json:"key"`
 	ETag *string `json:"etag" doc:"The record's, or null if there is no record."`

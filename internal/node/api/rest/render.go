@@ -20,7 +20,7 @@ import (
 // Where JSON differs from protobuf.
 var (
 	renamed = map[protoreflect.FullName]string{"homeport.v1.Tenant.name": "tenant"}
-	hidden  = set("Credential.secret_hash", "Credential.tenant_creation", "Tenant.creation", "CommitResponse.span",
+	hidden  = set("Credential.secret_hash", "Credential.tenant_creation", "Tenant.creation",
 		"Operation.creation", "Tenant.first_epoch", "Credential.tenant_first_epoch", "Operation.first_epoch",
 		"StatusResponse.boot_ids")
 	// omittedIfEmpty are fields that only some answers have.
@@ -54,8 +54,11 @@ type member struct {
 	field    protoreflect.FieldDescriptor
 	name     string
 	optional bool
-	// nullable: an empty document, an unspecified enum, the cursor after the last page and an unset number are null.
+	// nullable: an empty document, an unspecified enum, the cursor after the last page and an unset number are null,
+	// unless they are left out. The feed has no last page.
 	nullable bool
+	// hex: the number is only ever compared, and JavaScript would round it. So it is shown as a string.
+	hex bool
 }
 
 var memberCache sync.Map
@@ -69,6 +72,8 @@ func membersOf(message protoreflect.MessageDescriptor) []member {
 		m := member{field: field, name: string(field.Name()), optional: omittedIfEmpty[field.FullName()]}
 		m.nullable = field.Kind() == protoreflect.BytesKind || field.Kind() == protoreflect.EnumKind ||
 			m.name == "next" || field.HasOptionalKeyword()
+		m.nullable = m.nullable && !m.optional && field.FullName() != "homeport.v1.ChangesResponse.next"
+		m.hex = field.FullName() == "homeport.v1.CommitResponse.span"
 		if name, ok := renamed[field.FullName()]; ok {
 			m.name = name
 		}
@@ -156,6 +161,9 @@ func appendValue(b []byte, m member, value protoreflect.Value) []byte {
 		return strconv.AppendFloat(b, value.Float(), 'f', -1, 64)
 	case protoreflect.Int64Kind, protoreflect.Sint64Kind, protoreflect.Int32Kind:
 		return strconv.AppendInt(b, value.Int(), 10)
+	}
+	if m.hex {
+		return append(strconv.AppendUint(append(b, '"'), value.Uint(), 16), '"')
 	}
 	return strconv.AppendUint(b, value.Uint(), 10)
 }

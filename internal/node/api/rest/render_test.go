@@ -31,6 +31,9 @@ func populate(message protoreflect.Message) {
 			populate(value.Message())
 		case protoreflect.StringKind:
 			value = protoreflect.ValueOf("text")
+			if allowed := choices[field.FullName()]; allowed != nil {
+				value = protoreflect.ValueOf(allowed[0])
+			}
 		case protoreflect.BytesKind:
 			value = protoreflect.ValueOf([]byte(awkward))
 		case protoreflect.EnumKind:

@@ -37,6 +37,10 @@ type Node interface {
 
 type server struct{ node Node }
 
+func allRoutes() []*route {
+	return slices.Concat(dataRoutes(), logRoutes(), ownershipRoutes(), reconcilingRoutes(), adminRoutes())
+}
+
 // Handler serves every path of a node. It passes /metrics and the console's files to those handlers.
 func Handler(node Node, metrics, console http.Handler) http.Handler {
 	s, mux := server{node}, http.NewServeMux()
@@ -45,8 +49,7 @@ func Handler(node Node, metrics, console http.Handler) http.Handler {
 		mux.Handle(method+" "+path, handler)
 		methods[path] = append(methods[path], method)
 	}
-	routes := slices.Concat(dataRoutes(), logRoutes(), ownershipRoutes(), reconcilingRoutes(), adminRoutes())
-	for _, route := range routes {
+	for _, route := range allRoutes() {
 		handle(route.method, route.path, s.serve(route))
 	}
 	alive, ready := probe(func() *pb.Error { return nil }), probe(node.Unready)
@@ -55,7 +58,7 @@ func Handler(node Node, metrics, console http.Handler) http.Handler {
 	handle("OPTIONS", "/readyz", taking(nil, ready))
 	handle("OPTIONS", "/{$}", taking(nil, ready))
 	for path, handler := range map[string]http.Handler{
-		"/openapi.json": fixed(openAPI(routes)),
+		"/openapi.json": fixed(OpenAPI()),
 		"/healthz":      alive,
 		"/readyz":       ready,
 		"/metrics":      metrics,

@@ -230,7 +230,7 @@ func commitOf(in *input, ops ...*pb.Op) *pb.Request {
 func answerCommit(w http.ResponseWriter, in *input, response *pb.Response) {
 	saved := response.GetCommit()
 	if in.http.Method == http.MethodDelete {
-		saved = &pb.CommitResponse{Token: saved.Token, Epoch: saved.Epoch, Seq: saved.Seq}
+		saved = &pb.CommitResponse{Token: saved.Token, Epoch: saved.Epoch, Seq: saved.Seq, Span: saved.Span}
 	}
 	if in.http.Method == http.MethodPost && len(saved.Results) == 0 {
 		saved = saved.CloneVT()
