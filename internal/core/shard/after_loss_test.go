@@ -24,7 +24,7 @@ func eastInTerm(term ownership.Term) *ownership.ShardState {
 func TestALossyRestartIsNotProvedNorIsTheNextWhileItWaits(t *testing.T) {
 	c := &change{shardState: eastInTerm(ownership.FirstTerm)}
 	for i, step := range []struct{ lossy, proved bool }{{false, true}, {true, false}, {false, false}} {
-		new(recovery).restart(c, replica.Restart{Whole: true, Lossy: step.lossy, Presumed: step.lossy, Unlisted: true})
+		c.ProbeRestart(replica.Restart{Whole: true, Lossy: step.lossy, Presumed: step.lossy, Unlisted: true})
 		if c.shardState.Proved != step.proved {
 			t.Fatalf("after restart %d the state is %v", i, c.shardState)
 		}

@@ -22,7 +22,7 @@ import (
 type change struct {
 	source
 	*workspace
-	shard      *Shard
+	shard      *shared
 	batch      storage.Batch
 	trial      *trial // takes the batch's place, if the change is only being tried
 	shardState *ownership.ShardState
@@ -74,17 +74,17 @@ type result struct {
 	Result
 }
 
-func (s *Shard) change(b storage.Batch) *change { return s.changeIn(&change{}, b) }
+func (s *worker) change(b storage.Batch) *change { return s.changeIn(&change{}, b) }
 
 // changeIn begins a change in the memory of an earlier one.
-func (s *Shard) changeIn(c *change, b storage.Batch) *change {
+func (s *worker) changeIn(c *change, b storage.Batch) *change {
 	w := &s.work
 	*c = change{
 		source: sourceOf(keyspace.Source{
 			Keys: keyspace.BankOf(s.prefix, w.state), From: b, Dictionaries: w.bankDictionaries,
 			Level: levelOf(w.state), Applying: w.state,
 		}),
-		workspace: w, shard: s, batch: b, shardState: w.state.ShardState, here: s.region, leading: s.behind.Load().leading,
+		workspace: w, shard: s.shared, batch: b, shardState: w.state.ShardState, here: s.region, leading: s.behind.Load().leading,
 		drafts: emptied(c.drafts), appended: emptied(c.appended), results: emptied(c.results),
 	}
 	return c
@@ -105,7 +105,7 @@ func emptied[T any](list []T) []T {
 	return list[:0]
 }
 
-func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
+func (s *worker) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 	c := s.changeIn(&s.work.batchRoom, b)
 	defer s.applier.decoder.forget()
 	c.effects.reset()

@@ -139,7 +139,7 @@ func (ul *undoLog) raiseUndoFloor(c *change, offset uint64) {
 }
 
 // Settle implements replica.StateMachine.
-func (s *Shard) Settle(b storage.Batch) error {
+func (s *worker) Settle(b storage.Batch) error {
 	s.coolLogs(b)
 	if !s.applier.undos.unsettled {
 		return nil

@@ -105,7 +105,12 @@ func (s *bloomFilter) drop(first, end uint32) {
 
 func (s *Shard) rebuildBloomFilters() {
 	s.idempotencyRecords = s.sift(schema.IdempotencyRecords, (*bloomFilter).addKey)
-	s.work.bloomFilter, s.applier.ledger.filed = s.idempotencyRecords, s.sift(schema.Namesakes, siftNamesakes)
+	s.useBloomFilters(s.idempotencyRecords, s.sift(schema.Namesakes, siftNamesakes))
+}
+
+// useBloomFilters is for the loop, between two batches.
+func (s *worker) useBloomFilters(idempotencyRecords, filed *bloomFilter) {
+	s.work.bloomFilter, s.applier.ledger.filed = idempotencyRecords, filed
 }
 
 // sift makes a Bloom filter of a table, off the loop. Until that is done, it lets every key through.

@@ -69,7 +69,7 @@ func (c *change) noteState() {
 }
 
 // TakeEffects implements replica.Checksummer, as do the three methods below.
-func (s *Shard) TakeEffects() replica.Effects {
+func (s *worker) TakeEffects() replica.Effects {
 	w := &s.work
 	taken := w.effects.Effects
 	for _, t := range w.effects.edited {
@@ -79,7 +79,7 @@ func (s *Shard) TakeEffects() replica.Effects {
 	return taken
 }
 
-func (s *Shard) ChecksumOf(key, value []byte) uint64 {
+func (s *worker) ChecksumOf(key, value []byte) uint64 {
 	switch t := (keyspace.Keys{Prefix: s.prefix}).TableOf(key); {
 	case t == schema.Tenants:
 		return checksumOfRow(key, *keyspace.ParseRow(value), nil)

@@ -10,7 +10,7 @@ import (
 
 // coolLogs names the entries that both regions have. They are as large as their records, and only a reader of a log
 // who is far behind will ask for them.
-func (s *Shard) coolLogs(b storage.Batch) {
+func (s *worker) coolLogs(b storage.Batch) {
 	state := s.work.state
 	if state.GetShardState() == nil {
 		return // It has not been loaded.

@@ -32,7 +32,7 @@ func (s *Shard) Compress(r *pb.CommitRequest) *CompressedCommit {
 	t := absent
 	var d *compression.Dictionary
 	s.look(func(read *reading) {
-		_, t = s.tenants.Load().fetch(&read.Source, r.Tenant)
+		_, t = s.tenants.Load().fetch(read.Keyspace(), r.Tenant)
 		d = read.Dictionary(r.Tenant, t.Dictionary.Id)
 	})
 	return s.compressFor(t, d, r)

@@ -62,17 +62,42 @@ func (r *reading) logs() *ownership.ShardState { return r.view.ShardState }
 func (c *change) defaultQuota() uint64  { return c.defaultMaxBytes }
 func (r *reading) defaultQuota() uint64 { return r.shard.DefaultMaxBytes }
 
+// itemRules judge the items of one kind of entry.
+type itemRules interface {
+	// judgeRetry says whether an item has since been made again, or something else has taken its key or its name.
+	judgeRetry(s *source, item *shardpb.Item, now present) verdict
+	// judge says what else a replay would meet.
+	judge(s *source, item *shardpb.Item, now present) verdict
+}
+
+type writeRules struct{}
+
+type creationRules struct{}
+
+// rulesOf fails the source if this binary would not have filed such an item.
+func (s *source) rulesOf(item *shardpb.Item) itemRules {
+	switch kind := item.Write.GetKind(); kind {
+	case shardpb.Kind_KIND_WRITE:
+		return writeRules{}
+	case shardpb.Kind_KIND_CREATION:
+		return creationRules{}
+	default:
+		s.Check(keyspace.UnknownKind(kind))
+		return writeRules{}
+	}
+}
+
 // judge decides whether an open item may be replayed without force. Replays and the ledger's listing both ask it. The
 // listing then rehearses what force would meet (forecast.go).
 func (s *source) judge(item *shardpb.Item, now present) verdict {
 	if v := s.judgeRetry(item, now); v != (verdict{}) {
 		return v
 	}
-	return s.kindOfItem(item).judge(s, item, now)
+	return s.rulesOf(item).judge(s, item, now)
 }
 
 func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
-	return s.kindOfItem(item).judgeRetry(s, item, now)
+	return s.rulesOf(item).judgeRetry(s, item, now)
 }
 
 func (s *source) judgeWrite(item *shardpb.Item, now present) verdict {

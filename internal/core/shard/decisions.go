@@ -37,8 +37,8 @@ func (l *ledgerWriter) noteStrandedDiscard(c *change, name []byte, actor string)
 }
 
 // settingsOf returns the tenants for which an entry is made again if it is stranded.
-func (s *source) settingsOf(e *shardpb.Entry) []string {
-	if k := s.kindOf(e.Kind).setting(); k != nil {
+func (c *change) settingsOf(e *shardpb.Entry) []string {
+	if k := c.kindOf(e.Kind).setting(); k != nil {
 		return k.tenantsOf(e)
 	}
 	return nil

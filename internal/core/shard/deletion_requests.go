@@ -70,6 +70,6 @@ func (r *reading) describeMissing(name string, refusal *pb.Error) {
 		refusal.Epoch = tombstone.OriginalEpoch()
 		return
 	}
-	_, uncreated := r.shard.tenants.Load().fetch(&r.Source, keyspace.Uncreated)
+	_, uncreated := r.shard.tenants.Load().fetch(r.Keyspace(), keyspace.Uncreated)
 	refusal.Owner = r.view.trueOwner(uncreated.Owner)
 }

@@ -250,7 +250,7 @@ func (r *reading) wasDeleted(e *shardpb.Entry) bool {
 	if !r.shard.ahead.Load().hasDeletions || e.Kind != shardpb.Kind_KIND_WRITE {
 		return false
 	}
-	_, t := r.shard.tenants.Load().fetch(&r.Source, e.Tenant)
+	_, t := r.shard.tenants.Load().fetch(r.Keyspace(), e.Tenant)
 	return !t.Live() || e.Epoch < t.FirstEpoch
 }
 

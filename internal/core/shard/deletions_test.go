@@ -19,7 +19,7 @@ func (l *lone) condemn(name string, tenant keyspace.Identity) {
 }
 
 func (l *lone) rowOf(name string) *keyspace.Row {
-	_, t := l.tenants.Load().fetch(&l.source(l.group.Store()).Source, name)
+	_, t := l.tenants.Load().fetch(l.source(l.group.Store()).Keyspace(), name)
 	return t
 }
 

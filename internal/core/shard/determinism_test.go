@@ -129,7 +129,7 @@ func TestUndoingARetryDoesNotGoByTheBloomFilter(t *testing.T) {
 	east.world.Run(time.Second)
 	east.inOneBatch(func(c *change) {
 		c.setKeptRetry("acme", "key", &keyspace.IdempotencyRecord{Fingerprint: 5, Seq: 1, Origin: pb.East})
-		east.applier.ledger.dropRetry(c, &shardpb.Entry{Tenant: "acme", IdempotencyKey: "key", Fingerprint: 5, Seq: 1})
+		east.ProbeDropRetry(c, &shardpb.Entry{Tenant: "acme", IdempotencyKey: "key", Fingerprint: 5, Seq: 1})
 		if c.Get(c.KeptRetry("acme", "key", 5)) != nil {
 			t.Error("it is still kept, as it would not be on a replica that has just restarted")
 		}

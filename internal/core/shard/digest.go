@@ -141,7 +141,7 @@ func (all tenantDigests) add(in schema.Table, key, value []byte) {
 	}
 }
 
-func (all tenantDigests) describe(s *Shard) (described []*pb.TenantDigest) {
+func (all tenantDigests) describe(s *readable) (described []*pb.TenantDigest) {
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		t := all[name]
 		described = append(described, &pb.TenantDigest{

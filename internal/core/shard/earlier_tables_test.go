@@ -26,7 +26,7 @@ func extension(theirs *shardpb.Histories) *shardpb.Command {
 func TestAShortHistoryTakesNoEpochsOfANamesake(t *testing.T) {
 	east, west := peerShards(t)
 	withALongHistory(east, west)
-	east.inOneBatch(func(c *change) { east.applier.effects.setHistory(c, "acme", lastOf(c.history("acme"), 20)) })
+	east.inOneBatch(func(c *change) { east.ProbeShortenHistory(c, "acme", 20) })
 	east.reload()
 	shownAfter := func(theirs *pb.Tenant) int {
 		east.do(extension(&shardpb.Histories{Tenants: []*pb.Tenant{theirs}}))
@@ -112,7 +112,7 @@ func TestAnItemThatAnEarlierReleaseListedTwiceLeavesTheDigestsEqual(t *testing.T
 			under = keyspace.KeyHash(c.Rest(key))
 			return false
 		})
-		east.applier.ledger.addNamesake(c, under, c.namesUnder(under)[0])
+		east.ProbeListTwice(c, under)
 		c.batch.Commit()
 	})
 	digestOf := func(l *lone) (digest string) {

@@ -42,7 +42,7 @@ func (s *Shard) MayRemember(tenant, key string) bool {
 
 // Remembers reports whether a write with this idempotency key has been applied here, and a repeat is sure of its answer.
 // It blocks, and is safe from any goroutine.
-func (s *Shard) Remembers(tenant, key string) (found bool) {
+func (s *readable) Remembers(tenant, key string) (found bool) {
 	s.look(func(r *reading) {
 		first, v := r.findIdempotencyRecord(tenant, key), s.ahead.Load()
 		found = first != nil && !first.Within(v.oldKeys) && !first.InDoubt(v.doubts, s.region)

@@ -22,7 +22,7 @@ func piecesFromADisk(t *testing.T) (request *pb.CommitRequest, pieces []*shardpb
 	lost.do(commitOf(request))
 	lost.age(lost.ShardState().Outbox.End)
 	old := replica.OldKeys{Unindexed: func() bool { return false }}
-	a := salvage.NewAudit(lost.source(lost.group.Store()).Source, everyKind{}, old, group, func(_ uint64, write []byte) {
+	a := salvage.NewAudit(*lost.source(lost.group.Store()).Keyspace(), everyKind{}, old, group, func(_ uint64, write []byte) {
 		if item := (&shardpb.Item{}); item.UnmarshalVT(write) == nil && item.Known == nil {
 			pieces = append(pieces, item)
 		}

@@ -48,16 +48,12 @@ type kind interface {
 	setting() settingKind
 }
 
-// itemKind is what the ledger needs of a kind whose entries it keeps.
+// itemKind is what the ledger needs of a kind whose entries it keeps. It also has itemRules, by which they are judged.
 type itemKind interface {
 	// name gives an entry the tenant and the epoch that its item is named for.
 	name(e *shardpb.Entry)
 	// index has a new item's tenant watched, and lets the item be found by whatever repeats it.
 	index(c *change, l *ledgerWriter, name []byte, item *shardpb.Item)
-	// judgeRetry says whether an item has since been made again, or something else has taken its key or its name.
-	judgeRetry(s *source, item *shardpb.Item, now present) verdict
-	// judge says what else a replay would meet.
-	judge(s *source, item *shardpb.Item, now present) verdict
 	// replay makes an item again, or refuses. The verdict is judgeRetry's alone if the replay is forced.
 	replay(c *change, rs *resolver, item *shardpb.Item, v verdict, r *shardpb.Resolve) *pb.Error
 }
@@ -100,46 +96,61 @@ func findKind(k shardpb.Kind) (kind, error) {
 	return kinds[k], nil
 }
 
-// kindOf fails the source if the kind is unknown. As after a failed read, the caller is given something to go on with,
-// and nothing comes of its work.
-func (s *source) kindOf(k shardpb.Kind) kind {
+// findItemKind also fails if this binary would not have filed such an item.
+func findItemKind(k shardpb.Kind) (itemKind, error) {
+	if found, err := findKind(k); err == nil && found.item() != nil {
+		return found.item(), nil
+	}
+	return writeKind{}, keyspace.UnknownKind(k)
+}
+
+// findSettingKind is the same for a setting.
+func findSettingKind(k shardpb.Kind) (settingKind, error) {
+	if found, err := findKind(k); err == nil && found.setting() != nil {
+		return found.setting(), nil
+	}
+	return quotaKind{}, keyspace.UnknownKind(k)
+}
+
+// kindOf fails the change if the kind is unknown. As after a failed read, the caller is given something to go on with,
+// and nothing comes of its work. So it is with kindOfItem and kindOfSetting.
+func (c *change) kindOf(k shardpb.Kind) kind {
 	found, err := findKind(k)
 	if err != nil {
-		s.Check(err)
+		c.Check(err)
 		return restartKind{}
 	}
 	return found
 }
 
-// kindOfItem also fails the source if this binary would not have filed such an item.
-func (s *source) kindOfItem(item *shardpb.Item) itemKind {
-	found := s.kindOf(item.Write.GetKind()).item()
-	if found == nil {
-		s.Check(keyspace.UnknownKind(item.Write.GetKind()))
-		return writeKind{}
-	}
+func (c *change) kindOfItem(item *shardpb.Item) itemKind {
+	found, err := findItemKind(item.Write.GetKind())
+	c.Check(err)
 	return found
 }
 
-// kindOfSetting is the same for a setting.
-func (s *source) kindOfSetting(k shardpb.Kind) settingKind {
-	found := s.kindOf(k).setting()
-	if found == nil {
-		s.Check(keyspace.UnknownKind(k))
-		return quotaKind{}
-	}
+func (c *change) kindOfSetting(k shardpb.Kind) settingKind {
+	found, err := findSettingKind(k)
+	c.Check(err)
 	return found
+}
+
+// checkKind fails if this binary does not know a kind.
+func checkKind(k shardpb.Kind) error {
+	_, err := findKind(k)
+	return err
 }
 
 // checkEntry is for every entry that comes from the other region, before any of it is stored.
 func checkEntry(e *shardpb.Entry) error {
-	var known source // It has no store, and only keeps the first error.
-	k := known.kindOf(e.Kind)
-	for _, s := range e.Settings {
-		known.kindOfSetting(s.Kind)
+	k, err := findKind(e.Kind)
+	if err != nil {
+		return err
 	}
-	if known.Err != nil {
-		return known.Err
+	for _, s := range e.Settings {
+		if _, err := findSettingKind(s.Kind); err != nil {
+			return err
+		}
 	}
 	return k.check(e)
 }
@@ -173,7 +184,11 @@ func (everyKind) NameItem(e *shardpb.Entry) (isItem bool, _ error) {
 }
 
 func (everyKind) SpellOut(item *shardpb.Item, setting *shardpb.Setting) error {
-	var known source
-	known.settingItem(item, setting)
-	return known.Err
+	d, e := setting.Decision, item.Write
+	item.FirstHome, item.Creation = d.FirstHome, d.Creation
+	e.Kind, e.Tenant = setting.Kind, setting.Tenant
+	e.Settings = []*shardpb.Setting{setting}
+	k, err := findSettingKind(setting.Kind)
+	k.spellOut(e, d)
+	return err
 }

@@ -56,11 +56,11 @@ func (creationKind) index(c *change, l *ledgerWriter, name []byte, item *shardpb
 	})
 }
 
-func (creationKind) judgeRetry(_ *source, item *shardpb.Item, now present) verdict {
+func (creationRules) judgeRetry(_ *source, item *shardpb.Item, now present) verdict {
 	return judgeCreation(item, now.storedRow(item.Write.Tenant))
 }
 
-func (creationKind) judge(*source, *shardpb.Item, present) verdict { return verdict{} }
+func (creationRules) judge(*source, *shardpb.Item, present) verdict { return verdict{} }
 
 func (creationKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdict, r *shardpb.Resolve) *pb.Error {
 	conflict := v.refusal(r.Request)

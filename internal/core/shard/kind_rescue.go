@@ -15,17 +15,20 @@ import (
 type rescueKind struct{}
 
 func (rescueKind) check(e *shardpb.Entry) error {
-	var known source // It has no store, and only keeps the first error.
 	for _, item := range e.Rescued {
-		known.kindOfItem(item)
+		if _, err := findItemKind(item.Write.GetKind()); err != nil {
+			return err
+		}
 	}
 	for _, item := range slices.Concat(e.Rescued, e.Decisions, e.Deferred) {
 		if item.Write == nil {
 			return errors.New("it files an item that has no entry")
 		}
-		known.Check(checkEntry(item.Write))
+		if err := checkEntry(item.Write); err != nil {
+			return err
+		}
 	}
-	return known.Err
+	return nil
 }
 
 func (rescueKind) enact(c *change, l *ledgerWriter, _ pb.Region, _ uint64, e *shardpb.Entry) {

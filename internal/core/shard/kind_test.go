@@ -60,7 +60,7 @@ func TestAReplicaThatAloneHasAnUnknownKindIsNotGivenUp(t *testing.T) {
 	batch := east.group.Store().Batch()
 	batch.Set(east.keys.Log(pb.East).Key(own.Outbox.End), runOf(&shardpb.Entry{Kind: shardpb.Kind(len(kinds))}))
 	old := replica.OldKeys{Unindexed: func() bool { return false }}
-	a := salvage.NewAudit(east.source(batch).Source, everyKind{}, old, group, func(uint64, []byte) {})
+	a := salvage.NewAudit(*east.source(batch).Keyspace(), everyKind{}, old, group, func(uint64, []byte) {})
 	if err := a.OfLive(own); !errors.Is(err, keyspace.ErrUnknownKind) {
 		t.Fatalf("the audit ended with %v", err)
 	}
@@ -237,9 +237,7 @@ func (l *lone) apply(e replica.Entry) {
 // appendBare is for the kinds whose commands change tables before they append the entry.
 func (l *lone) appendBare(kind shardpb.Kind) {
 	l.inOneBatch(func(c *change) {
-		l.applier.outbox.append(c, &shardpb.Entry{Kind: kind})
-		l.applier.finish(c)
-		c.finished = c
+		l.ProbeAppend(c, &shardpb.Entry{Kind: kind})
 		l.Applied(c.batch)
 	})
 }
@@ -334,14 +332,7 @@ func TestEveryKindIsRetractedWithoutATrace(t *testing.T) {
 		story.append(east)
 		var retracted []shardpb.Kind
 		east.inOneBatch(func(c *change) {
-			east.applier.undos.storeUndos(c)
-			outbox := east.applier.undos.unwind(c)
-			for offset := c.shardState.Outbox.End; offset >= stranding.First; offset-- {
-				e, _, _ := outbox.take(stranding, offset)
-				east.applier.effects.retract(c, e)
-				retracted = append(retracted, e.Kind)
-			}
-			c.storeRows()
+			retracted = east.ProbeRetract(c, stranding)
 			if after := c.contentsOf(restored); !story.lasts {
 				before.require(t, "after the retraction", after)
 			} else if maps.Equal(before, after) {

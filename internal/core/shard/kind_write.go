@@ -93,14 +93,14 @@ func (writeKind) index(c *change, l *ledgerWriter, name []byte, item *shardpb.It
 	c.listEdits(item)
 }
 
-func (writeKind) judgeRetry(s *source, item *shardpb.Item, now present) verdict {
+func (writeRules) judgeRetry(s *source, item *shardpb.Item, now present) verdict {
 	return s.judgeRetryOfWrite(item, now)
 }
 
 // judge lets a stranded replay do nothing that its original may not, since it is no new word of its client's. Say a=1
 // and then a=2 are stranded, the replay of a=1 is stranded too, and a=2 is replayed. That replay of a=1 has the later
 // epoch, and is the older write.
-func (writeKind) judge(s *source, item *shardpb.Item, now present) verdict {
+func (writeRules) judge(s *source, item *shardpb.Item, now present) verdict {
 	if s.excludedByResolves(item, now) {
 		return verdict{conflict: conflictGuard}
 	}

@@ -21,7 +21,7 @@ func levelOf(state *shardpb.State) release.Level {
 
 // Level returns the feature level at which a command that is proposed now would be applied, at least. Safe from any
 // goroutine.
-func (s *Shard) Level() release.Level { return max(s.behind.Load().level, s.ClusterLevel()) }
+func (s *shared) Level() release.Level { return max(s.behind.Load().level, s.ClusterLevel()) }
 
 // levelToAnnounce returns the level for a command's field, which is zero if the shard has that level already.
 func (s *Shard) levelToAnnounce() uint32 {

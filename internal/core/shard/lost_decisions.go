@@ -105,12 +105,8 @@ func (c *change) nameSettings(e *shardpb.Entry) {
 }
 
 // settingItem fills in an item that has an empty entry.
-func (s *source) settingItem(item *shardpb.Item, setting *shardpb.Setting) *shardpb.Item {
-	d, e := setting.Decision, item.Write
-	item.FirstHome, item.Creation = d.FirstHome, d.Creation
-	e.Kind, e.Tenant = setting.Kind, setting.Tenant
-	e.Settings = []*shardpb.Setting{setting}
-	s.kindOfSetting(setting.Kind).spellOut(e, d)
+func (c *change) settingItem(item *shardpb.Item, setting *shardpb.Setting) *shardpb.Item {
+	c.Check(everyKind{}.SpellOut(item, setting))
 	return item
 }
 
@@ -230,14 +226,14 @@ func (c *change) keepDeferred(settings []*shardpb.Item) {
 }
 
 // deferredFor returns the settings that await a creation.
-func (s *source) deferredFor(creation *shardpb.Handover) (settings []*shardpb.Item) {
+func (c *change) deferredFor(creation *shardpb.Handover) (settings []*shardpb.Item) {
 	for number, k := range slices.Backward(kinds[:]) { // Logs of earlier releases made a quota before a home.
 		if k == nil || k.setting() == nil {
 			continue
 		}
-		key := s.Deferred(creation.Tenant, keyspace.Identity{FirstHome: creation.Home, Creation: creation.Creation},
+		key := c.Deferred(creation.Tenant, keyspace.Identity{FirstHome: creation.Home, Creation: creation.Creation},
 			shardpb.Kind(number))
-		if setting := (&shardpb.Item{}); s.Load(key, setting) && s.Err == nil {
+		if setting := (&shardpb.Item{}); c.Load(key, setting) && c.Err == nil {
 			settings = append(settings, setting)
 		}
 	}

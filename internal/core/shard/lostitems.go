@@ -95,7 +95,7 @@ func namesItems(entry []byte) bool {
 
 // CanReadItemsOf reports whether each item that a batch names can be read, or has a note. It blocks, and is safe from
 // any goroutine.
-func (s *Shard) CanReadItemsOf(b *shardpb.Batch) bool {
+func (s *readable) CanReadItemsOf(b *shardpb.Batch) bool {
 	return s.look(func(r *reading) {
 		r.JudgingListed = true
 		for _, raw := range b.Entries {

@@ -30,7 +30,7 @@ const (
 
 // momentName tells apart the moments of a node. Readers that begin after the same write share one.
 type momentName struct {
-	shard *Shard
+	shard *readable
 	// interruptions is the view's. After another, the files may have been replaced.
 	interruptions uint64
 	tenant, token string
@@ -200,7 +200,7 @@ func (ms *Moments) sweep() {
 // keep over a quarter of what is free, or keep any on a full disk.
 func (ms *Moments) overDiskBudget() (worst *moment) {
 	var total, most int64
-	counted := map[*Shard]bool{}
+	counted := map[*readable]bool{}
 	for _, h := range ms.held {
 		if counted[h.shard] {
 			continue

@@ -54,7 +54,7 @@ func (o *outboxWriter) spanEnded(c *change) bool {
 
 // ReadBatch returns about size bytes of the outbox from an offset on, or nil if there are none to
 // send. It blocks, and is safe from any goroutine.
-func (s *Shard) ReadBatch(first uint64, size int) (batch *shardpb.Batch) {
+func (s *readable) ReadBatch(first uint64, size int) (batch *shardpb.Batch) {
 	ok := s.look(func(r *reading) {
 		by, last := r.view.Outbox.StrandedBy(first)
 		entries := r.entries(s.region, first, last, size, size)

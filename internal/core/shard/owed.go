@@ -41,7 +41,7 @@ func logThrough(l *ownership.Log, incarnation, offset uint64) *ownership.Log {
 }
 
 // Lacks looks only at the last entry of each log. Holdings that have it and lack an earlier one have gaps.
-func (s *Shard) Lacks(holdings, summary []byte) bool {
+func (s *worker) Lacks(holdings, summary []byte) bool {
 	group, own := s.decodeState(holdings), s.decodeState(summary)
 	return slices.ContainsFunc([]pb.Region{pb.East, pb.West}, func(origin pb.Region) bool {
 		l := own.Log(origin)
@@ -49,16 +49,16 @@ func (s *Shard) Lacks(holdings, summary []byte) bool {
 	})
 }
 
-func (s *Shard) decodeState(encoded []byte) *ownership.ShardState {
+func (s *worker) decodeState(encoded []byte) *ownership.ShardState {
 	if a := ownership.NewShardState(s.region); a.UnmarshalVT(encoded) == nil {
 		return a
 	}
 	return ownership.NewShardState(s.region)
 }
 
-func (s *Shard) HasGaps(holdings []byte) bool { return salvage.AnyGaps(s.decodeState(holdings)) }
+func (s *worker) HasGaps(holdings []byte) bool { return salvage.AnyGaps(s.decodeState(holdings)) }
 
-func (s *Shard) Owed(
+func (s *worker) Owed(
 	old replica.OldKeys, holdings []byte, yield func(order uint64, write []byte),
 ) (whole bool, _ error) {
 	from := keyspace.Source{Keys: keyspace.Keys{Prefix: s.prefix}, From: s.group.Store()}
@@ -75,6 +75,6 @@ func (s *Shard) Owed(
 }
 
 // Extract implements replica.Rescuer.
-func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, restartID uint32, write []byte)) error {
+func (s *worker) Extract(proposals []replica.Proposal, yield func(proposal int, restartID uint32, write []byte)) error {
 	return salvage.FromProposals(everyKind{}, s.region, proposals, yield)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // PrefetchRead adds the records that a read will need. Safe from any goroutine.
-func (s *Shard) PrefetchRead(p *storage.Prefetch, request *pb.Request) {
+func (s *readable) PrefetchRead(p *storage.Prefetch, request *pb.Request) {
 	switch body := request.Body.(type) {
 	case *pb.Request_Get:
 		s.prefetchRecord(p, body.Get.Tenant, body.Get.Key)
@@ -23,7 +23,7 @@ func (s *Shard) PrefetchRead(p *storage.Prefetch, request *pb.Request) {
 }
 
 // PrefetchProposal implements replica.Prefetcher. A commit reads each record that it names.
-func (s *Shard) PrefetchProposal(p *storage.Prefetch, proposal []byte) {
+func (s *readable) PrefetchProposal(p *storage.Prefetch, proposal []byte) {
 	var command shardpb.Command
 	_ = command.UnmarshalVTUnsafe(proposal) // Applying it will say what is wrong.
 	commit := command.GetCommit()
@@ -32,18 +32,18 @@ func (s *Shard) PrefetchProposal(p *storage.Prefetch, proposal []byte) {
 	}
 }
 
-func (s *Shard) prefetchRecord(p *storage.Prefetch, tenant, key string) {
+func (s *readable) prefetchRecord(p *storage.Prefetch, tenant, key string) {
 	s.group.Store().PrefetchKey(p, s.shownBank().Record(tenant, key))
 }
 
 // prefetchPage takes one record more than the page does, since a list looks at the first of the next.
-func (s *Shard) prefetchPage(p *storage.Prefetch, q *pb.ListRequest) {
+func (s *readable) prefetchPage(p *storage.Prefetch, q *pb.ListRequest) {
 	first, end := spanOf(q)
 	bank, records := s.shownBank(), limits.Page(q.Limit)+1
 	s.group.Store().PrefetchRange(p, bank.Record(q.Tenant, first), bank.Record(q.Tenant, end), records, q.Reverse)
 }
 
 // shownBank also works before the shard has been loaded.
-func (s *Shard) shownBank() keyspace.Keys {
+func (s *readable) shownBank() keyspace.Keys {
 	return keyspace.Keys{Prefix: s.prefix, Bank: s.behind.Load().keys.Bank}
 }

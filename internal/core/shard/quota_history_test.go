@@ -65,7 +65,7 @@ func TestALostRetryThatReturnsAloneBringsTheQuotaBeneathIt(t *testing.T) {
 	west.decideUnder("later", 200)
 	west.decideUnder("first", 100)
 	retry := west.outboxEntry(west.ShardState().Outbox.End).Settings[0]
-	lost := new(source).settingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: west.ShardState().CloneVT()}, retry)
+	lost := new(change).settingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: west.ShardState().CloneVT()}, retry)
 	east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Decisions: []*shardpb.Item{lost}}}})
 	east.wantSettings("acme", 200, pb.East)
 }

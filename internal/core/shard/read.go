@@ -19,7 +19,7 @@ func unreadable(a *ownership.ShardState) *pb.Error {
 func (r *reading) serveInScope(request *pb.Request) *pb.Response {
 	response := r.serve(request)
 	if name := request.Tenant(); request.Scope != nil && name != "" {
-		_, tenant := r.shard.tenants.Load().fetch(&r.Source, name)
+		_, tenant := r.shard.tenants.Load().fetch(r.Keyspace(), name)
 		if e := r.judgeScope(request.Scope, name, tenant, r); e != nil {
 			return e.Response()
 		}
@@ -77,7 +77,7 @@ func (r *reading) admit(name, token string) (*tenant, *keyspace.Row, *pb.Error) 
 	if token != "" {
 		refusal = r.await(name, token)
 	}
-	t, reached := r.shard.tenants.Load().fetch(&r.Source, name)
+	t, reached := r.shard.tenants.Load().fetch(r.Keyspace(), name)
 	if token != "" && r.view.hasDeletions && r.isDeletedToken(name, token, reached) {
 		return nil, nil, r.errDeletedToken(name)
 	}
@@ -175,10 +175,10 @@ func (r *reading) stranded(format string, args ...any) *pb.Error {
 }
 
 // LostToken refuses a read whose token's write is known to be gone. It blocks, and is safe from any goroutine.
-func (s *Shard) LostToken(request *pb.Request) *pb.Error {
+func (s *readable) LostToken(request *pb.Request) *pb.Error {
 	name, refusal := request.Tenant(), lostToken()
 	read := s.look(func(r *reading) {
-		_, reached := s.tenants.Load().fetch(&r.Source, name)
+		_, reached := s.tenants.Load().fetch(r.Keyspace(), name)
 		if r.judgeScope(request.Scope, name, reached, r) == nil {
 			r.replaceToken(refusal, name, reached)
 		}
@@ -204,7 +204,7 @@ func presented(request *pb.Request) (_ ownership.Position, ok bool) {
 
 // StrangeToken reports whether a read's token or mark is of an incarnation that this replica has never heard of,
 // and of which region's log.
-func (s *Shard) StrangeToken(request *pb.Request) (origin pb.Region, strange bool) {
+func (s *readable) StrangeToken(request *pb.Request) (origin pb.Region, strange bool) {
 	v := s.behind.Load()
 	p, ok := presented(request)
 	return p.Origin, ok && v.readable() && v.Fate(p) == ownership.NotYet && v.Log(p.Origin).Head().Incarnation != p.Incarnation
@@ -224,7 +224,7 @@ func AwaitedBy(request *pb.Request) Awaited {
 }
 
 // Awaits reports whether a read would still be Early. It does not touch the store.
-func (s *Shard) Awaits(a Awaited) bool {
+func (s *readable) Awaits(a Awaited) bool {
 	switch v := s.behind.Load(); {
 	case !v.readable():
 		return false

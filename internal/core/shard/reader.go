@@ -30,13 +30,20 @@ const (
 	Unfit
 )
 
+// readable is the part of a replica that answers reads. Its methods are safe from any goroutine, unless they say otherwise.
+type readable struct {
+	*shared
+	// Moments are shared by the node's shards. It never changes.
+	Moments *Moments
+}
+
 // Reader makes one read after another, of any shards, in the same memory. Fresh memory is never in the
 // processor's cache. The zero value is ready.
 type Reader struct{ r reading }
 
-// Read is like Shard.Read, but its response lasts only until the next.
-func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response, answer Answer) {
-	s.requests.Add(1)
+// ReadWith is like Read, but its response lasts only until the reader's next.
+func (s *readable) ReadWith(reader *Reader, request *pb.Request) (response *pb.Response, answer Answer) {
+	s.served.Add(1)
 	ok := reader.r.look(s, func(r *reading) {
 		if r.view.readable() {
 			response = r.serveInScope(request)
@@ -58,7 +65,7 @@ func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response
 }
 
 // Refusal returns why a read would be Unfit, if that is plain without a look at the store. It runs on the loop.
-func (s *Shard) Refusal(request *pb.Request) *pb.Error {
+func (s *readable) Refusal(request *pb.Request) *pb.Error {
 	owner, _, cached := s.Owner(request.Tenant())
 	switch v := s.behind.Load(); {
 	case !v.ready:
@@ -73,18 +80,20 @@ func (s *Shard) Refusal(request *pb.Request) *pb.Error {
 }
 
 // NotCaughtUp is the refusal of a replica that is not ready, or not current.
-func (s *Shard) NotCaughtUp() *pb.Error {
+func (s *readable) NotCaughtUp() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "this node's copy of shard %d is catching up; try again, or another node", s.ID)
 }
 
 // Read answers a request that changes nothing. It blocks, and is safe from any goroutine.
-func (s *Shard) Read(request *pb.Request) (*pb.Response, Answer) { return new(Reader).Read(s, request) }
+func (s *readable) Read(request *pb.Request) (*pb.Response, Answer) {
+	return s.ReadWith(new(Reader), request)
+}
 
 // reading is one read of a shard, off the loop.
 type reading struct {
 	source
 	responseMemory
-	shard *Shard
+	shard *readable
 	// view is no newer than anything that the store shows.
 	view   *view
 	answer Answer
@@ -102,9 +111,9 @@ type reading struct {
 }
 
 // look runs a read, and reports whether the store answered it without error.
-func (s *Shard) look(read func(*reading)) bool { return new(reading).look(s, read) }
+func (s *readable) look(read func(*reading)) bool { return new(reading).look(s, read) }
 
-func (r *reading) look(s *Shard, read func(*reading)) bool {
+func (r *reading) look(s *readable, read func(*reading)) bool {
 	r.shard, r.view, r.answer, r.documents = s, s.behind.Load(), Final, r.documents[:0]
 	r.remote = false
 	r.beginRead()

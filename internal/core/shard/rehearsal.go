@@ -27,7 +27,7 @@ func (r *reading) rehearse() *rehearsal {
 			Keys: r.Keys, From: tried, Dictionaries: r.Dictionaries, Level: r.Level, Applying: state,
 		}),
 		workspace: &workspace{state: state, tenants: newTenantCache(r.Keys, &TenantMemory{}, 0)},
-		shard:     r.shard, trial: tried, shardState: state.ShardState, here: r.shard.region,
+		shard:     r.shard.shared, trial: tried, shardState: state.ShardState, here: r.shard.region,
 
 		commandContext: commandContext{afterFirstRelease: true, defaultMaxBytes: r.defaultQuota()},
 	}

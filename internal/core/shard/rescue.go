@@ -61,7 +61,7 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			for _, write := range writes {
 				item := &shardpb.Item{}
 				r.Check(item.UnmarshalVT(write))
-				r.kindOf(item.Write.GetKind()) // If that is unknown, the replica keeps its file.
+				r.Check(checkKind(item.Write.GetKind())) // If that is unknown, the replica keeps its file.
 				if item.Known == nil {
 					rescue.Items = append(rescue.Items, item)
 				} else if item.Diverged != nil || !salvage.Covers(r.view.ShardState, item.Known) {

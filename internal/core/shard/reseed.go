@@ -53,7 +53,7 @@ func (rc *recovery) beginReseed(c *change, survivor *ownership.ShardState) {
 // As one branch, a retry of the delete in West would pass for what the put builds on, and a replay would undo it.
 //
 // A write whose undo is lost goes without it, as does one whose undo was dropped.
-func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, proposals iter.Seq[[]byte]) (*shardpb.Salvage, bool) {
+func (s *readable) ReadSalvage(origin pb.Region, first uint64, lost LostValues, proposals iter.Seq[[]byte]) (*shardpb.Salvage, bool) {
 	salvage := &shardpb.Salvage{Origin: origin, First: first}
 	return salvage, s.look(func(r *reading) {
 		r.From = storage.Omitting{Reader: r.From, Omits: lost.has}

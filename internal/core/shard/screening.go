@@ -43,7 +43,7 @@ func (s *Shard) NeedsScreening(request *pb.Request) bool {
 }
 
 // Screen rehearses a request. It blocks, and is safe from any goroutine.
-func (s *Shard) Screen(request *pb.Request) Screening {
+func (s *readable) Screen(request *pb.Request) Screening {
 	var found Screening
 	screened := false
 	s.look(func(r *reading) {

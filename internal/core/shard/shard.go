@@ -23,48 +23,31 @@ import (
 // proposalBits is how much of a proposal's ID counts, and wraps around. Far fewer proposals are ever pending.
 const proposalBits = 24
 
-// Shard is one replica of a shard. Its methods run on the loop unless they say otherwise.
+// Shard is one replica of a shard. Its own methods run on the loop unless they say otherwise.
 type Shard struct {
-	ID uint32
-	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own. It never changes.
-	DefaultMaxBytes uint64
+	shared
+	worker
+	readable
+
 	// StepTenants, unless zero, replaces the constant of that name. It never changes.
 	StepTenants uint32
 	// FilterDelay is how much longer a Bloom filter takes to rebuild. It never changes.
 	FilterDelay time.Duration
-	// TrialBytes is the memory for trying the replays of one tenant (summary.go). It never changes.
-	TrialBytes int
-	// Moments are shared by the node's shards. It never changes.
-	Moments *Moments
-	// ClusterLevel returns the feature level that this node knows to be in use. It never changes, and must be safe from
-	// any goroutine.
-	ClusterLevel func() release.Level
 
-	m        machine.Machine
-	group    *replica.Group
 	observer Observer
-	region   pb.Region
-	prefix   []byte
 	keys     keyspace.Keys // of the bank in use
 
-	tenantMemory *TenantMemory
-
-	// The state, the tenants and the Bloom filter are the workspace's, as of the last batch that was committed.
+	// The state, the census and the Bloom filter are the workspace's, as of the last batch that was committed.
 	status             replica.Status
 	state              *shardpb.State
-	tenants            atomic.Pointer[tenantCache]
 	census             census
 	idempotencyRecords *bloomFilter
-	work               workspace
-	applier            applier
 
 	delivery *shardpb.Delivery // for the next proposal
 	logged   uint64            // bytes, since it last proposed a tick
 
-	library        *compression.Library
-	dictionaries   *keyspace.Dictionaries // of the bank in use
-	lastDictionary atomic.Uint64
-	reviews        []review // the first is under way
+	dictionaries *keyspace.Dictionaries // of the bank in use
+	reviews      []review               // the first is under way
 
 	clock clockKeeper
 
@@ -77,16 +60,40 @@ type Shard struct {
 	purges uint64
 
 	pending      map[uint64]func(Result)
-	proposer     uint64 // random, and the high bits of the ID of each of this replica's proposals
 	lastProposal uint64
 	// A proposal is made in these, which spares the loop three allocations for each.
 	proposalRoom [4 << 10]byte
 	commitHeader shardpb.Command
 	proposedFor  pb.TenantScope
+}
+
+// shared is the part of a replica that the loop, the worker and the readers all use. Each field either never changes,
+// or is atomic.
+type shared struct {
+	ID uint32
+	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own.
+	DefaultMaxBytes uint64
+	// TrialBytes is the memory for trying the replays of one tenant (summary.go).
+	TrialBytes int
+	// ClusterLevel returns the feature level that this node knows to be in use. It must be safe from any goroutine.
+	ClusterLevel func() release.Level
+
+	m        machine.Machine
+	group    *replica.Group
+	region   pb.Region
+	prefix   []byte
+	proposer uint64 // random, and the high bits of the ID of each of this replica's proposals
+
+	library        *compression.Library
+	lastDictionary atomic.Uint64
+
+	tenantMemory *TenantMemory
+	// tenants is the workspace's cache, as of the last batch that was committed.
+	tenants atomic.Pointer[tenantCache]
 
 	// As with a tenant's rows, the store is always between these two views.
 	behind, ahead atomic.Pointer[view]
-	requests      atomic.Uint64
+	served        atomic.Uint64 // reads and proposals
 	returning     atomic.Bool
 }
 
@@ -142,10 +149,13 @@ type Result struct {
 // New returns the state machine of a shard's group.
 func New(m machine.Machine, group *replica.Group, observer Observer, library *compression.Library, memory *TenantMemory) *Shard {
 	s := &Shard{
-		ID: uint32(group.ID()), m: m, group: group, observer: observer, unapplied: map[string]unapplied{},
-		region: m.Self().Site.Region(), prefix: group.ID().Prefix(), tenantMemory: memory,
-		pending: map[uint64]func(Result){}, proposer: m.Random()>>proposalBits | 1, lastProposal: m.Random(),
+		shared: shared{
+			ID: uint32(group.ID()), m: m, group: group, region: m.Self().Site.Region(), prefix: group.ID().Prefix(),
+			tenantMemory: memory, proposer: m.Random()>>proposalBits | 1,
+		},
+		observer: observer, unapplied: map[string]unapplied{}, pending: map[uint64]func(Result){}, lastProposal: m.Random(),
 	}
+	s.worker.shared, s.readable.shared = &s.shared, &s.shared
 	s.library, s.dictionaries, s.idempotencyRecords = library, keyspace.NewDictionaries(library), &bloomFilter{partial: true}
 	s.lastDictionary.Store(s.lastProposal)
 	s.Moments = NewMoments(m, 0)
@@ -175,7 +185,7 @@ func (s *Shard) Alone() bool { return s.group.Alone() }
 func (s *Shard) MovedAway() bool { return s.group.MovedAway() }
 
 // SetReturning says whether the region is back from an outage, and still far behind on the other's tenants.
-func (s *Shard) SetReturning(returning bool) { s.returning.Store(returning) }
+func (s *shared) SetReturning(returning bool) { s.returning.Store(returning) }
 
 // AppliedIndex returns how far into its group's log the replica has got.
 func (s *Shard) AppliedIndex() uint64 { return s.group.AppliedIndex() }
@@ -211,7 +221,7 @@ func (s *Shard) State() *shardpb.State { return s.state }
 func (s *Shard) ShardState() *ownership.ShardState { return s.state.ShardState }
 
 // Requests counts the reads and proposals that the replica has served. Safe from any goroutine.
-func (s *Shard) Requests() uint64 { return s.requests.Load() }
+func (s *shared) Requests() uint64 { return s.served.Load() }
 
 // Propose replicates a command and calls done once with what came of it.
 func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
@@ -229,7 +239,7 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 
 // propose takes a command in two parts, of which the second is encoded already. Protobuf reads two messages in a row as one.
 func (s *Shard) propose(c *shardpb.Command, rest []byte, need replica.Need, done func(Result)) {
-	s.requests.Add(1)
+	s.served.Add(1)
 	s.lastProposal++
 	now, wall := s.m.Now(), s.m.Wall()
 	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), wall.UnixMilli()
@@ -330,7 +340,7 @@ func (s *Shard) Report() *pb.ShardStatus {
 }
 
 // History returns that of the shard's Raft group, or zero if none has begun. Safe from any goroutine.
-func (s *Shard) History() uint64 { return s.behind.Load().history }
+func (s *shared) History() uint64 { return s.behind.Load().history }
 
 // Lineage returns the histories that it descends from, and then that one. It must not be changed.
 func (s *Shard) Lineage() []uint64 { return s.group.Lineage() }

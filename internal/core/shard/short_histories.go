@@ -23,7 +23,7 @@ const historiesAPage = 128
 
 // ShortHistories names the tenants that may lack old epochs which they should show, and the notes of stranded quotas,
 // from a portable key on. next is empty after the last page. It blocks.
-func (s *Shard) ShortHistories(from []byte) (wanted *shardpb.Histories, next []byte, ok bool) {
+func (s *readable) ShortHistories(from []byte) (wanted *shardpb.Histories, next []byte, ok bool) {
 	wanted = &shardpb.Histories{}
 	ok = s.look(func(r *reading) {
 		start, _ := r.Table(schema.History)
@@ -59,7 +59,7 @@ func isShort(history []*pb.EpochChange) bool {
 }
 
 // Histories returns all that is kept of what the other region has named. It blocks.
-func (s *Shard) Histories(wanted *shardpb.Histories) (_ *shardpb.Histories, ok bool) {
+func (s *readable) Histories(wanted *shardpb.Histories) (_ *shardpb.Histories, ok bool) {
 	all := &shardpb.Histories{}
 	ok = s.look(func(r *reading) {
 		for _, named := range wanted.GetTenants() {

@@ -19,3 +19,6 @@ type source struct {
 }
 
 func sourceOf(from keyspace.Source) source { return source{Reader: ledger.Reader{Source: from}} }
+
+// Keyspace returns the part that reads keys.
+func (s *source) Keyspace() *keyspace.Source { return &s.Reader.Source }

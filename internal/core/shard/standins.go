@@ -36,7 +36,7 @@ func lostValue(portable []byte, sum engine.Checksum) *shardpb.LostValue {
 // NameRecords renames each of the other region's lost values that was a stand-in for a record which this replica has,
 // so that it names that record. The sender knows only the checksum of what it has lost, and no search for a stand-in
 // would find the record. It blocks, and is safe from any goroutine.
-func (s *Shard) NameRecords(lost []*shardpb.LostValue) {
+func (s *readable) NameRecords(lost []*shardpb.LostValue) {
 	s.look(func(r *reading) {
 		for i, l := range lost {
 			if !keyspace.IsPortable(l.Key) || keyspace.TableOf(l.Key) != schema.Records {
@@ -79,7 +79,7 @@ func (s *Shard) StandsInFor(key, stored []byte) *engine.Damage {
 //
 // It passes over a damaged value, which may be a stand-in, and then reports that it has not seen all. It leaves out a
 // run once its log has been trimmed further, since the run would be gone by then in any case.
-func (s *Shard) StandIns(cursor []byte) (lost []*shardpb.LostValue, next []byte, seenAll bool) {
+func (s *readable) StandIns(cursor []byte) (lost []*shardpb.LostValue, next []byte, seenAll bool) {
 	damaged := false
 	ok := s.look(func(r *reading) {
 		size := 0

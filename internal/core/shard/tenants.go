@@ -9,7 +9,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-func (s *Shard) describeTenant(name string, r *keyspace.Row) *pb.Tenant {
+func (s *shared) describeTenant(name string, r *keyspace.Row) *pb.Tenant {
 	return &pb.Tenant{
 		Name: name, Home: r.Home, FirstHome: r.FirstHome, Creation: r.Creation, FirstEpoch: r.OriginalEpoch(),
 		Owner: r.Owner, Epoch: r.Epoch, Seq: r.Seq, Shard: s.ID,
@@ -47,7 +47,7 @@ func (c *census) add(name string, r *keyspace.Row, here pb.Region, n int) {
 
 // Owner returns the region that may write a tenant, or create it, and the tenant's epoch, which is zero if
 // it does not exist. It never reads the store, so if the tenant is not cached it says only that.
-func (s *Shard) Owner(tenant string) (owner pb.Region, epoch uint64, cached bool) {
+func (s *shared) Owner(tenant string) (owner pb.Region, epoch uint64, cached bool) {
 	claimant, cache := s.behind.Load().GetClaimant(), s.tenants.Load()
 	switch _, t := cache.cached(tenant); {
 	case t == nil:
@@ -77,13 +77,13 @@ func (s *Shard) UnwrittenCreation(tenant string) (creation ownership.Position, e
 }
 
 // FetchTenant brings a tenant into the cache, and reports whether the store could be read. It blocks, and is safe from any goroutine.
-func (s *Shard) FetchTenant(name string) bool {
-	return s.look(func(r *reading) { s.tenants.Load().fetch(&r.Source, name) })
+func (s *readable) FetchTenant(name string) bool {
+	return s.look(func(r *reading) { s.tenants.Load().fetch(r.Keyspace(), name) })
 }
 
 // current returns a tenant's row as the batch under way sees it, which must not be changed.
 func (c *change) current(name string) *keyspace.Row {
-	t, r := c.tenants.fetch(&c.Source, name)
+	t, r := c.tenants.fetch(c.Keyspace(), name)
 	if t != nil && t.draft != nil {
 		r = t.draft
 	}
@@ -102,7 +102,7 @@ func (c *change) edit(name string) *keyspace.Row {
 	t := c.tenants.find(name)
 	if t == nil || t.draft == nil {
 		var stored *keyspace.Row
-		t, stored = c.tenants.pin(&c.Source, name)
+		t, stored = c.tenants.pin(c.Keyspace(), name)
 		t.draft, c.drafts = new(*stored), append(c.drafts, t)
 	}
 	if c.isLeftover(t.draft) {

@@ -94,7 +94,7 @@ func (s *Shard) holdReview() {
 }
 
 func (r *reading) betterDictionary(of review) *compression.Dictionary {
-	_, t := r.shard.tenants.Load().fetch(&r.Source, of.tenant)
+	_, t := r.shard.tenants.Load().fetch(r.Keyspace(), of.tenant)
 	first, end := r.OfTenant(schema.Records, of.tenant)
 	middle := r.Record(of.tenant, of.key)
 	records := slices.Concat(r.smallRecords(r.From.Scan, middle, end), r.smallRecords(r.From.ScanBackward, first, middle))
@@ -121,4 +121,4 @@ func (r *reading) smallRecords(scan func(_, _ []byte, _ func(_, _ []byte) bool) 
 }
 
 // nameDictionary counts on from a random number, so that no caller can choose a name. Safe from any goroutine.
-func (s *Shard) nameDictionary() uint64 { return s.lastDictionary.Add(1) }
+func (s *shared) nameDictionary() uint64 { return s.lastDictionary.Add(1) }

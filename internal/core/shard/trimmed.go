@@ -28,9 +28,9 @@ func (s *Shard) SetAsideTrimmed(piece *shardpb.Seed) func() error {
 	if survivor == nil || own.LetDownBy(survivor) || !own.TrimmedPast(survivor) {
 		return nil
 	}
-	own, view, from := own.CloneVT(), s.ahead.Load(), s.source(s.group.Store()).Source
+	own, view, from := own.CloneVT(), s.ahead.Load(), *s.source(s.group.Store()).Keyspace()
 	return func() error {
-		return s.setAsideTrimmed(from, own, piece, func() bool { return view.ready && s.ahead.Load() == view })
+		return setAsideTrimmed(&s.shared, from, own, piece, func() bool { return view.ready && s.ahead.Load() == view })
 	}
 }
 
@@ -41,12 +41,12 @@ func (rc *recovery) setAsideTrimmed(c *change, last *shardpb.Seed) {
 		return
 	}
 	from := c.Apart()
-	if err := c.shard.setAsideTrimmed(from, c.shardState.CloneVT(), last, func() bool { return true }); err != nil {
+	if err := setAsideTrimmed(c.shard, from, c.shardState.CloneVT(), last, func() bool { return true }); err != nil {
 		c.shard.m.Log().Error("could not set aside the writes that a re-seed replaces; the replica that led it has done so", "shard", c.shard.ID, "error", err)
 	}
 }
 
-func (s *Shard) setAsideTrimmed(from keyspace.Source, own *ownership.ShardState, last *shardpb.Seed, unchanged func() bool) error {
+func setAsideTrimmed(s *shared, from keyspace.Source, own *ownership.ShardState, last *shardpb.Seed, unchanged func() bool) error {
 	survivor := last.State.ShardState
 	return s.group.SetAsideIfRoom(fmt.Sprintf("reseed-%x", last.Snapshot), func(yield func([]byte)) error {
 		old := replica.OldKeys{Unindexed: func() bool { return false }, KeepFiles: func() {}}

@@ -193,8 +193,8 @@ func TestReplicasUndoAlikeWheneverTheyMadeCheckpoints(t *testing.T) {
 			b.Commit()
 		}
 		east.deliver(west, forkOffset)
-		if east.age(forkOffset); !early && len(east.applier.undos.waiting.undos) != records {
-			t.Fatalf("%d undos wait in the late replica, so the two might be alike in any case", len(east.applier.undos.waiting.undos))
+		if east.age(forkOffset); !early && east.ProbeWaitingUndos() != records {
+			t.Fatalf("%d undos wait in the late replica, so the two might be alike in any case", east.ProbeWaitingUndos())
 		}
 		west.takeOver()
 		steps = append(steps, east.rejoin(west))

@@ -71,7 +71,7 @@ type Terms struct {
 }
 
 // Terms is safe from any goroutine. A read that begins later shows records that are no older.
-func (s *Shard) Terms() Terms {
+func (s *shared) Terms() Terms {
 	v := s.behind.Load()
 	return Terms{Term: ownership.Term(v.GetTerm()), Forgotten: v.GetForgottenTerm(), TakeoverID: v.GetTakeoverId(), EpochBumps: v.GetOutbox().GetEpochBumps()}
 }

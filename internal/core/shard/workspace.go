@@ -14,6 +14,13 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// worker is the part of a replica that loads its state and applies commands. Its methods run off the loop, one at a time.
+type worker struct {
+	*shared
+	work    workspace
+	applier applier
+}
+
 // workspace is what loading, applying and settling keep from one batch to the next. They run on a worker, so the loop
 // may touch it only in Loaded and Applied. At other times the loop has a copy of the state, which matches the store.
 type workspace struct {
@@ -41,7 +48,7 @@ type workspace struct {
 }
 
 // Load implements replica.StateMachine, as does Loaded.
-func (s *Shard) Load() error {
+func (s *worker) Load() error {
 	s.work = workspace{state: &shardpb.State{}}
 	s.applier.reset()
 	c := s.change(storage.Batch{})

@@ -50,7 +50,7 @@ func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.
 				judged, unconfirmed = terms, r.fence.Unconfirmed() || !r.fence.covers(terms, r.fence.lease.Standing())
 			}
 			granted := r.fence.lease.Grant(s.ID, s.History()).Leased(now)
-			if response, answer := reader.Read(s, request); answer == shard.Final && !deniesTenant(response) && !deniesCaller(response) {
+			if response, answer := s.ReadWith(reader, request); answer == shard.Final && !deniesTenant(response) && !deniesCaller(response) {
 				response.Id, response.Unconfirmed = request.Id, unconfirmed || !granted
 				reply(response)
 				continue
